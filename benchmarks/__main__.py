@@ -1,6 +1,7 @@
 """./dev bench NAME [flags].
 
-Each benchmark is a module with define(parser) and run(args, folder), and perhaps brief(rows) for a closing summary.
+Each benchmark is a module with define(parser) and run(args, folder). It may have its own render(rows), and
+brief(rows) for a closing summary.
 """
 
 import argparse
@@ -11,27 +12,27 @@ import shutil
 import sys
 from pathlib import Path
 
-from . import (auctions, broken_move, bulk, connections, crowd, day, disk, failover, grow, handover, hostile, memory,
-               move, move_report, priority_pulls, saturation, share, steady, tls)
+from . import (auctions, broken_move, bulk, connections, disk, failover, handover, hostile,
+               libraries, memory, move, priority_pulls, saturation, share, steady, tls, writes)
+from .bad_day import one_machine as bad_day
 from .rig import table
 from .rig.generator import GENERATOR
 
 BENCHMARKS = {
     "move": move,
-    "move-report": move_report,
+    "bad-day": bad_day,
     "bulk": bulk,
     "steady": steady,
     "saturation": saturation,
     "connections": connections,
     "hostile": hostile,
+    "libraries": libraries,
     "share": share,
     "tls": tls,
+    "writes": writes,
     "handover": handover,
     "broken-move": broken_move,
     "failover": failover,
-    "day": day,
-    "grow": grow,
-    "crowd": crowd,
     "auctions": auctions,
     "memory": memory,
     "disk": disk,
@@ -77,7 +78,7 @@ def main():
     rows = benchmark.run(args, folder)
     (folder / "results.json").write_text(json.dumps({"flags": vars(args), "rows": rows}, default=str))
     print(f"\n== {args.name} (load average before: {busy:.1f}; details in {folder})")
-    print(table.render(rows))
+    print(getattr(benchmark, "render", table.render)(rows))
     if hasattr(benchmark, "brief"):
         print(f"\n{benchmark.brief(rows)}")
 

@@ -6,14 +6,18 @@ not being measured is idle.
 
 import contextlib
 
-from .move import named_rate
 from .rig.cores import Cores
-from .rig.generator import Generator
+from .rig.generator import Generator, size
 from .rig.gimbal import budget_for, gimbal_cluster, with_disks
 from .rig.redis import redis_cluster
 from .rig.table import show
 from .rig.turns import compare, in_turns
 from .rig.workloads import PROFILES, WORKLOADS
+
+
+def named_rate(text):
+    name, rate = text.split("=")
+    return name, size(rate)
 
 
 def define(parser):

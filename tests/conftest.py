@@ -1,28 +1,78 @@
 import contextlib
+import os
 import shutil
 
 import pytest
+from xdist.scheduler import LoadScopeScheduling
 
-from harness import Cluster, Connection, PortBlock, Process, wait_until
+from harness import Cluster, Connection, NetworkedCluster, PortBlock, Process, wait_until
+from harness.known import BrokenPromise
+from harness.network import why_unavailable
+
+# These have the longest tests. They go first, so that no worker is left alone at the end.
+SLOW = ("known/", "faults/test_soak", "test_hostile_clients", "test_interrupted_recoveries",
+        "test_many_tablets", "test_proxy.py", "test_transfer", "test_upgrades")
+
+
+class OneAtATime(LoadScopeScheduling):
+    """The default deals runs of neighbours, so that one worker can get all of a slow file."""
+
+    def _split_scope(self, nodeid):
+        return nodeid
+
+
+def pytest_xdist_make_scheduler(config, log):
+    return OneAtATime(config, log)
+
+
+def pytest_collection_modifyitems(items):
+    for item in items:
+        for mark in item.iter_markers("xfail"):
+            if mark.kwargs.get("raises") is not BrokenPromise:
+                raise pytest.UsageError(f"{item.nodeid} has a bare xfail: use known_issue")
+    items.sort(key=lambda item: not item.nodeid.startswith(SLOW))
+
+
+def pytest_addoption(parser):
+    parser.addoption("--own-cpus", action="store_true", help="divide the CPUs among the workers of -n")
+
+
+def pytest_configure(config):
+    if config.getoption("own_cpus", False) and (worker := getattr(config, "workerinput", None)):
+        cpus, count = sorted(os.sched_getaffinity(0)), worker["workercount"]
+        index = int(worker["workerid"].removeprefix("gw")) % count
+        os.sched_setaffinity(0, cpus[index * len(cpus) // count:(index + 1) * len(cpus) // count])
+
+
+def remove_data(folder):
+    """Only the logs and histories stay; each etcd alone takes 128 MB."""
+    for path in folder.iterdir():
+        if path.is_dir():
+            shutil.rmtree(path, ignore_errors=True)
 
 
 @pytest.fixture
-def new_cluster(tmp_path):
-    """new_cluster(servers=5, coordinators=1, etcd=1, init=True, threads=1, memory="256M", disks=True, kind=Cluster)"""
-    clusters = []
+def namespaces():
+    if reason := why_unavailable():
+        (pytest.fail if os.environ.get("CI") else pytest.skip)(reason)
 
-    def start(threads=1, memory="256M", disks=True, kind=Cluster, **shape):
-        folder = tmp_path / f"cluster{len(clusters)}"
-        folder.mkdir()
-        clusters.append(kind(folder, threads, memory, disks))
-        clusters[-1].start(**shape)
-        return clusters[-1]
 
-    yield start
-    for cluster in clusters:
-        cluster.stop()
-        for process in cluster.processes:  # Only the logs stay; each etcd alone takes 128 MB.
-            shutil.rmtree(cluster.folder / process.name, ignore_errors=True)
+@pytest.fixture
+def new_cluster(request, tmp_path):
+    """Takes the arguments of Cluster and of its start(), and a `kind` of cluster."""
+    with contextlib.ExitStack() as stack:
+        def start(threads=1, memory="256M", disks=True, kind=Cluster, **shape):
+            if issubclass(kind, NetworkedCluster):
+                request.getfixturevalue("namespaces")
+            folder = tmp_path / f"cluster{len(list(tmp_path.glob('cluster[0-9]*')))}"
+            folder.mkdir()
+            stack.callback(remove_data, folder)
+            cluster = kind(folder, threads, memory, disks)
+            stack.callback(cluster.stop)
+            cluster.start(**shape)
+            return cluster
+
+        yield start
 
 
 @pytest.fixture
@@ -49,9 +99,12 @@ def new_redis(tmp_path):
 
 
 @pytest.hookimpl(hookwrapper=True)
-def pytest_runtest_makereport(item):
+def pytest_runtest_makereport(item, call):
     """Shows the end of each Gimbal process's log with a failure."""
     report = (yield).get_result()
+    if call.excinfo and call.excinfo.errisinstance(pytest.xfail.Exception):
+        report.outcome, report.longrepr = "failed", "a test may not excuse itself: use known_issue"
+        del report.wasxfail
     if report.failed and "tmp_path" in getattr(item, "funcargs", {}):
         for log in sorted(item.funcargs["tmp_path"].glob("cluster*/[cps]*.log")):
             lines = log.read_text(errors="replace").splitlines()

@@ -114,7 +114,7 @@ def test_etcds_history_is_compacted(new_cluster):
 
     def etcd(verb, **request):
         with contextlib.closing(http.client.HTTPConnection(cluster["etcd1"].address)) as connection:
-            connection.request("POST", f"/v3/kv/{verb}", json.dumps({"key": "eA==", **request}))
+            connection.request("POST", f"/v3/kv/{verb}", json.dumps({"key": "Z2ltYmFsL3g=", **request}))
             return connection.getresponse().read()
 
     with ThreadPoolExecutor(8) as pool:

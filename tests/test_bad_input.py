@@ -157,21 +157,21 @@ def test_running_out_of_descriptors_turns_new_clients_away(server):
 
 
 def test_a_transaction_that_would_take_too_long_is_refused_whole(server):
-    counter, fields = key_in(0, "n"), 30_000
-    requests = [("MULTI",), ("INCR", counter), *[("HLEN", KEY)] * 1000]
+    counter, members = key_in(0, "n"), 4000
+    requests = [("MULTI",), ("INCR", counter), *[("SDIFF", KEY, KEY)] * 1000]
     with Connection(server.port) as client:
-        assert client.call("HSET", KEY, *(word for n in range(fields) for word in (n, 1))) == fields
+        assert client.call("SADD", KEY, *range(members)) == members
         assert {client.call(*request) for request in requests} == {"OK", "QUEUED"}
         assert "would take too long" in str(client.call("EXEC"))
         assert client.call("GET", counter) is None
 
 
 def test_a_pipeline_of_slow_requests_does_not_get_its_server_taken_for_dead(new_cluster):
-    cluster, fields, count = new_cluster(servers=3), 30_000, 1000
+    cluster, members, count = new_cluster(servers=3), 4000, 1000
     client = cluster.connect(cluster.tablet(0)["owner"])
-    assert client.call("HSET", KEY, *(word for n in range(fields) for word in (n, 1))) == fields
-    client.socket.sendall(f"HLEN {KEY}\r\n".encode() * count)
-    assert [client.read() for _ in range(count)] == [fields] * count
+    assert client.call("SADD", KEY, *range(members)) == members
+    client.socket.sendall(f"SDIFF {KEY} {KEY}\r\n".encode() * count)
+    assert [client.read() for _ in range(count)] == [[]] * count
     assert [event for event in cluster.http("/v1/events")["events"] if "is down" in event["text"]] == []
 
 

@@ -30,7 +30,8 @@ def test_a_hot_range_is_spread_over_the_servers(new_cluster):
 
 def test_new_servers_take_their_share_and_give_it_back(new_cluster):
     cluster = new_cluster(servers=3)
-    records = load(cluster.client(), ALL_SLOTS, 20_000)
+    # So little data is placed by slots, so every slot must have as many records.
+    records = load(cluster.client(), ALL_SLOTS, 2 * 16384)
     cluster.admin("balancer", "on")
     with Traffic(cluster.client(), records):
         added = [cluster.add_server(), cluster.add_server()]

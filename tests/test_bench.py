@@ -1,14 +1,11 @@
 """gimbal bench against real servers: it notices what it claims to, and both its clients hold up."""
 
 import json
-import os
 import shlex
 import subprocess
-import sys
 import time
 import xml.etree.ElementTree
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
@@ -56,6 +53,24 @@ def test_a_server_that_forgets_writes_is_caught(floor):
 def test_keys_that_were_never_loaded_are_caught(cluster):
     code, summary = bench(cluster["s1"].address, "--duration", 1, "--writes", 0)
     assert code == 1 and summary["wrong_examples"][0].endswith("missing")
+
+
+def test_reading_back_catches_a_lost_write_that_no_request_read(floor):
+    flags = ["--duration", 0.3, "--writes", 1, "--remember", 1000]
+    assert bench(floor.address, *flags)[0] == 0
+    code, summary = bench(floor.address, *flags, "--read-back")
+    assert code == 1 and summary["wrong_answers"] == summary["keys_read_back"] > 0
+
+
+@pytest.mark.parametrize("shape", [[], ["--hashes-per-slot", 1]], ids=["strings", "hashes"])
+def test_verifying_finds_the_slots_that_were_not_loaded(cluster, shape):
+    def verify(*flags):
+        code, audit = bench(cluster["s1"].address, *shape, "--verify", *flags)
+        return code, audit["keys"], audit["faults"]
+
+    code, loaded, faults = verify("--load", "--only", "0-8191")
+    assert (code, faults) == (0, 0) and 900 < loaded < 1100
+    assert verify() == (1, 2000, 2000 - loaded)
 
 
 def test_a_stall_is_charged_to_every_request_that_was_due(floor, tmp_path):
@@ -116,25 +131,6 @@ def test_keys_that_come_and_go_are_answered_rightly(cluster, client):
     # A run that takes no key for transient must find some of them gone.
     code, summary = bench(cluster["s1"].address, "--keys", 200, "--writes", 0, "--duration", 0.5)
     assert code == 1 and summary["wrong_examples"][0].endswith("missing")
-
-
-def test_the_move_benchmark_reports_on_a_running_cluster(cluster, tmp_path):
-    def run(*words):
-        root = Path(__file__).parents[1]
-        subprocess.run([sys.executable, "-m", "benchmarks", *map(str, words), "--out", tmp_path], check=True, cwd=root,
-                       env={**os.environ, "PYTHONPATH": str(root / "tests"), "GIMBAL_GENERATOR": str(GIMBAL)})
-        return json.loads((tmp_path / words[0] / "results.json").read_text())["rows"]
-
-    def owners():
-        return [t["owner"] for t in cluster.status()["tablets"] for _ in range(t["slots"][0], t["slots"][1] + 1)]
-
-    at_first = owners()
-    rows = run("move", "relief/rate=4000", "loaded/rate=4000", "--at", cluster.at, "--moves", 1, "--scale", 0.001,
-               "--steady", 0.5, "--no-sham", "--stream", "1G", "--no-pin", "--generators", 1, "--connections", 2)
-    assert [(row["cell"], row["moves"], row["failed requests"]) for row in rows] == [
-        ("relief/rate=4000", 1, 0), ("loaded/rate=4000", 1, 0)]
-    assert owners() == at_first
-    assert run("move-report", tmp_path / "move") == rows
 
 
 def test_runs_from_two_machines_merge(cluster, tmp_path):

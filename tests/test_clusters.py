@@ -27,7 +27,7 @@ def test_nothing_that_is_meant_for_another_cluster_runs(new_cluster):
 def test_a_backup_does_not_go_on_in_another_cluster(new_cluster, tmp_path):
     ours, theirs, keys = new_cluster(servers=3), new_cluster(servers=3), 2000
     ours.client().pipeline([("SET", f"k{i}", "v" * 1000) for i in range(keys)])
-    seeds = f"{theirs['s1'].address},{ours['s1'].address}"  # It begins with the second.
+    seeds = f"{ours['s1'].address},{theirs['s1'].address}"  # It begins with the first.
     command = [GIMBAL, "backup", tmp_path / "backup", "--servers", seeds, "--max-rate", "1M", "--json"]
     with ours.connect("s2") as own, theirs.connect("s1") as other:
         own_before, other_before = connections_received(own), connections_received(other)

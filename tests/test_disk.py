@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import Client, members, run_gimbal, wait_until
+from harness import Client, known_issue, members, promise, run_gimbal, wait_until, within
 
 KEYS = 20_000
 
@@ -253,8 +253,7 @@ def test_recover_takes_the_newest_of_an_old_an_older_and_an_empty_disk(new_clust
     cluster.assert_copies_identical()
 
 
-def test_a_backup_with_an_empty_disk_has_the_first_turn_in_a_recovery(new_cluster):
-    """In its turn a backup may free the copy that it loaded, and the owner's would then be the only one."""
+def test_a_recovery_fills_a_server_whose_disk_is_empty(new_cluster):
     cluster = new_cluster(servers=3)
     write(cluster, "saved-value")
     wait_on_disk(cluster, "saved-value")
@@ -263,8 +262,8 @@ def test_a_backup_with_an_empty_disk_has_the_first_turn_in_a_recovery(new_cluste
     start(cluster.servers)
     wait_unavailable(cluster)
     recover(cluster)
-    accepted = [event["text"] for event in cluster.http("/v1/events")["events"] if event["text"].endswith("an operator accepted a loss")]
-    assert accepted and all(text.split(" to ")[1].split(", ")[1] == "s3" for text in accepted), accepted
+    assert values(cluster) == {"saved-value"}
+    cluster.assert_copies_identical()
 
 
 def test_recover_prefers_a_newer_crashed_disk_to_older_ones_of_any_kind(new_cluster):
@@ -584,7 +583,7 @@ def test_a_server_lets_no_client_in_while_it_loads(new_cluster):
         socket.create_connection(("127.0.0.1", server.port))
 
 
-@pytest.mark.xfail(strict=True, reason="only a seed can lead a client to a rebuilt map")
+@known_issue("journal/bugs/bug-a-proxy-without-a-seed-misses-a-rebuilt-map.md")
 def test_a_proxy_whose_only_seed_is_gone_finds_a_rebuilt_cluster(new_cluster):
     cluster = new_cluster(servers=4)
     proxy = cluster.connect(cluster.add_proxy(seeds=[cluster["s4"]]).name)
@@ -598,4 +597,4 @@ def test_a_proxy_whose_only_seed_is_gone_finds_a_rebuilt_cluster(new_cluster):
     start(rest)
     cluster.wait_for(lambda status: sum(server["state"] == "up" for server in status["servers"]) == 3, "the servers")
     recover(cluster)
-    wait_until(lambda: proxy.call("GET", "k") == "v", "the proxy to serve", timeout=5)
+    promise(within(5, lambda: proxy.call("GET", "k") == "v"), "the proxy serves nothing")

@@ -55,6 +55,20 @@ def test_a_deletion_does_not_carry_once_records_past_the_limit(new_cluster, dele
     assert client.call("DEL", "k") == 1
 
 
+def test_a_full_cluster_lets_elements_be_removed_with_once(new_cluster):
+    cluster = new_cluster(servers=3, memory=BUDGET)
+    with cluster.connect(cluster.tablet(slot_of("k"))["owner"]) as owner:
+        members = [f"member-{i}" for i in range(2000)]
+        assert owner.call("SADD", "k", *members) == len(members)
+        names = itertools.count()
+        for size in (50_000, 1000, 1):
+            while set(owner.pipeline([("SET", f"{{k}}{next(names)}", "v" * size) for _ in range(20)])) == {"OK"}:
+                pass
+
+        removals = [("ONCE", 1, i + 1, 0, "SREM", "k", member) for i, member in enumerate(members[::20])]
+        assert set(owner.pipeline(removals)) == {1}
+
+
 def test_a_repair_that_cannot_fit_is_foretold_and_leaves_room_to_serve(new_cluster):
     cluster = new_cluster(servers=5, memory="64M")
     client = cluster.client()

@@ -19,7 +19,7 @@ def test_an_install_stays_under_its_prefix_and_runs(tmp_path):
     assert run(tmp_path / "bin/gimbal", "--version").startswith("gimbal ")
 
 
-def test_the_package_has_units_and_settings_that_start_a_cluster(tmp_path, new_cluster):
+def test_the_package_has_units_and_settings_that_run_a_cluster_through_a_move(tmp_path, new_cluster):
     run("cpack", "--config", GIMBAL.parent / "CPackConfig.cmake", "-B", tmp_path)
     [package], root = tmp_path.glob("gimbal_*.deb"), tmp_path / "root"
     run("dpkg-deb", "--raw-extract", package, root)
@@ -42,6 +42,14 @@ def test_the_package_has_units_and_settings_that_start_a_cluster(tmp_path, new_c
                "--coordinators", cluster.at, "--threads", 1, "--data-dir", tmp_path / "data")
     [server] = cluster.wait_for(lambda status: status["servers"], "the server")["servers"]
     assert (server["name"], server["memory_budget"]) == ("s1", 4 << 30)
+    for name in ("s2", "s3", "s4"):
+        start_unit("server", name, cluster.servers, "--name", name, "--memory", "256M",
+                   "--coordinators", cluster.at, "--threads", 1, "--data-dir", tmp_path / name)
+    run(root / "usr/bin/gimbal", "init", "--servers", "4", "--at", cluster.at)
+    client, keys = cluster.client(), [f"key{i}" for i in range(1000)]
+    client.pipeline([("SET", key, key) for key in keys])
+    run(root / "usr/bin/gimbal", "move", "0-16383", "--to", "s4", "--at", cluster.at)
+    assert client.pipeline([("GET", key) for key in keys]) == keys
     start_unit("proxy", "p1", cluster.proxies, "--servers", cluster["s1"].address)
     wait_until(lambda: "serving at" in cluster["p1"].log(), "the proxy")
 

@@ -13,29 +13,43 @@ def now_ms():
     return int(time.clock_gettime(time.CLOCK_BOOTTIME) * 1000)
 
 
-class FakeServer(socketserver.BaseRequestHandler):
-    """It owns every slot, and notes when each write came, and its deadline. A write gets the next of `replies`; None hangs up."""
+class OwnsEverySlot(socketserver.BaseRequestHandler):
+    """A cluster of one shard. A subclass gives the replies to writes; None hangs up."""
+
+    deadline = None
 
     def handle(self):
-        link, deadline = Connection(None, connected=self.request), None
+        link = Connection(None, connected=self.request)
         while True:
             try:
-                words = link.read()
+                reply = self.reply_to(link.read())
             except ConnectionError:
-                return
-            reply = "+OK"
-            if words[:2] == ["CLUSTER", "SLOTS"]:
-                reply = f"*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$9\r\n127.0.0.1\r\n:{self.server.server_address[1]}"
-            elif words[:2] == ["GIMBAL", "DEADLINE"]:
-                deadline = int(words[2]) if words[2:] else deadline
-                reply = f":{now_ms()}"
-            elif words[0] == "GIMBAL":
-                reply = "-ERR unknown subcommand"
-            elif words[0] == "SET":
-                self.server.writes.append((now_ms(), deadline))
-                if (reply := next(self.server.replies, "+OK")) is None:
-                    return link.close()
+                reply = None
+            if reply is None:
+                return link.close()
             self.request.sendall(reply.encode() + b"\r\n")
+
+    def reply_to(self, words):
+        if words[:2] == ["GIMBAL", "MAP"]:
+            node = f"*1\r\n*3\r\n$9\r\n127.0.0.1\r\n:{self.server.server_address[1]}\r\n"
+            return f"*4\r\n:1\r\n*1\r\n*5\r\n:0\r\n:16383\r\n:1\r\n{node}:0\r\n:1\r\n{node}:1\r\n:7"
+        if words[:2] == ["GIMBAL", "DEADLINE"]:
+            self.deadline = int(words[2])
+            return f":{now_ms()}"
+        if words[:2] == ["GIMBAL", "CLOCK"]:
+            return f"*2\r\n:{now_ms()}\r\n:{int(time.time() * 1000)}"
+        if words[0] == "INFO":
+            info = getattr(self.server, "info", "")
+            return f"${len(info)}\r\n{info}"
+        return self.write(words) if "SET" in words or "SLOTLOAD" in words else "+OK"
+
+
+class FakeServer(OwnsEverySlot):
+    """Notes when each write came, and its deadline. A write gets the next of `replies`."""
+
+    def write(self, words):
+        self.server.writes.append((now_ms(), self.deadline))
+        return next(self.server.replies, "+OK")
 
 
 def run_import(tmp_path, commands, replies):
@@ -59,35 +73,23 @@ def test_import_repeats_an_unanswered_write_only_after_its_deadline(tmp_path):
 
 
 def test_import_stops_at_an_error_only_after_the_deadline_of_its_other_writes(tmp_path):
-    result, ended_at, writes = run_import(tmp_path, "SET a 1\nSET b 1\n", ["-OOM no room", None])
-    assert result.returncode == 1 and "OOM" in result.stderr
+    result, ended_at, writes = run_import(tmp_path, "SET a 1\nSET b 1\n", ["-ERR refused", None])
+    assert result.returncode == 1 and "refused" in result.stderr
     assert ended_at > writes[0][1]
 
 
-class DoubtsTheFirstWrite(socketserver.BaseRequestHandler):
+class DoubtsTheFirstWrite(OwnsEverySlot):
     """Passes writes on to the owner of the key `k`. After the first it changes that key, and says UNCERTAIN."""
 
-    def handle(self):
-        link, owner = Connection(None, connected=self.request), self.server.owner
-        while True:
-            try:
-                words = link.read()
-            except ConnectionError:
-                return link.close()
-            if words[:2] == ["CLUSTER", "SLOTS"]:
-                reply = f"*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$9\r\n127.0.0.1\r\n:{self.server.server_address[1]}"
-            elif words[0] == "GIMBAL":
-                reply = "-ERR unknown subcommand"
-            elif "SLOTLOAD" not in words and words[0] not in ("SET", "ONCE"):
-                reply = "+OK"
-            else:
-                answer = owner.call(*(word.encode("latin-1") for word in words))
-                reply = f"-{answer}" if isinstance(answer, Error) else "+OK"
-                if self.server.change and not isinstance(answer, Error):
-                    self.server.seen = owner.call("GET", "k")
-                    owner.call(*self.server.change)
-                    self.server.change, reply = None, "-UNCERTAIN the owner has changed"
-            self.request.sendall(reply.encode() + b"\r\n")
+    def write(self, words):
+        owner = self.server.owner
+        answer = owner.call(*(word.encode("latin-1") for word in words))
+        if self.server.change and not isinstance(answer, Error):
+            self.server.seen = owner.call("GET", "k")
+            owner.call(*self.server.change)
+            self.server.change = None
+            return "-UNCERTAIN the owner has changed"
+        return f"-{answer}" if isinstance(answer, Error) else "+OK"
 
 
 def value_after_a_repeat(cluster, change, *tool):
@@ -117,27 +119,12 @@ def test_an_import_of_a_file_that_repeats_a_write_undoes_no_later_one(new_cluste
     assert value_after_a_repeat(cluster, ("SET", "k", "later"), "import", "--file", tmp_path / "commands") == "later"
 
 
-class KnowsOnce(socketserver.BaseRequestHandler):
-    """It owns every slot, and notes whether each write had a name. A write gets the next of `replies`."""
+class KnowsOnce(OwnsEverySlot):
+    """Notes whether each write had a name. A write gets the next of `replies`."""
 
-    def handle(self):
-        link = Connection(None, connected=self.request)
-        while True:
-            try:
-                words = link.read()
-            except ConnectionError:
-                return link.close()
-            reply = "+OK"
-            if words[:2] == ["CLUSTER", "SLOTS"]:
-                reply = f"*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n$9\r\n127.0.0.1\r\n:{self.server.server_address[1]}"
-            elif words[0] == "GIMBAL" or words == ["ONCE"]:
-                reply = "-ERR wrong number of arguments"
-            elif words[0] == "INFO":
-                reply = f"${len(self.server.info)}\r\n{self.server.info}"
-            elif "SET" in words:
-                self.server.names.append(words[2] if words[0] == "ONCE" else None)
-                reply = next(self.server.replies, "+OK")
-            self.request.sendall(reply.encode() + b"\r\n")
+    def write(self, words):
+        self.server.names.append(words[2] if words[0] == "ONCE" else None)
+        return next(self.server.replies, "+OK")
 
 
 def import_with_replies(tmp_path, commands, replies, info=""):
@@ -154,10 +141,23 @@ def import_with_replies(tmp_path, commands, replies, info=""):
     return server.names, result
 
 
+def sequences(names):
+    return [name and name.split("@")[0] for name in names]
+
+
+def test_an_import_takes_another_date_only_for_a_write_that_cannot_have_run(tmp_path):
+    too_old = ("-UNCERTAIN the slot has forgotten requests this old, so this attempt was not run; "
+               "it takes @77")
+    names, result = import_with_replies(tmp_path, "SET k 1\n", [too_old])
+    assert result.returncode == 0 and names[1:] == ["1@77"]
+    names, result = import_with_replies(tmp_path, "SET k 1\n", ["-UNCERTAIN", too_old])
+    assert result.returncode == 1 and "forgotten" in result.stderr and names == [names[0]] * 2
+
+
 def test_an_imports_outcomes_take_only_a_share_of_the_free_memory(tmp_path):
     old_value, info = "$10000\r\n" + "v" * 10_000, "# Memory\r\nused_memory:900000\r\nmaxmemory:1000000\r\n"
     names, result = import_with_replies(tmp_path, "SET k v GET\n" * 6, [old_value] * 4 + ["-UNCERTAIN"], info)
-    assert names == ["1", "2", "3", None, None]
+    assert sequences(names) == ["1", "2", "3", None, None]
     assert result.returncode == 1 and "UNCERTAIN" in result.stderr
 
 
@@ -171,5 +171,5 @@ def test_an_imports_outcomes_take_only_a_share_of_the_free_memory(tmp_path):
 ])
 def test_an_import_that_is_short_of_memory_drops_its_names_and_then_repeats_nothing(tmp_path, replies, names, error):
     used, result = import_with_replies(tmp_path, "SET k 1\nSET k 2\n", replies)
-    assert used == names
+    assert sequences(used) == names and len(set(used)) == len(set(names))
     assert result.returncode == (1 if error else 0) and (error or "") in result.stderr

@@ -2,10 +2,11 @@
 
 import json
 import subprocess
+import time
 
 import pytest
 
-from harness import GIMBAL, Connection, encode, key_in
+from harness import GIMBAL, Connection, encode, key_in, wait_until
 from harness.cluster import members
 
 
@@ -42,8 +43,10 @@ def test_any_port_serves_all_that_its_server_holds_and_redirects_the_rest(cluste
 def test_a_shard_whose_thread_stands_still_holds_up_only_its_own_writes(new_cluster):
     cluster = new_cluster(servers=3, threads=2)
     client, server = cluster.client(), cluster["s1"]
-    owned = {owner[1]: key_in(first) for first, _, owner, *_ in cluster.connect("s1").call("CLUSTER", "SLOTS")}
-    with multiplexed(server.port) as connection:
+    owned = {members[0][1]: key_in(first)
+             for first, _, _, members, *_ in cluster.connect("s1").call("GIMBAL", "MAP")[1]}
+    # A port for peers leads to its own thread.
+    with multiplexed(server.port + cluster.threads) as connection:
         with server.thread_stopped("shard-1"):
             connection.send("SET", owned[server.port + 1], "v")
             connection.send("PING")
@@ -55,13 +58,14 @@ def test_a_shard_whose_thread_stands_still_holds_up_only_its_own_writes(new_clus
 
 
 @pytest.mark.sanitized
-def test_reads_from_other_threads_are_right_through_writes_and_moves(new_cluster, tmp_path):
+@pytest.mark.parametrize("client", ["gimbal", "stock"])
+def test_reads_from_other_threads_are_right_through_writes_and_moves(new_cluster, tmp_path, client):
     cluster = new_cluster(servers=4, threads=3)
     tablet = cluster.tablet(0)
     moves = [word for server in (cluster.outsiders(tablet)[0], tablet["owner"])
              for word in ("--event", f"{GIMBAL} move 0-3000 --to {server} --ownership-first --at {cluster.at}")]
     summary = tmp_path / "summary.json"
-    subprocess.run([GIMBAL, "bench", "--servers", cluster["s1"].address, "--client", "gimbal", "--load", "--keys", "20000",
+    subprocess.run([GIMBAL, "bench", "--servers", cluster["s1"].address, "--client", client, "--load", "--keys", "20000",
                     "--auction", "40", "--zipf", "0.9", "--transient", "0.2", "--deletes", "0.2", "--expiring", "0.3",
                     "--ttl", "0.2", "--concurrency", "12", "--maps", "6", "--connections", "6", "--threads", "2",
                     "--warmup", "0", "--before", "0.5", "--after", "0.2", "--no-control", *moves, "--summary", summary],
@@ -70,3 +74,19 @@ def test_reads_from_other_threads_are_right_through_writes_and_moves(new_cluster
     assert result["wrong_answers"] == 0
     assert result["phases"]["during"]["all"]["count"] > 0
     assert [phase["all"]["failed"] for phase in result["phases"].values()] == [0, 0, 0]
+
+
+def test_a_write_is_run_though_its_client_hangs_up_without_reading(new_cluster):
+    """The stopped thread stands for one that is a moment late."""
+    cluster = new_cluster(servers=3, threads=2, coordinator_flags=["--grace-ms", 3000])
+    server, tablets = cluster["s1"], cluster.connect("s1").call("GIMBAL", "MAP")[1]
+    key = next(key_in(first) for first, _, _, copies, *_ in tablets
+               if copies[0][1] == server.port + 1)
+    assert cluster.client().call("SET", key, "old") == "OK"
+    hasty = cluster.connect("s1", cluster.threads)
+    assert hasty.call("PING") == "PONG"
+    with server.thread_stopped("shard-1"):
+        hasty.socket.sendall(encode("PING") + encode("SET", key, "new"))
+        hasty.close()
+        time.sleep(0.03)
+    wait_until(lambda: cluster.client().call("GET", key) == "new", "the write", timeout=5)

@@ -6,14 +6,16 @@ import os
 import random
 import re
 import resource
+import select
 import signal
 import socket
 import time
 
 import pytest
 
+from commands.random_collections import RandomCollections, comparable
 from commands.random_commands import RandomCommands
-from commands.test_differential import agree
+from commands.test_differential import agree, typed
 from harness import (GIMBAL, SLOTS, Connection, PortBlock, Process, SecureCluster, encode, hostile, key_in, load,
                      members, pause_together, run_gimbal, wait_until)
 from harness.http import get
@@ -48,6 +50,54 @@ def test_replies_are_those_of_redis(proxy, new_redis, protocol, depth):
             assert agree(requests[i], *replies), (replies, requests[max(0, i - 12):i + 1])
 
 
+def test_collections_have_the_shapes_of_resp3(proxy, new_redis):
+    redis = new_redis()[1]
+    for connection in (proxy, redis):
+        connection.call("HELLO", 3)
+    generator = RandomCollections(seed=1, names=8)
+    for _ in range(100):
+        batch = generator.requests(50)
+        for request, ours, theirs in zip(batch, proxy.pipeline(batch), redis.pipeline(batch)):
+            assert typed(comparable(request, ours)) == typed(comparable(request, theirs)), request[:20]
+        for connection in (proxy, redis):
+            connection.pipeline([("DEL", key) for key in generator.keys_of_the_wrong_type(connection)])
+    replies = proxy.pipeline([("MULTI",), ("ZADD", "z", 1.5, "a"), ("ZRANGE", "z", 0, 0, "WITHSCORES"), ("EXEC",)])
+    assert typed(replies[-1]) == typed([1, [["a", 1.5]]])
+    assert typed(proxy.call("ZRANK", "z", "a", "WITHSCORE")) == typed([0, 1.5])
+    proxy.call("SADD", "s", "m")
+    proxy.send("SMEMBERS", "s")
+    assert proxy.socket.recv(1) == b"~"
+
+
+def test_equal_reads_that_draw_at_random_each_get_their_own_draw(proxy):
+    numbers = [word for number in range(100) for word in (number, number)]
+    proxy.pipeline([("SADD", "s", *numbers), ("HSET", "h", *numbers), ("ZADD", "z", *numbers)])
+    for request in [("SRANDMEMBER", "s"), ("HRANDFIELD", "h"), ("ZRANDMEMBER", "z"),
+                    ("EVAL_RO", "return math.random(100)", 1, "s")]:
+        assert len(set(proxy.pipeline([request] * 100))) > 20, request
+
+
+def test_scripts_without_keys_take_turns_with_other_clients(cluster):
+    process = cluster.add_proxy("--threads", 1, "--timeout-ms", 50_000)
+    innocent, *crowd = (cluster.connect(process.name) for _ in range(41))
+    for connection in (innocent, *crowd):
+        assert connection.call("GET", "k") is None
+    for connection in crowd:
+        connection.socket.sendall(encode("EVAL", "while true do end", 0) + encode("PING"))
+    assert "too long" in crowd[0].read()
+    assert innocent.call("GET", "k") is None
+    assert len(select.select([connection.socket for connection in crowd], [], [], 0)[0]) < len(crowd) / 2
+    for connection in crowd[1:]:
+        assert "too long" in connection.read() and connection.read() == "PONG"
+
+
+def test_a_script_that_is_loaded_once_runs_on_every_connection(cluster):
+    process = cluster.add_proxy("--threads", 4)
+    first, *others = (cluster.connect(process.name) for _ in range(17))
+    sha = first.call("SCRIPT", "LOAD", "return redis.call('incr', KEYS[1])")
+    assert [other.call("EVALSHA", sha, 1, "n") for other in others] == list(range(1, 17))
+
+
 def test_mget_and_pipelines_span_slots_and_keep_each_keys_order(proxy):
     keys, counts, rng = [f"k{i}" for i in range(30)], {}, random.Random(1)
     commands, expected = [("HSET", "hash", "f", 1)], [1]
@@ -63,7 +113,36 @@ def test_mget_and_pipelines_span_slots_and_keep_each_keys_order(proxy):
             expected += [values[0], [*values[1:], None]]
     assert proxy.pipeline(commands) == expected
     assert proxy.call("MGET", *keys * 2000) == [str(counts[key]) for key in keys] * 2000
-    assert proxy.call("MSET", "k1", 1, "k2", 2).code == "CROSSSLOT"
+    assert proxy.call("MSETNX", "k1", 1, "k2", 2).code == "CROSSSLOT"
+
+
+def test_commands_on_many_keys_span_slots_as_in_one_redis(proxy, new_redis):
+    redis, draw = new_redis()[1], random.Random(1)
+
+    def command():
+        name = draw.choice(["MSET", "MSET", "DEL", "UNLINK", "EXISTS", "TOUCH", "MGET"])
+        keys = [f"{{{draw.randrange(700)}}}{draw.randrange(3)}" for _ in range(draw.choice([1, 2, 5, 50, 2000]))]
+        words = [word for key in keys for word in (key, draw.random())] if name == "MSET" else keys
+        return name, *words[:-1 if len(words) > 2 and draw.random() < 0.1 else None]
+
+    for _ in range(10):
+        batch = [command() for _ in range(20)]
+        assert proxy.pipeline(batch) == redis.pipeline(batch)
+    # These promise more than each slot can keep by itself.
+    for request in [("MSETNX", "a", 1, "b", 2), ("ONCE", 1, 1, 0, "DEL", "a", "b"), ("RENAME", "a", "b")]:
+        assert proxy.call(*request).code == "CROSSSLOT"
+    assert proxy.pipeline([("MULTI",), ("DEL", "a", "b"), ("EXEC",)])[1].code == "CROSSSLOT"
+
+
+def test_a_split_write_that_is_refused_only_in_part_is_uncertain(new_cluster):
+    cluster = new_cluster(servers=6, memory="64M", disks=False)
+    cluster.admin("move", "1-1", "--to", cluster.outsiders(cluster.tablet(0))[0], "--new-backups")
+    proxy, number = cluster.connect(cluster.add_proxy().name), itertools.count()
+    while proxy.call("SET", key_in(0, next(number)), "v" * 100_000) == "OK":
+        pass
+    value = "v" * 1_000_000
+    assert proxy.call("MSET", key_in(0, "full"), value, key_in(1), value).code == "UNCERTAIN"
+    assert proxy.pipeline([("EXISTS", key_in(0, "full")), ("EXISTS", key_in(1))]) == [0, 1]
 
 
 def test_versions_and_a_clients_own_once_pass_through(proxy):
@@ -176,6 +255,17 @@ def test_flushall_empties_a_full_cluster(new_cluster):
     assert proxy.pipeline([("FLUSHALL",), ("DBSIZE",)]) == ["OK", 0]
 
 
+def test_a_full_cluster_lets_elements_be_removed(new_cluster):
+    cluster = new_cluster(servers=3, memory="64M", disks=False)
+    proxy, number = cluster.connect(cluster.add_proxy().name), itertools.count()
+    small, large = key_in(0, "small"), key_in(0, "large")
+    assert proxy.pipeline([("SADD", small, 1, 2), ("SADD", large, *range(5000))]) == [2, 5000]
+    for size in (100_000, 1000, 1):
+        while proxy.call("SET", key_in(0, next(number)), "v" * size) == "OK":
+            pass
+    assert proxy.pipeline([("SREM", small, 1), ("SREM", large, 1)]) == [1, 1]
+
+
 def test_large_replies_wait_for_a_client_that_sends_all_before_it_reads(cluster):
     process = cluster.add_proxy("--memory", "128M")
     proxy, keys = cluster.connect("p1"), [f"k{i}" for i in range(100)]
@@ -283,7 +373,7 @@ def test_tls_and_users_on_both_sides(new_cluster):
     with Connection(process.port) as plain, pytest.raises((ConnectionError, ValueError)):
         plain.call("PING")
 
-    secrets["users"].write_text(f"default read-write {secrets.values['password']}\n")
+    secrets["users"].write_text(f"default read-write {secrets.values['password']} +@scripting\n")
     os.kill(process.pid, signal.SIGHUP)
     wait_until(lambda: "reloaded" in process.log(), "the reload")
     assert reader.call("MGET", "a", "b").code == "NOAUTH"

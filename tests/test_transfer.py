@@ -1,16 +1,20 @@
-"""gimbal backup, restore and import."""
+"""gimbal backup, restore and flush."""
 
+import contextlib
 import json
 import os
+import random
 import re
 import signal
 import subprocess
+import threading
 
 import pytest
 
 from harness import GIMBAL, encode, key_in, load, pause_together, run_gimbal, wait_until
 
 KEYS = 20_000
+ELEMENTS = 20_000
 NOWHERE = ("--servers", "127.0.0.1:1")
 
 
@@ -33,6 +37,31 @@ def assert_filled(cluster):
     assert all(client.call("GET", f"{{large}}{i}") == str(i) * (1 << 20) for i in range(3))
     assert client.call("HGETALL", "hash") == ["a", "1", "b", "\0\xff"]
     assert 3_000_000 < client.call("PTTL", "expiring") <= 3_601_000 and client.call("PTTL", "k0") == -1
+
+
+def fill_collections(run):
+    for size, prefix in ((3, "small"), (ELEMENTS, "large")):
+        for first in range(0, size, 1000):
+            numbers = range(first, min(first + 1000, size))
+            run([("HSET", f"{prefix}-hash", *(word for i in numbers for word in (f"f{i}", i))),
+                 ("SADD", f"{prefix}-set", *numbers), ("RPUSH", f"{prefix}-list", *numbers),
+                 ("ZADD", f"{prefix}-zset", *(word for i in numbers for word in (i / 10, i)))])
+    run([("ZADD", "odd-scores", "-inf", "a", 5e-324, "b", 1.7976931348623157e308, "c", "inf", "d"),
+         ("EXPIRE", "large-zset", 3600)])
+    return 9
+
+
+def assert_collections_filled(cluster):
+    client = cluster.client()
+    for size, prefix in ((3, "small"), (ELEMENTS, "large")):
+        fields, scores = client.call("HGETALL", f"{prefix}-hash"), client.call("ZRANGE", f"{prefix}-zset", 0, -1, "WITHSCORES")
+        assert dict(zip(fields[::2], fields[1::2])) == {f"f{i}": str(i) for i in range(size)}
+        assert sorted(map(int, client.call("SMEMBERS", f"{prefix}-set"))) == list(range(size))
+        assert client.call("LRANGE", f"{prefix}-list", 0, -1) == list(map(str, range(size)))
+        assert list(map(float, scores)) == [number for i in range(size) for number in (i, i / 10)]
+    scores = client.call("ZRANGE", "odd-scores", 0, -1, "WITHSCORES")[1::2]
+    assert list(map(float, scores)) == [float("-inf"), 5e-324, 1.7976931348623157e308, float("inf")]
+    assert 3000 < client.call("TTL", "large-zset") <= 3600 and client.call("TTL", "large-set") == -1
 
 
 def despite_a_move_and_a_crash(cluster, *args, pace=("--max-rate", "1M")):
@@ -70,7 +99,7 @@ def test_a_restore_after_a_loss_mends_only_the_lost_slots_and_keeps_later_writes
     assert client.pipeline([("GET", key) for key in keys]) == ["saved", "later", None, "saved"]
 
 
-def test_accepting_a_loss_in_a_move_names_only_the_slots_that_had_not_arrived(new_cluster):
+def test_accepting_a_loss_in_a_move_names_only_the_slots_that_had_not_arrived(new_cluster, tmp_path):
     cluster = new_cluster(servers=6, disks=False)
     # Slot 0 arrives at once, and the others would take minutes.
     cluster.client().pipeline([("SET", key_in(slot, f"k{i}"), "v" * 10_000) for slot in (1, 2, 3) for i in range(1000)])
@@ -86,9 +115,9 @@ def test_accepting_a_loss_in_a_move_names_only_the_slots_that_had_not_arrived(ne
         donor.kill()
     wait_until(lambda: all(str(owner.call("GET", key_in(slot, "absent"))).startswith("CLUSTERDOWN") for slot in (1, 2, 3))
                and cluster.tablet(0)["state"] == "unavailable", "the loss")
-    result = cluster.admin("accept-loss", "0-3")
+    result = cluster.admin("accept-loss", "0-3", "--salvage", tmp_path / "salvage")
     assert (result["slots"], result["lost"], result["unknown"]) == ([[0, 3]], [[1, 3]], [])
-    assert result["maybe_torn"] == [[1, 3]]
+    assert result["intact"] == [[0, 0]]
 
 
 def test_a_flush_too_large_for_one_request_ends_despite_faults(new_cluster):
@@ -173,106 +202,105 @@ def test_a_backup_shares_its_file_with_no_other_backup_and_no_other_user(new_clu
     assert json.loads(transfer(cluster, "restore", file).stdout)["records"] == len(records)
 
 
-def test_import_from_redis_says_what_it_left_out(new_cluster, new_redis):
-    cluster, (address, source) = new_cluster(servers=3), new_redis()
-    count = fill(source.pipeline)
-    source.pipeline([("LPUSH", "list", 1), ("SET", "huge", "x" * (2 << 20))])
-    result = transfer(cluster, "import", "--redis", address)
-    assert result.returncode == 1 and "2 keys were left out" in result.stderr
-    assert json.loads(result.stdout)["records"] == count
-    assert_filled(cluster)
+@contextlib.contextmanager
+def writing(cluster, write):
+    """Calls write(client) over and over, on a thread of its own. A crash may fail a call."""
+    stop, calls = threading.Event(), []
+
+    def work():
+        client = cluster.client()
+        while not stop.is_set():
+            try:
+                calls.append(write(client))
+            except OSError:
+                client = cluster.client()
+
+    thread = threading.Thread(target=work)
+    thread.start()
+    try:
+        wait_until(lambda: calls, "the first write")
+        yield
+    finally:
+        stop.set()
+        thread.join()
 
 
-def test_a_slow_import_makes_no_key_live_longer(new_cluster, new_redis):
-    cluster, (address, source) = new_cluster(servers=3), new_redis()
-    keys, expiry = [f"k{i}" for i in range(150)], 4_000_000_000_000
-    source.pipeline([("SET", key, "v" * 60_000, "PXAT", expiry) for key in keys])
-    # The first 8 MiB take 4 s to store, while the answers about the other keys wait.
-    assert transfer(cluster, "import", "--redis", address, "--max-rate", "2M").returncode == 0
-    assert all(abs(at - expiry) < 2000 for at in cluster.client().pipeline([("PEXPIRETIME", key) for key in keys]))
+# Moves 7 between two strings, two fields and two scores, and renames a key, all in one step.
+TRANSFER = """
+for i, by in ipairs({-7, 7}) do
+  redis.call('INCRBY', KEYS[2 + i], by)
+  redis.call('HINCRBY', KEYS[1], ARGV[i], by)
+  redis.call('ZINCRBY', KEYS[2], by, ARGV[i])
+end
+local from = redis.call('EXISTS', KEYS[5])
+redis.call('RENAME', KEYS[6 - from], KEYS[5 + from])
+"""
 
 
-@pytest.mark.parametrize("clustered, exit_code", [("no", 0), ("yes", 1)])
-def test_import_does_not_take_one_node_for_a_whole_cluster(new_redis, clustered, exit_code):
-    address, source = new_redis("--cluster-enabled", clustered)
-    assert source.call("ACL", "SETUSER", "default", "-@all", "+@read", "+@connection") == "OK"
-    result = run_gimbal("import", "--redis", address, *NOWHERE)
-    assert result.returncode == exit_code and ("CLUSTER SLOTS" in result.stderr) == bool(exit_code)
+@pytest.mark.parametrize("fault", ["none", "move", "failover"])
+def test_a_backup_splits_no_transaction(new_cluster, tmp_path, fault):
+    cluster, file, count = new_cluster(servers=5, disks=False), tmp_path / "backup", 10_000
+    cluster.admin("move", "0", "--to", "s2")
+    client, fields, scores = cluster.client(), key_in(0, "fields"), key_in(0, "scores")
+    accounts, names = [key_in(0, f"a{i}") for i in range(count)], [[key_in(0, f"{n}{i}") for n in "xy"] for i in range(count)]
+    client.pipeline([command for i in range(count) for command in (
+        ("SET", accounts[i], 100), ("HSET", fields, i, 100), ("ZADD", scores, 100, i), ("SET", names[i][0], "v" * 300))])
+
+    def write(_):
+        with cluster.connect(cluster.tablet(0)["owner"]) as owner:
+            for _ in range(50):
+                a, b = random.sample(range(count), 2)
+                owner.call("EVAL", TRANSFER, 6, fields, scores, accounts[a], accounts[b], *names[a], a, b)
+
+    command = [GIMBAL, "backup", file, "--servers", cluster["s1"].address, "--max-rate", "2M", "--json"]
+    with writing(cluster, write), subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as running:
+        assert "%" in running.stderr.readline()
+        if fault == "move":
+            cluster.admin("move", "0", "--to", cluster.outsiders(cluster.tablet(0))[0], "--ownership-first", "--max-rate", "4M")
+        elif fault == "failover":
+            cluster["s2"].kill()
+        output, errors = running.communicate()
+    assert running.returncode == 0, errors
+    assert json.loads(output)["records"] == 2 * count + 2
+
+    target = new_cluster(servers=3, disks=False)
+    assert transfer(target, "restore", file).returncode == 0
+    client = target.client()
+    balances = client.pipeline([("GET", key) for key in accounts])
+    assert sum(map(int, balances)) == 100 * count and set(balances) != {"100"}
+    assert client.pipeline([("HGET", fields, i) for i in range(count)]) == balances
+    assert client.pipeline([("ZSCORE", scores, i) for i in range(count)]) == balances
+    assert client.pipeline([("EXISTS", *pair) for pair in names]) == [1] * count
 
 
-@pytest.mark.parametrize("rights", [["+@all"], ["-@all", "+@read", "+@connection"]], ids=["info", "select"])
-def test_import_says_that_it_left_other_databases_out(new_redis, rights):
-    address, source = new_redis()
-    assert source.pipeline([("SELECT", 10), ("MSET", "a", 1, "b", 2), ("ACL", "SETUSER", "default", *rights)]) == ["OK"] * 3
-    result = run_gimbal("import", "--redis", address, *NOWHERE)
-    assert result.returncode == 1 and "2 keys of other databases" in result.stderr
+def test_a_backup_of_a_slot_that_fills_its_servers_ends_under_heavy_writes_or_says_why(new_cluster, tmp_path):
+    cluster, file = new_cluster(servers=3, memory="64M", disks=False), tmp_path / "backup"
+    keys = [key_in(0, str(i)) for i in range(5000)]
+
+    def rewrite(client):
+        return client.pipeline([("SET", key, "v" * 10_000) for key in keys])
+
+    assert set(rewrite(cluster.client())) == {"OK"}
+    with writing(cluster, rewrite):
+        slow = transfer(cluster, "backup", file, "--max-rate", "100K")
+        assert slow.returncode == 1 and "slot 0 is written faster" in slow.stderr
+        assert not list(tmp_path.glob("backup*"))
+        result = transfer(cluster, "backup", file)
+    assert result.returncode == 0, result.stderr
+    assert json.loads(result.stdout)["records"] == len(keys)
 
 
-def test_import_passes_a_huge_hash_by_in_time(new_redis):
-    address, source = new_redis()
-    for start in range(0, 1_000_000, 200_000):
-        source.call("EVAL", "for i = ARGV[1], ARGV[1] + 199999 do redis.call('HSET', 'huge', i, 'twenty bytes of text') end", 0, start)
-    cpu_seconds = os.times().children_user
-    result = run_gimbal("import", "--redis", address, *NOWHERE)
-    assert result.returncode == 1 and "huge" in result.stderr
-    assert os.times().children_user - cpu_seconds < 4
+def test_large_collections_are_restored_whole_and_newer_ones_are_kept(new_cluster, tmp_path):
+    cluster, file = new_cluster(servers=3, disks=False), tmp_path / "backup"
+    client = cluster.client()
+    count = fill_collections(client.pipeline)
+    client.pipeline([("HEXPIRE", "large-hash", 3600, "FIELDS", 1, "f7"), ("SETBIT", "bits", 8_000_000, 1)])
+    assert json.loads(transfer(cluster, "backup", file).stdout)["records"] == count + 1
+    client.pipeline([("DEL", "large-hash"), ("SADD", "large-set", "later"), ("DEL", "large-zset"), ("DEL", "bits")])
 
-
-@pytest.mark.parametrize("missing, denied, refusal", [
-    ([], [], "a slot is migrating"),
-    (["HELLO"], [], "a slot is migrating"),
-    (["HELLO", "INFO"], [], "a slot is migrating"),
-    (["HELLO"], ["-info", "-cluster|info"], "a slot is migrating"),
-    (["HELLO"], ["-info", "-cluster"], "must allow"),
-])
-def test_import_refuses_a_cluster_that_is_migrating_a_slot(new_redis, missing, denied, refusal):
-    renames = [word for command in missing for word in ("--rename-command", command, "")]
-    (address, old), (new_address, new) = (new_redis("--cluster-enabled", "yes", "--cluster-config-file", name, *renames)
-                                          for name in ("old.conf", "new.conf"))
-    port, new_id = int(new_address.split(":")[1]), new.call("CLUSTER", "MYID")
-    assert old.call("CLUSTER", "ADDSLOTSRANGE", 0, 16383) == old.call("CLUSTER", "MEET", "127.0.0.1", port, port + 1) == "OK"
-    wait_until(lambda: old.call("CLUSTER", "SETSLOT", 7, "MIGRATING", new_id) == "OK", "the nodes to meet")
-    assert old.call("ACL", "SETUSER", "default", *denied) == "OK"
-    result = run_gimbal("import", "--redis", address, *NOWHERE)
-    assert result.returncode == 1 and refusal in result.stderr
-
-
-def test_import_says_when_the_sources_slots_moved_under_its_scan(new_cluster):
-    source, target = new_cluster(servers=3), new_cluster(servers=3)
-    load(source.client(), (0, 16383), 12_000, value_bytes=1000)
-    watcher = target.connect("s1")
-    source.add_server()
-    source.wait_for(lambda status: len(status["servers"]) == 4, "s4 to join")
-    command = [GIMBAL, "import", "--redis", source["s1"].address, "--servers", target["s1"].address,
-               "--max-rate", "4M"]
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as running:
-        # It is then storing the first 8 MiB, and has no request at the source.
-        wait_until(lambda: watcher.call("DBSIZE") > 0, "the first records")
-        running.send_signal(signal.SIGSTOP)
-        try:
-            source.admin("move", "0-16383", "--to", "s4")
-        finally:
-            running.send_signal(signal.SIGCONT)
-        errors = running.communicate()[1]
-    assert running.returncode == 1, errors
-
-
-def test_import_from_every_node_of_a_cluster(new_cluster):
-    source, target = new_cluster(servers=4), new_cluster(servers=3)
-    fill(source.client().pipeline)
-    assert transfer(target, "import", "--redis", source["s1"].address).returncode == 0
-    assert_filled(target)
-
-
-def test_import_from_a_file_keeps_each_keys_order(new_cluster, tmp_path):
-    cluster, file = new_cluster(servers=3), tmp_path / "commands"
-    commands = []
-    fill(commands.extend)
-    file.write_bytes(b"SET n 1\nINCRBY n 4\n\nAPPEND n '0 '\n" + b"".join(encode(*c) for c in commands) + b"APPEND n !")
-    assert transfer(cluster, "import", "--file", file).returncode == 0
-    assert_filled(cluster)
-    assert cluster.client().call("GET", "n") == "50 !"
-
-    for bad, complaint in ((b"SET a 1\nFLUSHALL\n", "command 2"), (encode("SET", "a", "long")[:-4], "cut short")):
-        file.write_bytes(bad)
-        assert complaint in transfer(cluster, "import", "--file", file).stderr
+    assert transfer(cluster, "restore", file, "--keep-newer", "--slots", "0-16383").returncode == 0
+    assert client.call("SISMEMBER", "large-set", "later") == 1
+    assert transfer(cluster, "restore", file).returncode == 0
+    assert_collections_filled(cluster)
+    assert [ttl // 100 for ttl in client.call("HTTL", "large-hash", "FIELDS", 2, "f7", "f8")] in ([35, -1], [36, -1])
+    assert client.pipeline([("BITCOUNT", "bits"), ("STRLEN", "bits")]) == [1, 1_000_001]

@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -141,6 +142,16 @@ def test_an_active_coordinator_resigns_to_a_standby(new_cluster):
     wait_until(lambda: f"{active.name} has resigned" in successor.log(), "the claim's reason")
 
 
+def test_the_version_is_the_changelogs_and_the_same_everywhere(new_cluster):
+    cluster = new_cluster(servers=3)
+    version = run_gimbal("--version").stdout.split()[1]
+    assert f"\n## {version}\n" in (Path(__file__).parents[1] / "CHANGELOG.md").read_text()
+    assert f"gimbal_version:{version}\r\n" in cluster.connect("s1").call("INFO", "server")
+    assert f'version="{version}"' in get(cluster.http_port("s1"), "/metrics").text
+    assert cluster.server_status("s1")["version"] == version
+    assert cluster.gimbal("status").stdout.splitlines()[1].split()[-1] == version
+
+
 def test_a_program_two_formats_away_is_refused_and_both_sides_say_why(new_cluster):
     cluster = new_cluster(servers=3)
     server, coordinator = cluster.add_server(), cluster.add_coordinator()
@@ -150,13 +161,13 @@ def test_a_program_two_formats_away_is_refused_and_both_sides_say_why(new_cluste
     server.command[server.command.index("--name") + 1] = "newer"
     server.start()
     why = "it has format {} and this program has format {}".format
-    wait_until(lambda: f"refusing a peer: {why(4, 6)}" in server.log(), "the server's complaint")
-    wait_until(lambda: f"refusing a peer: {why(6, 4)}" in cluster["c1"].log(), "the coordinator's")
+    wait_until(lambda: f"refusing a peer: {why(6, 8)}" in server.log(), "the server's complaint")
+    wait_until(lambda: f"refusing a peer: {why(8, 6)}" in cluster["c1"].log(), "the coordinator's")
     assert "newer" not in [each["name"] for each in cluster.status()["servers"]]
 
     cluster["c1"].kill()
     coordinator.start()
-    wait_until(lambda: f"refusing what etcd holds: {why(4, 6)}" in run_gimbal("status", "--at", coordinator.address).stderr,
+    wait_until(lambda: f"no server of the older cluster in etcd has been upgraded: {why(6, 8)}" in run_gimbal("status", "--at", coordinator.address).stderr,
                "the newer coordinator to refuse")
     cluster["c1"].start()
     assert cluster.wait_settled()["coordinator"] == "c1"
@@ -184,20 +195,25 @@ def test_a_stopped_cluster_is_upgraded_and_rolled_back_from_its_disks(new_cluste
     assert all(server.log().count("as they were at a clean stop") == 2 for server in cluster.servers)
 
 
-def test_files_two_formats_away_are_refused_and_left_as_they_are(new_cluster, tmp_path):
+def test_files_two_formats_later_are_refused_and_left_as_they_are(new_cluster, tmp_path):
     cluster = new_cluster(servers=3)
     records = load(cluster.client(), (0, 99), 500)
-    why = "has file format 1, too far from this program's 3"
+    why = "has file format 5, too far from this program's 3"
     backup, seeds = tmp_path / "backup", ("--servers", cluster["s1"].address)
-    assert run_gimbal("backup", backup, *seeds).returncode == 0
-    restored = [subprocess.run([ahead(formats), "restore", backup, *seeds], capture_output=True, text=True)
-                for formats in (1, 2)]
-    assert restored[0].returncode == 0 and restored[1].returncode != 0 and why in restored[1].stderr
+    assert subprocess.run([ahead(2), "backup", backup, *seeds]).returncode == 0
+    restored = [subprocess.run([program, "restore", backup, *seeds], capture_output=True, text=True)
+                for program in (ahead(1), GIMBAL)]
+    assert restored[0].returncode == 0
+    assert restored[1].returncode != 0 and why in restored[1].stderr
 
     restart_all_as(cluster, ahead(2))
+    cluster.wait_settled()
+    restart_all_as(cluster, GIMBAL)
     assert all(server.wait() != 0 and f".log {why}" in server.log() for server in cluster.servers)
+    wait_until(lambda: "refusing what etcd holds: it has format 8 and this program has format 6"
+               in cluster.gimbal("status").stderr, "the coordinator to refuse")
     for process in cluster.coordinators + cluster.servers:
-        process.command[0] = GIMBAL
+        process.command[0] = ahead(2)
         process.restart()
     cluster.wait_settled()
     assert_holds(cluster.client(), records)

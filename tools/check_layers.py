@@ -21,8 +21,12 @@ PURE_LAYERS = LAYERS[:LAYERS.index("io")]
 IMPURE = re.compile(
     r"\b(steady_clock|system_clock|high_resolution_clock|clock_gettime|gettimeofday|absl::Now"
     r"|random_device|absl::BitGen|rand\(|sleep_for|getenv)"
-    r"|#include <(sys/socket\.h|sys/epoll\.h|netinet/|netdb\.h|fstream|filesystem|spdlog/|httplib\.h)")
+    r"|#include <(sys/socket\.h|sys/epoll\.h|netinet/|netdb\.h|fstream|filesystem|spdlog/|boost/)")
 NOT_SIMULATED = ("_test", "_testing", "_main", "_benchmark", "_fuzz", "pager", "page_size")
+
+# So does the client, but for the files that give it real sockets.
+CLIENT_WITH_IO = ("client/net/", "client/client.cc", "client/fake_shard.h")
+INCLUDES_IO = re.compile(r'#include "(io|client/net)/')
 
 LINES_MAX = 500
 
@@ -37,7 +41,8 @@ def complaints(path, name):
     layer = name.parts[0]
     # A fuzzer lies at the top of its layer, and may use all of it.
     own_rank = (LAYERS.index(layer), math.inf) if path.stem.endswith("_fuzz") else rank(name)
-    must_be_pure = layer in PURE_LAYERS and not path.stem.endswith(NOT_SIMULATED)
+    is_client_core = layer == "client" and not str(name).startswith(CLIENT_WITH_IO)
+    must_be_pure = (layer in PURE_LAYERS or is_client_core) and not path.stem.endswith(NOT_SIMULATED)
     lines = path.read_text().splitlines()
     if len(lines) > LINES_MAX:
         yield LINES_MAX, f"longer than {LINES_MAX} lines; split it by subject"
@@ -45,7 +50,7 @@ def complaints(path, name):
         included = re.match(r'#include "((\w+)/.*)"', line)
         if included and included[2] in LAYERS and rank(Path(included[1])) > own_rank:
             yield number, f"{name.parent} may not use {included[1]}, which comes after it"
-        if must_be_pure and (found := IMPURE.search(line.partition("//")[0])):
+        if must_be_pure and (found := IMPURE.search(line.partition("//")[0]) or INCLUDES_IO.match(line)):
             yield number, f"'{found[0]}' is banned in {layer}: take a Clock, a seed or an Outbox"
 
 

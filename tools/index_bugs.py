@@ -1,10 +1,10 @@
 #!/usr/bin/python3
-"""Rewrites the table of bugs at the end of journal/README.md from the heads of the files journal/bug-*.md."""
+"""Rewrites the table of bugs at the end of journal/bugs/README.md from the heads of the files journal/bugs/bug-*.md."""
 
 import re
 from pathlib import Path
 
-JOURNAL = Path(__file__).resolve().parent.parent / "journal"
+JOURNAL = Path(__file__).resolve().parent.parent / "journal" / "bugs"
 HEADER = "| row | bug | state | what the fix cost |\n|---|---|---|---|\n"
 
 

@@ -1,4 +1,4 @@
-// Moves and repairs in flight, each with its lineage.
+// The operations in flight, and the lineage of their tablets.
 
 import {$, bar, bytes, count, element, range, update} from './show.js';
 
@@ -6,6 +6,8 @@ import {$, bar, bytes, count, element, range, update} from './show.js';
 const STATES = ['unavailable', 'repairing', 'moving'];
 // So many moves that have ended stay in the list, for their figures.
 const ENDED_MOVES_SHOWN = 3;
+// Operations with any other cause restore copies, and take no orders.
+const MOVING_CAUSES = ['move', 'drain', 'balancer'];
 
 function lineage({owner, backups, filling, donors, lacking_memory: lacking}, down) {
   const noted = (name) => {
@@ -31,30 +33,39 @@ function latencies({p99_us}) {
   return figures.length > 0 ? `p99 ${figures.join(', ')}` : 'no requests';
 }
 
-function cancelButton(move) {
-  const button = element('button', 'cancel');
-  button.dataset.move = move.id;
-  return button;
+function buttons({id, cause, phase}) {
+  if (!MOVING_CAUSES.includes(cause)) return [];
+  return [['pausing', 'paused'].includes(phase) ? 'resume' : 'pause', 'cancel'].map((order) => {
+    const button = element('button', order);
+    Object.assign(button.dataset, {id, order});
+    return button;
+  });
 }
 
-function moveFlight(move) {
-  const running = move.state === 'running';
-  const copied = `${bytes(move.bytes)} of ${bytes(move.bytes_total)} `;
+function moveNotes(move) {
+  return [
+    `${move.way}: ${move.why}`,
+    [
+      latencies(move),
+      `${bytes(move.copy_seconds > 0 ? move.bytes / move.copy_seconds : 0)}/s`,
+      `handover ${move.handover_ms.toFixed(1)} ms`,
+      `${count(move.priority_keys)} keys fetched early`,
+    ].join(' · '),
+  ];
+}
+
+function operationFlight(operation) {
+  const {id, cause, phase, state, waves, waves_done: done} = operation;
+  const running = phase !== 'ended';
+  const copied = `${bytes(operation.bytes)} of ${bytes(operation.bytes_total)} `;
+  const stage = `operation ${id} · ${phase}` + (waves > 1 ? ` · ${done} of ${waves} waves` : '');
   return flight({
-    state: running ? 'moving' : 'ok',
-    kind: running ? 'move' : move.state,
-    subject: `${range(move)} to ${move.to}`,
-    amount: running ? [copied, cancelButton(move)] : [copied],
-    progress: move.state === 'done' ? 1 : move.bytes / move.bytes_total,
-    notes: [
-      `${move.way}: ${move.why}`,
-      [
-        latencies(move),
-        `${bytes(move.copy_seconds > 0 ? move.bytes / move.copy_seconds : 0)}/s`,
-        `handover ${move.handover_ms.toFixed(1)} ms`,
-        `${count(move.priority_keys)} keys fetched early`,
-      ].join(' · '),
-    ],
+    state: !running ? 'ok' : MOVING_CAUSES.includes(cause) ? 'moving' : 'repairing',
+    kind: running ? cause : state,
+    subject: operation.slots ? `${range(operation)} to ${operation.to}` : operation.reason,
+    amount: running ? [copied, ...buttons(operation)] : [copied],
+    progress: state === 'done' ? 1 : operation.bytes / Math.max(1, operation.bytes_total),
+    notes: [stage, ...(cause === 'move' ? moveNotes(operation) : [])],
   });
 }
 
@@ -71,20 +82,20 @@ function tabletFlight(tablet, down) {
   });
 }
 
-export function showFlights({servers, tablets}, moves) {
+export function showFlights({servers, tablets, operations}, moves) {
   const down = new Set(servers.filter(({state}) => state === 'down').map(({name}) => name));
   const unsettled = STATES.flatMap((state) => tablets.filter((tablet) => tablet.state === state));
   const rows = [
-    ...moves.filter((move) => move.state === 'running').map(moveFlight),
-    ...unsettled.map((tablet) => tabletFlight(tablet, down)),
+    ...operations.map(operationFlight),
+    ...unsettled.filter(({queued}) => !queued).map((tablet) => tabletFlight(tablet, down)),
   ];
   $('#flight-count').textContent =
     unsettled.length > 0 ? `${unsettled.length} of ${tablets.length} tablets` : '';
   if (rows.length === 0) rows.push(element('li.quiet', 'Nothing is moving or being repaired.'));
   const ended = moves.filter((move) => move.state !== 'running').slice(-ENDED_MOVES_SHOWN);
-  update($('#flights'), [...rows, ...ended.reverse().map(moveFlight)]);
+  update($('#flights'), [...rows, ...ended.reverse().map(operationFlight)]);
 }
 
-export function onCancelChosen(act) {
-  $('#flights').onclick = ({target}) => target.dataset.move && act(target.dataset.move);
+export function onOrderChosen(act) {
+  $('#flights').onclick = ({target: {dataset: {id, order}}}) => order && act(order, id);
 }

@@ -3,7 +3,7 @@
 import {NeedsToken, Standby, call} from './api.js';
 import {askForToken, askToCancel, askToDrain, askToMove} from './dialogs.js';
 import {showEvents} from './events.js';
-import {onCancelChosen, showFlights} from './flights.js';
+import {onOrderChosen, showFlights} from './flights.js';
 import {showLatency} from './latency.js';
 import {onDrainChosen, showServers} from './servers.js';
 import {$, element, update} from './show.js';
@@ -48,7 +48,8 @@ function showTrouble(trouble) {
 
 $('#move').onclick = () => askToMove(status);
 onTabletChosen((tablet) => askToMove(status, tablet.slots));
-onCancelChosen(askToCancel);
+onOrderChosen((order, id) =>
+  order === 'cancel' ? askToCancel(id) : call(`operations/${id}/${order}`, {}).catch(showTrouble));
 onDrainChosen((name) => askToDrain(status.servers.find((server) => server.name === name)));
 
 while (true) {

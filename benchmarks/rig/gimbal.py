@@ -14,8 +14,8 @@ from harness import GIMBAL, Cluster
 from .cores import confined_to, cpus_flag
 from .generator import as_events, shell
 
-# For etcd and the coordinator.
-CONTROL_PORTS = 4
+# For etcd, the coordinator and a proxy.
+CONTROL_PORTS = 6
 
 
 def budget_for(held_bytes):

@@ -10,10 +10,6 @@ import subprocess
 from harness import COPIES, Connection, PortBlock, Process, wait_until
 
 from .cores import confined_to
-from .generator import shell
-
-# Fewer round trips than redis-cli's default of 10.
-KEYS_PER_MIGRATE = 100
 
 
 def _ask(node, *words):
@@ -54,18 +50,3 @@ def redis_cluster(args, cores, folder):
         for node in nodes:
             node.kill()
         ports.release()
-
-
-def reshard_commands(primaries, slot_count):
-    """Move slots 0 to slot_count - 1 from the first primary to the second, and back."""
-    ids = [_ask(node, "CLUSTER", "MYID") for node in primaries[:2]]
-    return [shell("redis-cli", "--cluster", "reshard", primaries[0].address, "--cluster-from", source,
-                  "--cluster-to", target, "--cluster-slots", slot_count, "--cluster-yes",
-                  "--cluster-pipeline", KEYS_PER_MIGRATE) + " >/dev/null"
-            for source, target in (ids, ids[::-1])]
-
-
-def agreement_command(primaries):
-    """Waits until the nodes agree about the slots; redis-cli will not reshard before."""
-    check = shell("redis-cli", "--cluster", "check", primaries[0].address)
-    return f"for try in $(seq 300); do {check} >/dev/null && exit; sleep 0.2; done; exit 1"

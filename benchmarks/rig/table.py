@@ -8,6 +8,8 @@ def show(value):
         return " / ".join(map(show, value))
     if not isinstance(value, float):
         return str(value)
+    if math.isnan(value):
+        return "-"
     if math.isinf(value):
         return "failed"
     return f"{value:,.0f}" if value >= 100 else f"{value:.3g}"

@@ -13,6 +13,7 @@ class Records:
     value_sizes: str
     mean_value_bytes: int
     transient: float = 0
+    hashes_per_slot: int = 0
 
     def scaled(self, scale):
         return dataclasses.replace(self, count=round(self.count * scale))
@@ -23,7 +24,8 @@ class Records:
 
     @property
     def flags(self):
-        return ["--keys", self.count, "--value-size", self.value_sizes, "--transient", self.transient]
+        shape = ["--hashes-per-slot", self.hashes_per_slot] if self.hashes_per_slot else ["--transient", self.transient]
+        return ["--keys", self.count, "--value-size", self.value_sizes, *shape]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -45,6 +47,10 @@ WORKLOADS = {
     "auction": Workload(PROFILES, "--auction 40 --zipf 0.8"),
     # A few very hot keys, which change every two seconds, and many lookups that find nothing.
     "viral": Workload(PROFILES, "--zipf 1.2 --shift-every 2 --absent 0.3 --batch 4 --writes 0.05"),
+    # Auctions in which nine lookups in ten find nothing.
+    "absent": Workload(PROFILES, "--auction 40 --zipf 0.8 --absent 0.9"),
+    # Each slot is one hash, whose fields are the records.
+    "hashes": Workload(dataclasses.replace(PROFILES, hashes_per_slot=1), "--auction 40 --zipf 0.8"),
     # Tiny records in deep pipelines, half of them writes.
     "counters": Workload(Records(40_000_000, "20-60", 40, transient=0.2),
                          "--batch 100 --writes 0.5 --zipf 0.6 --deletes 0.1 --expiring 0.5 --ttl 5"),

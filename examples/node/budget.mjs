@@ -8,7 +8,8 @@ import { Cluster } from "ioredis";
 const [host = "127.0.0.1", port = 7000] = process.argv.slice(2);
 const gimbal = new Cluster([{ host, port: Number(port) }]);
 
-// ioredis resends a command when a connection breaks. ONCE makes that harmless.
+// ioredis resends a command when a connection breaks. ONCE makes that harmless, and the
+// time in the name keeps it so however late the repeat arrives.
 const clientId = randomBytes(8).readBigUInt64BE().toString();
 let sequence = 0;
 
@@ -18,8 +19,9 @@ async function spend(campaign, cents) {
   for (;;) {
     const [left, version] = await gimbal.call("GETV", campaign);
     if (Number(left) < cents) return false;
+    const name = `${++sequence}@${Date.now()}`;
     try {
-      await gimbal.call("SETV", campaign, left - cents, "IFVERSION", version, "ONCE", clientId, ++sequence);
+      await gimbal.call("SETV", campaign, left - cents, "IFVERSION", version, "ONCE", clientId, name);
       return true;
     } catch (error) {
       if (!error.message.startsWith("CONFLICT")) throw error;

@@ -7,6 +7,7 @@ usage: budget.py [host [port]]
 import itertools
 import random
 import sys
+import time
 
 from redis.cluster import RedisCluster
 from redis.exceptions import ResponseError
@@ -15,7 +16,8 @@ host = sys.argv[1] if len(sys.argv) > 1 else "127.0.0.1"
 port = int(sys.argv[2]) if len(sys.argv) > 2 else 7000
 gimbal = RedisCluster(host=host, port=port)
 
-# redis-py resends a command when a connection breaks. ONCE makes that harmless.
+# redis-py resends a command when a connection breaks. ONCE makes that harmless, and the
+# time in the name keeps it so however late the repeat arrives.
 client_id = random.getrandbits(64)
 sequence = itertools.count(1)
 
@@ -26,10 +28,11 @@ def spend(campaign, cents):
         left, version = gimbal.execute_command("GETV", campaign)
         if int(left) < cents:
             return False
+        name = f"{next(sequence)}@{int(time.time() * 1000)}"
         try:
             gimbal.execute_command(
                 "SETV", campaign, int(left) - cents,
-                "IFVERSION", version, "ONCE", client_id, next(sequence),
+                "IFVERSION", version, "ONCE", client_id, name,
             )
             return True
         except ResponseError as error:

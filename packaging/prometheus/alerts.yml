@@ -85,6 +85,13 @@ groups:
         annotations:
           summary: "{{ $labels.server }} has trouble with its disk"
 
+      - alert: GimbalClockSkew
+        expr: max by (server) (abs(gimbal_server_clock_ahead_seconds)) >= 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The wall clock of {{ $labels.server }} is a second or more from the others"
+
       - alert: GimbalFillStuck
         expr: gimbal_slots_incomplete > 0 and changes(gimbal_slots_incomplete[5m]) == 0
         for: 1m

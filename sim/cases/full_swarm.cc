@@ -37,7 +37,7 @@ Tally RunFullSwarm(World& world) {
   };
   Ballast ballast = ballast_in(kAllSlots, "ballast");
   ballast.FillTo(1);
-  for (const Tablet& tablet : cluster.SharedMap()->tablets()) {
+  for (const auto held = cluster.SharedMap(); const Tablet& tablet : held->tablets()) {
     ballast_in(tablet.slots, "topping").FillTo(1);
   }
   scenario.RunFor(2s);

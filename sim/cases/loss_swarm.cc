@@ -161,12 +161,41 @@ class LossSwarm {
 
   void Accept() {
     CheckReads();
-    const absl::Status recovered = scenario_.Insist([](Admin& admin, Admin::Done done) {
-      admin.Recover([done](const auto& ranges) { done(ranges.status()); });
-    });
+    const absl::Status recovered = scenario_.TryRecovery().status();
     if (recovered.ok()) return;
     Expect(loss_ != Loss::kOfPower, "the recovery was refused: {}", recovered.ToString());
-    scenario_.AcceptLoss();
+    if (scenario_.traffic.history().empty()) {
+      scenario_.AcceptLoss();
+    } else {
+      AcceptASecondLoss();
+    }
+  }
+
+  // The first recovery has lost the copy that it went on from, so what the workload wrote on top of
+  // that lies above a gap. Each of its writes must be below the new cut, or salvaged.
+  void AcceptASecondLoss() {
+    Traffic& traffic = scenario_.traffic;
+    traffic.Hush();
+    scenario_.Await("the last answers", [&] { return traffic.in_flight() == 0; });
+    const RecoveryPlan plan = scenario_.AcceptLoss();
+    std::map<std::string, Version> salvaged;
+    for (std::string_view run = scenario_.salvage(); const auto record = TakeRecord(run);) {
+      Version& newest = salvaged[std::string(record->key.bytes)];
+      newest = std::max(newest, record->version);
+    }
+    for (const check::Operation& op : traffic.history()) {
+      const Version version{op.version};
+      const auto is_above = [&](const Cut& cut) {
+        return cut.slots.Contains(op.slot) && version > cut.version;
+      };
+      if (!op.Changes() || !op.Answered() || std::ranges::none_of(plan.cuts, is_above)) continue;
+      Expect(salvaged[traffic.NameOf(op.key)] >= version, "neither served nor salvaged: {}",
+             check::Describe(op, Instant{}));
+    }
+    // Otherwise the history goes on, and must lose nothing.
+    if (salvaged.empty()) return;
+    ExpectPromisesKept(scenario_, Losses::kBeyondPromise, /*ends_with_read_back=*/false);
+    traffic.BeginAnew();
   }
 
   void Step() {
@@ -179,7 +208,6 @@ class LossSwarm {
 
   // They still reach each other and the clients.
   void CutMembersOffAsTheyMove() {
-    scenario_.RunUntil([&] { return !cluster_.TabletOf(kSlots.first).NeedsItsDecider(); }, 2s);
     const Nodes members = cluster_.TabletOf(kSlots.first).members;
     for (const NodeId member : members) {
       for (uint16_t index = 0; index < cluster_.shape().coordinators; ++index) {
@@ -201,9 +229,10 @@ class LossSwarm {
     // A stop that the nemesis began may have ended only now.
     scenario_.faults.EndAll();
     if (IsUnavailable()) {
-      const auto is_interrupted = [](const Tablet& tablet) {
-        return tablet.recovery &&
-               (!tablet.accept_loss || !Includes(tablet.members, tablet.recovery->decider));
+      const auto is_interrupted = [&](const Tablet& tablet) {
+        return tablet.IsRecovering() && std::ranges::any_of(tablet.donors, [&](NodeId donor) {
+                 return !cluster_.IsRunning(donor);
+               });
       };
       Expect(std::ranges::any_of(cluster_.map().tablets(), is_interrupted),
              "slots are unavailable, though nothing has interrupted their recovery");

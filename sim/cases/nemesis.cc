@@ -45,6 +45,26 @@ void Nemesis::Limp() {
   scenario_.faults.Starve(server, random_.Scale(20ms, 90ms), 10ms);
 }
 
+void Nemesis::AddClockFaults() {
+  kinds_.insert(kinds_.end(), 1 + kinds_.size() / 2, &Nemesis::FreezeServer);
+  KeepSteppingTheClockOf(DrawServer().host());
+}
+
+void Nemesis::KeepSteppingTheClockOf(ServerNumber number) {
+  const Duration step = random_.Scale(100ms, 1000h);
+  scenario_.cluster.server(number).StepWallClock(random_.Chance(0.5) ? step : -step);
+  scenario_.world.scheduler.After(random_.Scale(5ms, 2s),
+                                  [this, number] { KeepSteppingTheClockOf(number); });
+}
+
+// It mostly hears nothing at first when it wakes, or the news would come before any read.
+void Nemesis::FreezeServer() {
+  ServerProcess& server = DrawServer();
+  scenario_.faults.Freeze(server, Process::Counter::kRunsOn);
+  if (random_.Chance(0.7)) scenario_.faults.Isolate(server.host(), Direction::kIncoming);
+  MaybeResume(server);
+}
+
 ServerProcess& Nemesis::DrawServer() {
   Cluster& cluster = scenario_.cluster;
   if (random_.Chance(0.15)) return cluster.server(random_.Below(cluster.shape().servers));
@@ -87,15 +107,20 @@ bool Nemesis::SpendCrash() {
   return true;
 }
 
+void Nemesis::CrashMachineOrProcess(ServerProcess& server) {
+  if (random_.Chance(0.7)) return scenario_.faults.Crash(server);
+  scenario_.faults.CrashBeforeAWitness(server);
+}
+
 void Nemesis::CrashServer() {
   if (!SpendCrash()) return PauseServer();
-  scenario_.faults.Crash(DrawServer());
+  CrashMachineOrProcess(DrawServer());
 }
 
 void Nemesis::RestartServer() {
   if (!SpendCrash()) return PauseServer();
   ServerProcess& server = DrawServer();
-  scenario_.faults.Crash(server);
+  CrashMachineOrProcess(server);
   StartSoon(server);
 }
 

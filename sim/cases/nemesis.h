@@ -29,6 +29,8 @@ class Nemesis {
   void Terminate();
   // Gives a server slow links, or a small part of its CPU.
   void Limp();
+  // From now on one server's wall clock is stepped again and again, and strikes include freezes.
+  void AddClockFaults();
 
   // The cluster has settled, so earlier faults no longer count against the restraint.
   void Forgive() {
@@ -49,12 +51,15 @@ class Nemesis {
   void MaybeResume(Process& process);
   void StartSoon(const ServerProcess& server);
 
+  void CrashMachineOrProcess(ServerProcess& server);
   void CrashServer();
   void RestartServer();
   void StopServer();
   void RestartOnAWorseDisk();
   void SpoilDisk();
   void PauseServer();
+  void FreezeServer();
+  void KeepSteppingTheClockOf(ServerNumber number);
   void IsolateServer();
   void CutServers();
   void CutFromCoordinators();

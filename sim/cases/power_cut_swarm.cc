@@ -10,8 +10,6 @@
 namespace gimbal::sim {
 namespace {
 
-// How far behind a healthy disk may be.
-constexpr Duration kDiskLag = 1s;
 constexpr SlotRange kSlots = DiskScenario::kSlots;
 constexpr size_t kKeys = 24;
 // Together they take 55% of a small server, so that its old copies are in the way.

@@ -6,9 +6,6 @@
 namespace gimbal::sim {
 namespace {
 
-// How far behind a healthy disk may be.
-constexpr Duration kDiskLag = 1s;
-
 class RestartSwarm {
  public:
   explicit RestartSwarm(World& world)

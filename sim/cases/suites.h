@@ -10,21 +10,35 @@ struct SwarmOptions {
   bool disks = false;
   // Hashes, MULTI, WATCH and SCAN, instead of single commands on strings.
   bool compound = false;
+  // The commands that can be are sent as Lua scripts.
+  bool scripts = false;
   // Every ONCE has a SINCE.
   bool since = false;
+  // Moves go in waves, and operations are paused and resumed.
+  bool waves = false;
+  // Sorted sets and hashes that are large enough to have pages.
+  bool collections = false;
   // Small servers, which are anything from roomy to full.
   bool memory = false;
   // SIGTERMs, and rolling restarts that wait only for the probe.
   bool sigterms = false;
   // A server limps, and the other faults come at about the time of its ejection.
   bool limps = false;
+  // One server's wall clock keeps being stepped, and any server may be frozen with its clock.
+  // Some runs repeat dated ONCE requests while their outcomes are being forgotten.
+  bool clocks = false;
+  // Most clients go through a proxy of their own, with the real client in it.
+  bool proxies = false;
 };
 
 // A run whose cluster, load, moves and faults are all drawn from its seed.
 Tally RunSwarm(World& world, SwarmOptions options);
 
-// The same for shutdowns, losses of power and recoveries of the whole cluster.
+// Like RunSwarm(), with shutdowns, losses of power and recoveries of the whole cluster.
 Tally RunRestartSwarm(World& world);
+
+// WAITAOF through moves, crashes and troubled disks, and then a loss of power.
+Tally RunWaitAofSwarm(World& world);
 
 // The same for crashes in a cluster that clients have filled to the last tablet.
 Tally RunFullSwarm(World& world);
@@ -37,15 +51,21 @@ enum class DiskBacklog { kSmall, kReal };
 // Losses of power in a row, each during the recovery from the last or just after it.
 Tally RunPowerCutSwarm(World& world, DiskBacklog backlog);
 
-// Power is lost while slots are being copied, and the old members' disks are behind.
-Tally RunGapSwarm(World& world);
+// Power cuts and losses of every copy, with disks that hang, are lost and return.
+Tally RunDisasterSwarm(World& world);
 
 // The same for the time during and after a recovery from the loss of every copy of a tablet.
 enum class Loss : uint8_t { kOfServers, kOfPower };
 Tally RunLossSwarm(World& world, Loss loss);
 
+// Scans or flushes of every primary, which overlap with each other and with moves and faults.
+Tally RunSweepSwarm(World& world);
+
 // Every single and every pair of crashes, at every step of every kind of move and of a recovery.
 std::vector<Case> AimedCrashes();
+
+// Up to 4,000 real clients meet an overload or a failover.
+std::vector<Case> Crowds();
 
 // A thousand servers form a cluster, serve, move a tablet and recover from a crash.
 Tally RunLargeCluster(World& world);

@@ -5,6 +5,7 @@
 
 #include "sim/cases/nemesis.h"
 #include "sim/cases/suites.h"
+#include "sim/clients/late_repeats.h"
 #include "sim/clients/scanner.h"
 #include "sim/scenario/checks.h"
 
@@ -17,6 +18,9 @@ constexpr int kCrowdsMax = 25;
 constexpr double kFullnessWithRoom = 0.9;
 // While no server is missing it must heal even when full, up to the share at which writes stop.
 constexpr double kFullnessOfWrites = 63.0 / 64;
+// A collection is at least this many times as large as a string of the other swarms. The tiny
+// chunks and rates that make those moves last are larger by as much.
+constexpr size_t kCollectionScale = 16;
 
 Shape DrawShape(Random& random, const SwarmOptions& options) {
   Shape shape{.servers = random.OneOf<size_t>({5, 5, 6, 6, 7, 8}),
@@ -26,6 +30,8 @@ Shape DrawShape(Random& random, const SwarmOptions& options) {
               .tablets_per_shard = random.OneOf<size_t>({1, 1, 1, 2}),
               .chunk_bytes = random.OneOf<size_t>({64, 256, 2048, 32 * 1024}),
               .disks = options.disks};
+  if (options.collections)
+    shape.chunk_bytes = std::min<size_t>(shape.chunk_bytes * kCollectionScale, 32 * 1024);
   if (options.memory) {
     shape.memory_budget = random.OneOf<uint64_t>({4 << 20, 4 << 20, 8 << 20});
     shape.disks = random.Chance(0.05);
@@ -61,6 +67,7 @@ class Swarm {
         hot_(traffic.workload.slots),
         sigterms_(options.sigterms),
         limps_(options.limps),
+        scale_(options.collections ? kCollectionScale : 1),
         scenario_(world, DrawShape(random_, options), traffic),
         nemesis_(scenario_, hot_) {}
 
@@ -71,7 +78,34 @@ class Swarm {
       keys.push_back(KeyIn(slot, fmt::format("scanned-{}", keys.size())));
       Expect(scenario_.Ask({"HSET", keys.back(), "field", "x"}) == ":1\r\n", "HSET failed");
     }
-    scanner_.emplace(scenario_.world, scenario_.cluster, std::move(keys));
+    scanner_.emplace(
+        scenario_.world, scenario_.cluster, [this] { return scenario_.faults.count() > 0; },
+        std::move(keys));
+  }
+
+  void AddClockFaults() {
+    nemesis_.AddClockFaults();
+    if (!random_.Chance(0.2)) return;
+    // Their outcomes are forgotten while the moves and the faults go on.
+    late_repeats_.emplace(scenario_.world, scenario_.cluster, hot_);
+    for (int requests = 0; requests < 40; ++requests) {
+      late_repeats_->AddRequest();
+      scenario_.RunFor(200ms);
+    }
+    scenario_.RunFor(random_.Between(70s, 80s));
+    late_repeats_->KeepRepeating();
+  }
+
+  // From now on an operator keeps pausing and resuming whatever runs.
+  void AddWaves() {
+    waves_ = true;
+    const auto allowed = random_.OneOf<std::optional<uint32_t>>({0, 1, std::nullopt, std::nullopt});
+    scenario_.Order([allowed](Admin& admin) {
+      for (const OperationStatus& one : admin.Operations(/*with_ended=*/false)) {
+        admin.AllowWaves(one.id, allowed, [](const auto&) {});
+      }
+    });
+    scenario_.world.scheduler.After(random_.Scale(20ms, 300ms), [this] { AddWaves(); });
   }
 
   void AddBallast() {
@@ -84,12 +118,10 @@ class Swarm {
   }
 
   Tally Run() {
-    scenario_.cluster.on_new_map = [this] {
-      if (scanner_) scanner_->OnNewMap();
-      Crowd();
-    };
+    scenario_.cluster.on_new_map = [this] { Crowd(); };
     // A chunk for each round trip must still outrun the writes, or no copy could ever complete.
-    const Duration slowest = std::min<Duration>(30ms, 30us * scenario_.cluster.shape().chunk_bytes);
+    const Duration slowest =
+        std::min<Duration>(30ms, 30us * (scenario_.cluster.shape().chunk_bytes / scale_));
     if (random_.Chance(0.5)) {
       scenario_.world.network.weather.bulk_delay = random_.Scale(1ms, slowest);
     }
@@ -120,6 +152,7 @@ class Swarm {
       AwaitHealing();
       ballast_->ExpectIntact();
     }
+    if (scanner_) scenario_.Await("the scans to end", [&] { return scanner_->IsIdle(); });
     return Conclude(scenario_, losses_);
   }
 
@@ -180,7 +213,11 @@ class Swarm {
     move.way = random_.Chance(other_way_) ? DrawWay() : usual_way_;
     // Slow enough that faults and later moves find it unfinished.
     if (random_.Chance(slow_)) move.rate_max = random_.OneOf<uint64_t>({30'000, 300'000});
-    if (ballast_) move.rate_max *= 20;
+    move.rate_max *= ballast_ ? 20 : scale_;
+    if (waves_) {
+      move.waves = random_.OneOf<uint32_t>({2, 4, 16});
+      move.paused = random_.Chance(0.3);
+    }
     return move;
   }
 
@@ -222,6 +259,17 @@ class Swarm {
     AwaitHealing();
   }
 
+  bool HasRoomToHeal() {
+    const bool is_whole = std::ranges::all_of(scenario_.cluster.servers(), [](const auto& server) {
+      return server.running() && !server.HasBeenTerminated();
+    });
+    const double fullness = ballast_->Fullness();
+    // What donors hold of tablets that lack two copies or more counts against it: see
+    // journal/bugs/bug-donors-hold-what-their-fills-need.md.
+    return fullness <= kFullnessWithRoom ||
+           (is_whole && fullness + ballast_->HeldByDonors() <= kFullnessOfWrites);
+  }
+
   // A cluster that has room must settle by itself. One that has not must once enough is deleted.
   void AwaitHealing() {
     if (!ballast_) return AwaitSettled();
@@ -234,18 +282,19 @@ class Swarm {
         if (cluster.shape().disks && server.HasBeenTerminated()) cluster.StartServer(server.host());
       }
       if (scenario_.world.now() < delete_at) continue;
-      const bool is_whole = std::ranges::all_of(cluster.servers(), [](const auto& server) {
-        return server.running() && !server.HasBeenTerminated();
-      });
-      const double fullness = ballast_->Fullness();
-      if (fullness <= kFullnessWithRoom) break;
-      // What donors hold of tablets that lack two copies or more counts against it: see
-      // journal/bug-donors-hold-what-their-fills-need.md.
-      if (is_whole && fullness + ballast_->HeldByDonors() <= kFullnessOfWrites) break;
+      if (HasRoomToHeal()) break;
       ballast_->Delete(0.05);
       delete_at = scenario_.world.now() + 1s;
     }
-    scenario_.AwaitSettled();
+    // The clients go on writing. Only what they add beyond the limit is made up for.
+    Instant measure_at = scenario_.world.now() + 1s;
+    scenario_.Await("every tablet to settle", [&] {
+      if (scenario_.world.now() >= measure_at) {
+        if (!HasRoomToHeal()) ballast_->Delete(0.01);
+        measure_at = scenario_.world.now() + 250ms;
+      }
+      return cluster.IsSettled() && cluster.HasEveryServer();
+    });
     ExpectWithinBudgets(scenario_);
     // A repair that has finished may rightly have left a server full for the next faults.
     ballast_->NoteFullServers();
@@ -377,6 +426,7 @@ class Swarm {
   const SlotRange hot_;
   const bool sigterms_;
   const bool limps_;
+  const size_t scale_;
   // How likely each kind of order is in this run.
   const double new_backups_ = random_.OneOf({0.0, 0.4, 1.0});
   const Way usual_way_ = random_.OneOf({Way::kOwnershipFirst, Way::kOwnershipFirst, Way::kAuto});
@@ -387,9 +437,11 @@ class Swarm {
   Scenario scenario_;
   Nemesis nemesis_;
   std::optional<Scanner> scanner_;
+  std::optional<LateRepeats> late_repeats_;
   std::optional<Ballast> ballast_;
   Losses losses_ = Losses::kTolerable;
   int crowds_ = 0;
+  bool waves_ = false;
   bool upkeep_running_ = false;
   std::vector<std::string> draining_;
 };
@@ -400,10 +452,16 @@ Tally RunSwarm(World& world, SwarmOptions options) {
   world.network.weather = DrawWeather(world.random);
   TrafficOptions traffic = DrawTraffic(world.random);
   traffic.workload.compound = options.compound;
+  traffic.workload.scripts = options.scripts;
+  traffic.proxies = options.proxies;
   traffic.since = options.since;
+  traffic.workload.collections = options.collections;
+  traffic.workload.expiry |= options.clocks;
   Swarm swarm(world, traffic, options);
+  if (options.clocks) swarm.AddClockFaults();
   if (options.memory) swarm.AddBallast();
   if (options.compound) swarm.AddScans();
+  if (options.waves) swarm.AddWaves();
   return swarm.Run();
 }
 

@@ -10,21 +10,27 @@
 
 namespace gimbal::sim {
 
+// Such as h5:7001.
+Address Address::Of(const ClientAddress& told) {
+  ServerNumber first = 0;
+  Expect(absl::SimpleAtoi(told.host.substr(1), &first), "an unknown host: {}", told.host);
+  const auto [place, port] = std::div(told.port - kFirstPort, kPortsPerServer);
+  return {.server = first + place, .port = static_cast<PortOffset>(port)};
+}
+
 std::optional<Address> RedirectIn(std::string_view reply) {
   if (!reply.starts_with("-MOVED ")) return std::nullopt;
-  // "-MOVED 3 h5:7001"
   const std::optional<HostAndPort> to = ReadRedirect(reply);
-  ServerNumber first = 0;
-  Expect(to && absl::SimpleAtoi(std::string(to->host.substr(1)), &first),
-         "a malformed redirect: {}", Describe(reply));
-  const auto [place, shard] = std::div(to->port - kFirstPort, kPortsPerServer);
-  return Address{first + place, static_cast<uint16_t>(shard)};
+  Expect(to.has_value(), "a malformed redirect: {}", Describe(reply));
+  const Address address = Address::Of(ClientAddress{std::string(to->host), to->port});
+  Expect(address.port == kPrimaryPort, "a redirect to a replica: {}", Describe(reply));
+  return address;
 }
 
 std::shared_ptr<Connection> Client::Connect(Address to, bool read_only) {
   ServerProcess& server = cluster_.server(to.server);
   if (!server.alive()) return nullptr;
-  auto connection = Connection::Open(host_, server.loop(to.shard));
+  auto connection = Connection::Open(host_, server.loop(to.shard), to.port);
   if (read_only) connection->Call({{"READONLY"}}, [](auto) {});
   return connection;
 }

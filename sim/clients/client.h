@@ -16,12 +16,14 @@ namespace gimbal::sim {
 
 using check::Command;
 
-// A client port. Whichever incarnation is running answers there.
+// A port, and the shard that takes the connection. Whichever incarnation is running answers there.
 struct Address {
   ServerNumber server = 0;
   uint16_t shard = 0;
+  PortOffset port = kPrimaryPort;
 
   static Address Of(NodeId node) { return {NumberOf(node), node.shard}; }
+  static Address Of(const ClientAddress& told);
   check::EndpointId AsEndpoint() const {
     return check::EndpointId{server} * kPortsPerServer + shard;
   }
@@ -36,6 +38,8 @@ class Client {
  public:
   Client(World& world, Cluster& cluster) : cluster_(cluster), host_(world.network.AddHost()) {}
 
+  Client(Cluster& cluster, Host host) : cluster_(cluster), host_(host) {}
+
   Host host() const { return host_; }
 
   // The connection on which Call() pipelines its requests. Null if nothing listens there.
@@ -49,9 +53,10 @@ class Client {
   bool CallAlone(Address to, bool read_only, std::span<const std::string> arguments,
                  Connection::Done done);
 
- private:
+  // A new connection. Null if nothing listens there.
   std::shared_ptr<Connection> Connect(Address to, bool read_only);
 
+ private:
   Cluster& cluster_;
   const Host host_;
   std::map<std::pair<Address, bool>, std::shared_ptr<Connection>> connections_;

@@ -12,15 +12,16 @@ constexpr Duration kRetransmission = 100ms;
 
 }  // namespace
 
-std::shared_ptr<Connection> Connection::Open(Host client, ShardLoop& loop) {
-  auto connection = std::make_shared<Connection>(client, loop);
+std::shared_ptr<Connection> Connection::Open(Host client, ShardLoop& loop, PortOffset port) {
+  auto connection = std::make_shared<Connection>(client, loop, port);
   loop.Accept(connection);
   return connection;
 }
 
-Connection::Connection(Host client, ShardLoop& loop)
+Connection::Connection(Host client, ShardLoop& loop, PortOffset port)
     : world_(loop.process().world()),
       loop_(loop),
+      port_(port),
       requests_{client, loop.process().host(), &Connection::OnRequestBytes},
       replies_{loop.process().host(), client, &Connection::OnReplyBytes} {}
 
@@ -44,6 +45,7 @@ void Connection::Break() {
     });
   });
   for (Done& done : std::exchange(waiting_, {})) done(std::nullopt);
+  if (on_bytes_) on_bytes_(std::nullopt);
 }
 
 void Connection::Send(Stream& stream, std::string_view bytes) {
@@ -77,7 +79,7 @@ void Connection::OnRequestBytes() {
 
 void Connection::RunRequests() {
   if (closed_at_server_) return;
-  if (!session_) session_ = loop_.shard().Connect(*this);
+  if (!session_) session_ = loop_.shard().Connect(*this, port_);
   requests_.arrived.erase(0, session_->Receive(requests_.arrived));
   stalled_ = !session_->Ready();
   loop_.WantFlush();
@@ -87,6 +89,7 @@ bool Connection::Flush() {
   if (!session_) return !closed_at_server_;
   if (!output_.empty()) Send(replies_, output_);
   output_.clear();
+  session_->NoteOutputTaken();
   if (session_->Finished()) {
     session_.reset();
     closed_at_server_ = true;
@@ -111,6 +114,7 @@ void Connection::BreakSoon() {
 }
 
 void Connection::OnReplyBytes() {
+  if (on_bytes_) return on_bytes_(std::exchange(replies_.arrived, {}));
   RespValue value;
   while (!broken_ && !replies_.arrived.empty()) {
     const RespRead read = ReadResp(replies_.arrived, value);

@@ -26,8 +26,9 @@ class Connection : public Socket,
   static constexpr Duration kPatience = 2200ms;
 
   // The server must be alive.
-  static std::shared_ptr<Connection> Open(Host client, ShardLoop& loop);
-  Connection(Host client, ShardLoop& loop);
+  static std::shared_ptr<Connection> Open(Host client, ShardLoop& loop,
+                                          PortOffset port = kPrimaryPort);
+  Connection(Host client, ShardLoop& loop, PortOffset port);
 
   bool broken() const { return broken_; }
   uint32_t number() const { return number_; }
@@ -36,6 +37,10 @@ class Connection : public Socket,
   void Call(std::span<const std::string> arguments, Done done);
   // From the client's end. Requests that are on their way may still run.
   void Break();
+
+  // In place of Call(), for a client that reads the bytes itself. Nothing stands for the end.
+  void Listen(Done on_bytes) { on_bytes_ = std::move(on_bytes); }
+  void Write(std::string_view bytes) { Send(requests_, bytes); }
 
  private:
   // One direction.
@@ -67,6 +72,7 @@ class Connection : public Socket,
 
   World& world_;
   ShardLoop& loop_;
+  const PortOffset port_;
   const uint32_t number_ = ++world_.connections_opened;
   Stream requests_;
   Stream replies_;
@@ -75,6 +81,7 @@ class Connection : public Socket,
   bool stalled_ = false;
   bool closed_at_server_ = false;
   std::deque<Done> waiting_;
+  Done on_bytes_;
   uint64_t calls_ = 0;
   bool broken_ = false;
 };

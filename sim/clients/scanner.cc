@@ -4,133 +4,130 @@
 #include <utility>
 
 #include "client/resp_reader.h"
+#include "sim/clients/primaries.h"
 #include "sim/world/describe.h"
 #include "sim/world/failure.h"
 
 namespace gimbal::sim {
 namespace {
 
-// A scan visits thousands of slots, which is dear beside the rest of a run.
-constexpr int kRunningMax = 2;
-
-// Whether the node is the owner, or calls itself the primary because the owner is down.
-bool IsPrimary(NodeId node, const Tablet& tablet, const ClusterMap& map) {
-  if (node == tablet.Owner()) return true;
-  for (const NodeId member : tablet.members) {
-    if (map.IsLive(member.server)) return member == node;
-  }
-  return true;
-}
-
-bool HasLostASlot(NodeId node, const ClusterMap& before, const ClusterMap& after) {
-  return std::ranges::any_of(before.tablets(), [&](const Tablet& old) {
-    const auto is_kept = [&](const Tablet& tablet) { return IsPrimary(node, tablet, after); };
-    return IsPrimary(node, old, before) &&
-           !std::ranges::all_of(after.Overlapping(old.slots), is_kept);
-  });
-}
+// A scan visits every slot, which is dear beside the rest of a run.
+constexpr int kScansRunningMax = 2;
+constexpr Duration kScanRetryDelay = 100ms;
 
 }  // namespace
 
-Scanner::Scanner(World& world, Cluster& cluster, std::vector<std::string> keys)
+Scanner::Scanner(World& world, Cluster& cluster, std::function<bool()> has_had_a_fault,
+                 std::vector<std::string> keys)
     : world_(world),
       cluster_(cluster),
+      has_had_a_fault_(std::move(has_had_a_fault)),
       client_(world, cluster),
-      keys_(std::move(keys)),
-      map_(cluster.SharedMap()) {
-  for (const Tablet& tablet : map_->tablets()) losses_[tablet.Owner()].latest = 0;
-}
-
-void Scanner::OnNewMap() {
-  const std::shared_ptr<const ClusterMap> before = std::exchange(map_, cluster_.SharedMap());
-  for (const auto& [id, server] : before->servers()) {
-    for (NodeId node{id, 0}; node.shard < server.shards; ++node.shard) {
-      if (HasLostASlot(node, *before, *map_)) losses_[node].latest = map_->version();
-    }
-  }
-}
+      keys_(std::move(keys)) {}
 
 void Scanner::ScanSoon(Duration delay) {
   world_.scheduler.After(delay, [this] { Begin(); });
 }
 
+Address Scanner::AnyAddress() {
+  return {static_cast<ServerNumber>(world_.random.Below(cluster_.shape().servers))};
+}
+
 void Scanner::Begin() {
-  if (running_ == kRunningMax) return;
+  if (running_ == kScansRunningMax) return;
   ++running_;
-  const NodeId node = cluster_.TabletOf(SlotOfKey(world_.random.Pick(keys_))).Owner();
-  const std::string count = world_.random.OneOf({"3", "30", "1000"});
-  const auto scan = std::make_shared<Scan>(Scan{node, count, OwnedBy(node)});
-  const ServerProcess& server = cluster_.server(NumberOf(node));
-  if (server.alive() && server.info().id == node.server) {
-    scan->map_version = cluster_.ShardOf(node).map().version();
+  const auto scan = std::make_shared<Scan>(Scan{.by_slot = world_.random.Chance(0.2),
+                                                .count = world_.random.OneOf({"3", "30", "1000"})});
+  LoadPrimaries(world_, client_, AnyAddress(), [this, scan](std::vector<Address> primaries) {
+    if (primaries.empty()) {
+      --running_;
+      return;
+    }
+    if (scan->by_slot) primaries.resize(1);
+    scan->primaries = std::move(primaries);
+    AskLater(scan, world_.random.OneOf<Duration>({0ms, 0ms, 5ms, 300ms}));
+  });
+}
+
+void Scanner::AskLater(const std::shared_ptr<Scan>& scan, Duration delay) {
+  world_.scheduler.After(delay, [this, scan] { Ask(scan); });
+}
+
+void Scanner::Ask(const std::shared_ptr<Scan>& scan) {
+  Address& address = scan->primaries.back();
+  address.shard = world_.random.Below(cluster_.shape().shards);
+  if (scan->cursor == "0" && !scan->by_slot) scan->owed = OwnedAt(address);
+  const Command command{scan->by_slot ? "CLUSTERSCAN" : "SCAN",
+                        scan->cursor,
+                        "COUNT",
+                        scan->count,
+                        "MATCH",
+                        "*scanned*"};
+  const auto done = [this, scan](auto reply) { OnReply(scan, reply.value_or("")); };
+  if (!client_.CallAlone(address, false, command, done)) OnReply(scan, "");
+}
+
+bool Scanner::IsADelay(const Scan& scan, std::string_view reply) const {
+  if (!has_had_a_fault_()) return false;
+  if (reply.empty() || reply.starts_with("-CLUSTERDOWN") ||
+      reply.starts_with("-TRYAGAIN 50 this node has no map")) {
+    return true;
   }
-  GoOn(scan, "0");
-}
-
-bool Scanner::IsExcused(const Scan& scan, std::string_view error) {
-  const bool has_no_map = error.starts_with("-TRYAGAIN 50 this node has no map");
-  // Another process has answered, which started without slots.
-  const bool is_replaced = cluster_.server(NumberOf(scan.node)).info().id != scan.node.server;
-  if (error.starts_with("-TRYAGAIN 50 an earlier process")) return is_replaced;
-  if (!has_no_map && !error.starts_with("-ERR slots have left")) return false;
-  if (is_replaced) return true;
-  if (has_no_map) return scan.map_version == 0 && !scan.has_begun;
-  Losses& losses = losses_[scan.node];
-  if (losses.latest > scan.map_version) return true;
-  return !scan.has_begun && losses.latest > std::exchange(losses.reported, scan.map_version);
-}
-
-void Scanner::GoOn(const std::shared_ptr<Scan>& scan, const std::string& cursor) {
-  const Command command{"SCAN", cursor, "COUNT", scan->count};
-  auto done = [this, scan](auto reply) { OnReply(scan, reply.value_or("")); };
-  if (!client_.CallAlone(Address::Of(scan->node), false, command, done)) --running_;
+  return scan.by_slot
+             ? reply.starts_with("-TRYAGAIN")
+             : scan.cursor == "0" && reply.starts_with("-TRYAGAIN 50 this node cannot learn");
 }
 
 void Scanner::OnReply(const std::shared_ptr<Scan>& scan, std::string_view reply) {
-  if (reply.empty() || reply.starts_with("-CLUSTERDOWN") || IsExcused(*scan, reply)) {
-    --running_;
-    return;
+  if (const std::optional<Address> owner = RedirectIn(reply); owner && scan->by_slot) {
+    scan->primaries = {*owner};
+    return Ask(scan);
   }
-  if (!std::exchange(scan->has_begun, true)) {
-    // It may have lost some before the first request came.
-    const std::map<Slot, Epoch> now = OwnedBy(scan->node);
-    for (const auto& [slot, epoch] : scan->owned) {
-      if (now.contains(slot) && now.at(slot) == epoch) scan->owed.insert(slot);
-    }
+  if (IsADelay(*scan, reply)) {
+    if (scan->by_slot) scan->primaries = {AnyAddress()};
+    return AskLater(scan, kScanRetryDelay);
   }
   RespValue page;
   ReadResp(reply, page);
-  Expect(page.elements.size() == 2, "SCAN answered {}", Describe(reply));
+  Expect(page.elements.size() == 2, "a scan was answered {}", Describe(reply));
+  if (scan->cursor == "0") {
+    const std::map<Slot, Epoch> now = OwnedAt(scan->primaries.back());
+    std::erase_if(scan->owed, [&](const auto& entry) {
+      return !now.contains(entry.first) || now.at(entry.first) != entry.second;
+    });
+  }
   for (const RespValue& key : page.elements[1].elements) {
-    Expect(scan->listed.emplace(key.text).second, "SCAN listed {} twice", key.text);
+    Expect(scan->listed_here.emplace(key.text).second, "a cursor listed {} twice", key.text);
   }
-  if (const std::string cursor(page.elements[0].text); cursor != "0") return GoOn(scan, cursor);
-  --running_;
-  ExpectNoneMissed(*scan);
+  scan->cursor = page.elements[0].text;
+  scan->cursor == "0" ? EndNode(scan) : Ask(scan);
 }
 
-void Scanner::ExpectNoneMissed(const Scan& scan) {
-  const std::map<Slot, Epoch> still_owned = OwnedBy(scan.node);
+void Scanner::EndNode(const std::shared_ptr<Scan>& scan) {
   for (const std::string& key : keys_) {
-    const auto before = scan.owned.find(SlotOfKey(key));
-    const auto after = still_owned.find(SlotOfKey(key));
-    // With an epoch in between, the slot may have been elsewhere when the scan passed it.
-    const bool throughout = before != scan.owned.end() && after != still_owned.end() &&
-                            after->second <= Next(before->second);
-    const bool is_owed =
-        throughout || (scan.owed.contains(SlotOfKey(key)) && cluster_.IsRunning(scan.node));
-    Expect(!is_owed || scan.listed.contains(key), "SCAN at {} missed {}", Describe(scan.node), key);
+    Expect(!scan->owed.contains(SlotOfKey(key)) || scan->listed_here.contains(key),
+           "SCAN at {} missed {}", NameOf(scan->primaries.back().server), key);
+  }
+  scan->listed.merge(std::exchange(scan->listed_here, {}));
+  scan->primaries.pop_back();
+  if (!scan->primaries.empty()) {
+    return AskLater(scan, world_.random.OneOf<Duration>({0ms, 0ms, 2ms, 50ms}));
+  }
+  --running_;
+  for (const std::string& key : keys_) {
+    Expect(scan->listed.contains(key), "a scan of the whole cluster missed {}", key);
   }
 }
 
-std::map<Slot, Epoch> Scanner::OwnedBy(NodeId node) {
+std::map<Slot, Epoch> Scanner::OwnedAt(Address address) {
   std::map<Slot, Epoch> owned;
+  const NodeId node{cluster_.server(address.server).info().id, address.shard};
   if (!cluster_.IsRunning(node)) return owned;
   const ClusterMap& map = cluster_.ShardOf(node).map();
   for (const std::string& key : keys_) {
     const Slot slot = SlotOfKey(key);
     const Tablet* tablet = map.FindTablet(slot);
-    if (tablet != nullptr && tablet->Owner() == node) owned[slot] = tablet->epoch;
+    if (tablet != nullptr && tablet->Owner().server == node.server) owned[slot] = tablet->epoch;
   }
   return owned;
 }

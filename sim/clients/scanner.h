@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -10,56 +11,54 @@
 
 namespace gimbal::sim {
 
-// Runs SCAN from end to end at the owners of some keys that never change. A scan that ends without
-// an error must list every one of those whose slot the node owned when it began. A node may fail a
-// scan only if it has lost a slot or has been restarted.
+// Scans the cluster for some keys that never change, with SCAN at each primary of a map that it
+// loads first, or with CLUSTERSCAN. As stock clients do, it repeats a request that got no answer,
+// and so may go on at another process.
+//
+// A scan must list every key, and no cursor may list one twice. A node must list the keys of the
+// slots that it owned when its part began. Before the first fault no request may fail; after that a
+// scan may be delayed, but never refused.
 class Scanner {
  public:
   // The keys must exist already.
-  Scanner(World& world, Cluster& cluster, std::vector<std::string> keys);
+  Scanner(World& world, Cluster& cluster, std::function<bool()> has_had_a_fault,
+          std::vector<std::string> keys);
 
-  // To be called whenever the cluster's map has changed.
-  void OnNewMap();
   // After `delay`, unless too many are running then.
   void ScanSoon(Duration delay);
+  bool IsIdle() const { return running_ == 0; }
 
  private:
   struct Scan {
-    NodeId node;
+    bool by_slot = false;
     std::string count;
-    // Of the slots that the node owned at the start.
-    std::map<Slot, Epoch> owned;
-    // Of the node's map at the start; 0 if it had none.
-    MapVersion map_version = 0;
+    // The last is being scanned.
+    std::vector<Address> primaries;
     std::set<std::string, std::less<>> listed;
-    bool has_begun = false;
-    // The slots that it still owned at the first reply.
-    std::set<Slot> owed;
-  };
 
-  struct Losses {
-    // The version of the map in which the node last lost a slot. One that started without slots
-    // counts as having lost some before all else.
-    MapVersion latest = 1;
-    // It has failed a scan for those up to this version, and may not do so again.
-    MapVersion reported = 0;
+    // Of the present cursor's course.
+    std::string cursor = "0";
+    std::set<std::string, std::less<>> listed_here;
+    // The slots that the node owned both before its first request and after the reply.
+    std::map<Slot, Epoch> owed;
   };
 
   void Begin();
-  bool IsExcused(const Scan& scan, std::string_view error);
-  void GoOn(const std::shared_ptr<Scan>& scan, const std::string& cursor);
+  Address AnyAddress();
+  void Ask(const std::shared_ptr<Scan>& scan);
+  void AskLater(const std::shared_ptr<Scan>& scan, Duration delay);
   void OnReply(const std::shared_ptr<Scan>& scan, std::string_view reply);
-  void ExpectNoneMissed(const Scan& scan);
-  // By the node's own map; nothing once it is gone.
-  std::map<Slot, Epoch> OwnedBy(NodeId node);
+  bool IsADelay(const Scan& scan, std::string_view reply) const;
+  void EndNode(const std::shared_ptr<Scan>& scan);
+  // By the map of whichever process is there.
+  std::map<Slot, Epoch> OwnedAt(Address address);
 
   World& world_;
   Cluster& cluster_;
+  const std::function<bool()> has_had_a_fault_;
   Client client_;
   const std::vector<std::string> keys_;
   int running_ = 0;
-  std::shared_ptr<const ClusterMap> map_;
-  std::map<NodeId, Losses> losses_;
 };
 
 }  // namespace gimbal::sim

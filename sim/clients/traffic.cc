@@ -8,12 +8,16 @@ Traffic::Traffic(World& world, Cluster& cluster, const TrafficOptions& options)
     : world_(world), cluster_(cluster), options_(options), workload_(options.workload) {
   for (size_t i = 0; i < options.clients; ++i) {
     users_.push_back({Client(world, cluster), i % 2 == 0 ? 1.0 : 0.05});
+    if (i % 3 != 2) users_.back().thread = i % cluster.shape().shards;
   }
 }
 
 void Traffic::Start() {
   old_maps_.push_back(cluster_.SharedMap());
   for (User& user : users_) user.map = cluster_.SharedMap();
+  for (size_t i = 1; options_.proxies && i < users_.size(); ++i) {
+    users_[i].proxy = ProxyProcess::Start(world_, cluster_, users_[i].client.host());
+  }
   Tick();
 }
 
@@ -30,29 +34,46 @@ void Traffic::Burst(size_t requests, Duration span) {
   }
 }
 
+void Traffic::BeginAnew() {
+  check::WorkloadOptions others = options_.workload;
+  others.prefix += std::to_string(world_.random.Next());
+  workload_.emplace(others);
+  history_.clear();
+  hushed_ = false;
+}
+
 void Traffic::StartReadBack() {
-  workload_.StartReadBack();
+  workload_->StartReadBack();
   reading_back_ = true;
   for (User& user : users_) {
     user.curiosity = 1;
     user.map = cluster_.SharedMap();
+    user.topology.reset();
     user.redirects.clear();
   }
-  Burst(workload_.KeysLeftToReadBack(), 5ms);
+  Burst(workload_->KeysLeftToReadBack(), 5ms);
 }
 
 void Traffic::Issue(User& user) {
   if (hushed_ && !reading_back_) return;
-  std::optional<check::Request> next = workload_.Next(world_.now());
+  std::optional<check::Request> next = workload_->Next(world_.now());
   if (!next) return;
+  if (user.proxy) {
+    ++in_flight_;
+    return user.proxy->Send(
+        *next, [this, &user](const check::Request& sent, std::string_view replies) {
+          Finish(user, workload_->OnReply(sent, ProxyProcess::kEndpoint, replies, world_.now()));
+        });
+  }
   if (options_.since && next->op.once != 0) AddSince(user, *next);
   const auto request = std::make_shared<check::Request>(std::move(*next));
-  const Address to = Route(user, *request);
+  Address to = Route(user, *request);
+  if (user.thread) to.shard = *user.thread;
   const auto replies = std::make_shared<std::string>();
   ++in_flight_;
   const auto connection = user.client.SharedConnection(to, request->any_member);
   if (!connection)
-    return Finish(user, workload_.OnNotSent(*request, to.AsEndpoint(), world_.now()));
+    return Finish(user, workload_->OnNotSent(*request, to.AsEndpoint(), world_.now()));
   request->op.connection = connection->number();
   request->op.position = static_cast<uint32_t>(connection->calls());
   for (const Command& command : request->commands) {
@@ -60,8 +81,9 @@ void Traffic::Issue(User& user) {
     auto done = [=, this, &user](std::optional<std::string_view> reply) {
       *replies += reply.value_or("");
       if (!last) return;
-      if (!reply) return Finish(user, workload_.OnNoReply(*request, to.AsEndpoint(), world_.now()));
-      Finish(user, workload_.OnReply(*request, to.AsEndpoint(), *replies, world_.now()));
+      if (!reply)
+        return Finish(user, workload_->OnNoReply(*request, to.AsEndpoint(), world_.now()));
+      Finish(user, workload_->OnReply(*request, to.AsEndpoint(), *replies, world_.now()));
       if (reply->starts_with('-')) OnError(user, request->op.slot, to, *reply);
     };
     connection->Call(command, std::move(done));
@@ -89,10 +111,17 @@ void Traffic::OnError(User& user, Slot slot, Address from, std::string_view erro
   if (world_.random.Chance(0.8)) world_.scheduler.After(0ns, [this, &user] { Issue(user); });
 }
 
-Address Traffic::Route(const User& user, const check::Request& request) {
+Address Traffic::Route(User& user, const check::Request& request) {
   const bool forgetful = !reading_back_ && world_.random.Chance(0.05);
   const ClusterMap& map = forgetful ? *world_.random.Pick(old_maps_) : *user.map;
   const Tablet& tablet = *map.FindTablet(request.op.slot);
+  if (request.any_member && !reading_back_ && world_.random.Chance(0.25)) {
+    // As a stock client does.
+    if (!user.topology)
+      user.topology = std::make_unique<Topology>(*user.map, cluster_.server(0).info());
+    const auto& replicas = user.topology->GroupOf(request.op.slot).replicas;
+    if (!replicas.empty()) return Address::Of(world_.random.Pick(replicas).address);
+  }
   if (request.any_member) return Address::Of(world_.random.Pick(tablet.members));
   const auto redirect = user.redirects.find(request.op.slot);
   return forgetful || redirect == user.redirects.end() ? Address::Of(tablet.Owner())
@@ -107,6 +136,7 @@ void Traffic::Finish(User& user, const check::Operation& op) {
   }
   if (op.Answered() || !world_.random.Chance(user.curiosity)) return;
   user.map = cluster_.SharedMap();
+  user.topology.reset();
   user.redirects.clear();
   if (old_maps_.back() != user.map) old_maps_.push_back(user.map);
 }

@@ -105,12 +105,14 @@ void Cluster::StartCoordinator(uint16_t index) {
 }
 
 void Cluster::OnMap(const ClusterMap& map) {
-  const bool rebuilt = map.cluster() != map_->cluster() && !map.tablets().empty();
+  const bool rebuilt =
+      (awaits_rebuild_ || map.cluster() != map_->cluster()) && !map.tablets().empty();
   const bool newer =
       map.version() > map_->version() && (map.cluster() == map_->cluster() || map_->version() == 0);
   if (!observes_maps || (!newer && !rebuilt)) return;
   if (world_.trace.Shows(Verbosity::kEvents)) NarrateChanges(map);
   map_ = std::make_shared<ClusterMap>(map);
+  awaits_rebuild_ = false;
   if (on_new_map) on_new_map();
 }
 

@@ -68,6 +68,12 @@ class Cluster {
   // False while etcd holds an old map, whose successors are not the truth.
   bool observes_maps = true;
 
+  // No coordinator may be running. A map that is made anew may have a lower version than the last.
+  void EmptyEtcd() {
+    etcd_->values.clear();
+    awaits_rebuild_ = true;
+  }
+
   bool IsRunning(NodeId node) const;
   // Every tablet has three complete copies on running servers, and nothing more is planned for it.
   bool IsSettled() const;
@@ -94,6 +100,7 @@ class Cluster {
   std::vector<ServerProcess*> servers_;
   std::vector<CoordinatorProcess*> coordinators_;
   std::vector<std::unique_ptr<Process>> every_process_;
+  bool awaits_rebuild_ = false;
   std::shared_ptr<const ClusterMap> map_ = std::make_shared<ClusterMap>();
 };
 

@@ -6,8 +6,7 @@ namespace gimbal::sim {
 namespace {
 
 // Small, so that a short run sweeps and removes files.
-constexpr DiskLimits kDiskLimits{
-    .block_bytes = 8 * 1024, .slack_bytes = 64 * 1024, .closing_bytes = 256};
+constexpr DiskLimits kDiskLimits{.block_bytes = 8 * 1024, .slack_bytes = 64 * 1024};
 constexpr size_t kFileBytes = 32 * 1024;
 
 }  // namespace
@@ -15,6 +14,7 @@ constexpr size_t kFileBytes = 32 * 1024;
 ShardLoop::ShardLoop(Process& process, const ShardOptions& options, MemoryPool& pool,
                      FakeFolder* folder, size_t backlog_bytes)
     : Loop(process, {options.server.id, options.index}), folder_(folder) {
+  options.group->inbox(options.index).Open([this] { Post([] {}); });
   if (folder == nullptr) {
     shard_ = std::make_unique<Shard>(options, process, *this, pool);
     return;
@@ -42,17 +42,20 @@ void ShardLoop::OnMessage(NodeId from, const Message& message) { shard_->OnMessa
 // The process's clock stands still during a turn, so the scheduler is told that the input took the
 // time before it. A simulated shard wakes at no cost, and so has no reason to poll.
 Instant ShardLoop::EndTurn() {
+  shard_->inbox().EndSleep();
   shard_->RunQueuedRequests();
   const std::optional<Duration> took = input_time();
   shard_->FinishTurn(took ? std::optional(process().Now() - *took) : std::nullopt, [this] {
     if (!std::exchange(flush_wanted_, false)) return;
     std::erase_if(sockets_, [](const auto& socket) { return !socket->Flush(); });
   });
-  return shard_->scheduler().StaysAwake() ? process().Now() : shard_->NextDeadline();
+  const bool stays_awake = shard_->scheduler().StaysAwake() || !shard_->inbox().BeginSleep();
+  return stays_awake ? process().Now() : shard_->NextDeadline();
 }
 
 void ShardLoop::OnCrash() {
   for (const auto& socket : std::exchange(sockets_, {})) socket->OnServerCrash();
+  if (shard_ != nullptr) shard_->inbox().Close();
   shard_.reset();
 }
 
@@ -61,6 +64,7 @@ ServerProcess::ServerProcess(World& world, Host host, ShardOptions options, Disk
     : Process(world, host, options.server.name),
       info_(options.server),
       pool_(info_.memory_budget, MemoryPool::Backing::kHeap) {
+  options.group = std::make_shared<ShardGroup>(info_.shards);
   for (options.index = 0; options.index < info_.shards; ++options.index) {
     FakeFolder* folder = disk.empty() ? nullptr : &disk[options.index];
     loops_.push_back(std::make_unique<ShardLoop>(*this, options, pool_, folder, backlog_bytes));

@@ -7,15 +7,16 @@
  *
  * Each epoch's owner orders one write, named by the epoch; a set of writes or of servers is a bit
  * mask. Promises are followed for one reader in one epoch, chosen at the start. One runs out at any
- * moment, for its giver no sooner than for its holder. Filling is left out: a commit point stands
- * for the writes before it.
+ * moment, for its giver no sooner than for its holder, as it also does when the holder is proven
+ * dead. Filling is left out: a commit point stands for the writes before it.
  *
  * -DFIRST=WAY -DTHEN=WAY checks a move that takes one way and then another, or is cancelled. A move's
  * last step has the members of OWNERSHIP_FIRST.
  *
- * -DLOSS checks an accepted loss: epoch 2 goes on without epoch 1, whose members may come back at
- * any time, and epoch 3 is a move or a failover. Nothing is promised of what epoch 1 does. It stands
- * for `gimbal recover` too: a server that restarts is a new one, and its disk answers no seal.
+ * -DLOSS checks a recovery. The coordinator may freeze and survey a backup of epoch 1, and
+ * records a cut with or without that epoch's write. Epoch 2 goes on from the cut, and epoch 3 is a
+ * move or a failover. The other members of epoch 1 may go on, and come back at any time; nothing is
+ * promised of what they do. It stands for `gimbal recover` too: a disk is a member that is sealed.
  *
  * -DBUG=... switches one rule off; check.sh demands that each is caught.
  */
@@ -37,7 +38,8 @@
 #define WAIT_NOT_PASSED_ON 10
 #define COMMIT_WITHOUT_ALL 11
 #define LOSS_COVERS_LATER_EPOCHS 12
-#define LOST_COPY_CARRIES_ON 13
+#define VOID_COPY_CARRIES_ON 13
+#define SERVES_BEFORE_THE_CUT 14
 #ifndef BUG
 #define BUG 0
 #endif
@@ -55,6 +57,8 @@
 /* The map. */
 byte members[EPOCHS + 1];
 byte owner[EPOCHS + 1];
+byte cut;                /* What the survey has found, until it `is_cut`. */
+bit is_cut;
 
 /* Each server. */
 byte fence[SERVERS];     /* It serves no epoch before this one. */
@@ -83,7 +87,9 @@ hidden byte k, found;
   applied[n] = applied[n] | (writes); pending[n] = pending[n] & ~applied[n]
 
 inline Install(n, e) {
-  applied[n] = (IS_LOST(installed[n]) && BUG != LOST_COPY_CARRIES_ON -> 0 : applied[n]);
+  /* A copy that has gone past the cut is void; any other is carried on. */
+  applied[n] =
+    (IS_LOST(installed[n]) && (applied[n] & ~cut) && BUG != VOID_COPY_CARRIES_ON -> 0 : applied[n]);
   /* Nothing that it has applied is missing from the chosen log. */
   assert((applied[n] & ~(tail[e].commit | tail[e].entries)) == 0);
   installed[n] = e;
@@ -141,11 +147,13 @@ inline Choose(e) {
   fi
 }
 
-/* Starts from an empty log, if no epoch since the loss can have served. */
-#define MAY_GIVE_UP(e) \
-  (IS_LOST(1) && (e == 2 || HAS(never_served[e], 2) || BUG == LOSS_COVERS_LATER_EPOCHS))
-inline GiveUp(e) {
+/* Starts from the cut, if no epoch since then can have served. */
+#define IS_AT_CUT(e) \
+  (IS_LOST(1) && (is_cut || BUG == SERVES_BEFORE_THE_CUT) && \
+   (e == 2 || HAS(never_served[e], 2) || BUG == LOSS_COVERS_LATER_EPOCHS))
+inline GoOnFromTheCut(e) {
   Forget(e);
+  tail[e].commit = cut;
   chosen = chosen | BIT(e);
   never_served[e] = 0;
   reader_sealed = reader_sealed & ~BIT(e);
@@ -158,6 +166,8 @@ inline Commit(n) {
   Apply(n, pending[n]);
   assert(IS_LOST(e) ||
          (started >> (e + 1) -> applied[n] & ~committed : committed & ~applied[n]) == 0);
+  /* Of what was before a loss, every later epoch has the cut, and no more. */
+  assert(!IS_LOST(1) || IS_LOST(e) || (applied[n] & BIT(1)) == cut);
   committed = committed | (IS_LOST(e) -> 0 : applied[n])
 }
 
@@ -203,7 +213,7 @@ proctype Owner(byte e) {
 end:
   do
   :: d_step { CHOOSING(e) && tail[e].epoch != 0 && fence[owner[e]] <= e -> Choose(e) }
-  :: d_step { CHOOSING(e) && MAY_GIVE_UP(e) && fence[owner[e]] <= e -> GiveUp(e) }
+  :: d_step { CHOOSING(e) && IS_AT_CUT(e) && fence[owner[e]] <= e -> GoOnFromTheCut(e) }
   :: d_step { SERVES(owner[e], e) && !HAS(started, e) && ALL_ACKED(e) &&
               ((waits[owner[e]] & promises) == 0 || BUG == NO_WAIT) ->
        Commit(owner[e]); started = started | BIT(e); Forget(e) }
@@ -214,6 +224,19 @@ end:
        Commit(owner[e]); done = done | BIT(e) }
   od
 }
+
+#ifdef LOSS
+#define Freeze(n) fence[n] = (fence[n] < 2 -> 2 : fence[n])
+/* A pending entry may count for the cut, or not. */
+proctype Survey(byte n) {
+end:
+  do
+  :: d_step { !is_cut && installed[n] == 1 -> Freeze(n); cut = cut | applied[n] }
+  :: d_step { !is_cut && installed[n] == 1 -> Freeze(n); cut = cut | applied[n] | pending[n] }
+  :: d_step { !is_cut -> is_cut = 1; committed = committed | cut }
+  od
+}
+#endif
 
 inline Propose(e, first, second, third) {
   owner[e] = first;
@@ -284,6 +307,9 @@ init {
     chosen = BIT(1);
     started = BIT(1);
     for (n : 0 .. 2) { installed[n] = 1; fence[n] = 1 }
+#ifdef LOSS
+    run Survey(1);
+#endif
     for (e : 1 .. EPOCHS) {
       run Owner(e);
       for (n : 0 .. SERVERS - 1) {

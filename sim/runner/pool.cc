@@ -10,9 +10,11 @@
 #include <csignal>
 #include <cstdio>
 #include <cstring>
+#include <ctime>
 #include <deque>
 
 #include "base/check.h"
+#include "base/marks.h"
 #include "sim/world/failure.h"
 #include "wire/codec.h"
 
@@ -99,9 +101,24 @@ uint64_t WorldSeed(const Trial& trial) {
   return seed;
 }
 
+void Plant(std::string_view bug) {
+#ifdef GIMBAL_PLANTED_BUGS
+  planted_bug = bug;
+#else
+  CHECK(bug.empty());
+#endif
+}
+
 }  // namespace
 
+std::string HowToRepeat(const Trial& trial) {
+  const std::string run = fmt::format("--cases {} --seed {}", trial.what->name, trial.seed);
+  return trial.bug.empty() ? run : fmt::format("--plant {} {}", trial.bug, run);
+}
+
 Result RunTrial(const Trial& trial, Verbosity verbosity) {
+  const std::clock_t began = std::clock();
+  Plant(trial.bug);
   World world(WorldSeed(trial), verbosity);
   Result result;
   try {
@@ -113,6 +130,7 @@ Result RunTrial(const Trial& trial, Verbosity verbosity) {
   result.simulated = world.now().time_since_epoch();
   result.events = world.scheduler.events();
   for (const auto& [mark, count] : world.trace.marks()) result.marks.push_back(mark);
+  result.processor_time = Duration(1s) / CLOCKS_PER_SEC * (std::clock() - began);
   return result;
 }
 

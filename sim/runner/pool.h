@@ -5,6 +5,7 @@
 #include <functional>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/fields.h"
@@ -16,7 +17,12 @@ namespace gimbal::sim {
 struct Trial {
   const Case* what;
   uint64_t seed;
+  // The safety rule that is switched off, if any. Only in the "planted" build.
+  std::string_view bug;
 };
+
+// The flags that run it again.
+std::string HowToRepeat(const Trial& trial);
 
 struct Result {
   // Empty if it passed.
@@ -26,7 +32,12 @@ struct Result {
   Duration simulated{};
   uint64_t events = 0;
   std::vector<std::string> marks;
-  GIMBAL_FIELDS(failure, fingerprint, tally, simulated, events, marks)
+  Duration processor_time{};
+  GIMBAL_FIELDS(failure, fingerprint, tally, simulated, events, marks, processor_time)
+
+  std::string_view headline() const {
+    return std::string_view(failure).substr(0, failure.find('\n'));
+  }
 };
 
 Result RunTrial(const Trial& trial, Verbosity verbosity);

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "sim/world/describe.h"
+#include "store/record/page_key.h"
 
 namespace gimbal::sim {
 namespace {
@@ -125,19 +127,48 @@ bool StaleCopiesAreFreed(Scenario& scenario) {
   return true;
 }
 
-void ExpectPromisesKept(Scenario& scenario, Losses losses) {
+bool HasOrphanedPages(const SlotStore& store) {
+  const std::string records = RecordsIn(store);
+  std::set<std::string> with_heads;
+  std::set<std::string> with_pages;
+  for (std::string_view run = records; const std::optional<Record> record = TakeRecord(run);) {
+    if (const auto id = IdInHead(*record)) with_heads.emplace(id->data(), id->size());
+    if (record->key.space == KeySpace::kPage && !record->IsTombstone()) {
+      with_pages.emplace(record->key.bytes.substr(0, sizeof(CollectionId)));
+    }
+  }
+  return with_heads != with_pages;
+}
+
+// Runs on until every page belongs to a collection that a key holds.
+void ExpectNoOrphanedPages(Scenario& scenario) {
+  const Instant deadline = scenario.world.now() + 10s;
+  for (const Slot slot : kAllSlots.Each()) {
+    const auto is_tidy = [&] {
+      const NodeId owner = scenario.cluster.TabletOf(slot).Owner();
+      const auto& copy = scenario.cluster.ShardOf(owner).tablets().slots()[slot].copy;
+      return copy != nullptr && !HasOrphanedPages(*copy->records);
+    };
+    while (!is_tidy()) {
+      Expect(scenario.world.now() < deadline, "slot {} has pages that no key holds", slot);
+      scenario.RunFor(200ms);
+    }
+  }
+}
+
+}  // namespace
+
+void ExpectPromisesKept(Scenario& scenario, Losses losses, bool ends_with_read_back) {
   const check::Verdict verdict = check::Judge(
       scenario.traffic.history(), {.expiry_slack = 2 * kWallSkewMax + 2ms,
                                    .outages = scenario.faults.outages(),
                                    .cluster_down_allowed = losses == Losses::kBeyondPromise,
-                                   .ends_with_read_back = true});
+                                   .ends_with_read_back = ends_with_read_back});
   if (verdict.Passed()) return;
   const check::Violation& first = verdict.examples.front();
   throw Failure(fmt::format("broken promise: {}\nkey {}\n{}", check::NameOf(first.promise),
                             first.key, first.counterexample));
 }
-
-}  // namespace
 
 void ExpectServiceBy(Scenario& scenario, Instant deadline, Ballast* ballast) {
   constexpr Duration kStretch = 300ms;
@@ -190,6 +221,13 @@ void ExpectWithinBudgets(Scenario& scenario) {
   }
 }
 
+std::string RecordsIn(const SlotStore& store) {
+  std::string records;
+  for (LogCursor cursor{}; !store.Export(cursor, SIZE_MAX / 2, {}, records);) {
+  }
+  return records;
+}
+
 void ExpectNoErrorsYet(Scenario& scenario) {
   using enum check::Outcome;
   for (const check::Operation& op : scenario.traffic.history()) {
@@ -217,6 +255,8 @@ Tally Conclude(Scenario& scenario, Losses losses) {
     CoordinatorProcess* active = scenario.cluster.ActiveCoordinator();
     return active != nullptr && scenario.cluster.IsSettled() && active->admin()->Status().healthy;
   });
+  // Until the pages of deleted collections are gone, the owner goes on changing its copy.
+  if (scenario.HasReached("collection.moved_into_pages")) ExpectNoOrphanedPages(scenario);
   ExpectEqualCopies(scenario);
   scenario.Await("donors to free their copies", [&] { return StaleCopiesAreFreed(scenario); });
   return scenario.tally();

@@ -22,6 +22,9 @@ void ExpectNoFlapping(Scenario& scenario, Ballast* ballast = nullptr);
 
 void ExpectWithinBudgets(Scenario& scenario);
 
+// Of every kind, with the tombstones that it keeps.
+std::string RecordsIn(const SlotStore& store);
+
 // So far clients have seen nothing but answers and redirects.
 void ExpectNoErrorsYet(Scenario& scenario);
 
@@ -29,6 +32,9 @@ void ExpectMark(const Scenario& scenario, std::string_view mark);
 
 // Whether the run cut off so many copies at once that CLUSTERDOWN was a right answer.
 enum class Losses : uint8_t { kTolerable, kBeyondPromise };
+
+// Judges the workload's history so far.
+void ExpectPromisesKept(Scenario& scenario, Losses losses, bool ends_with_read_back = true);
 
 // Ends every fault and reads every key back. Then the history must keep every promise, the cluster
 // must be healthy, each tablet's copies must be identical, and no other copy may be left.

@@ -8,6 +8,9 @@
 
 namespace gimbal::sim {
 
+// How far behind a sound disk may be.
+inline constexpr Duration kDiskLag = 1s;
+
 // A cluster with disks, and a few keys whose whole past is known. The checker's workload cannot be
 // used across a loss of power, which may take acknowledged writes.
 class DiskScenario : public Scenario {

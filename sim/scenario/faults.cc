@@ -23,6 +23,20 @@ void Faults::Crash(Process& process) {
   for (FakeFolder& folder : cluster_.disk(process.host())) folder.LosePower(world_.random);
 }
 
+void Faults::CrashBeforeAWitness(ServerProcess& server) {
+  static struct Deaf final : Receiver {
+    void Receive(NodeId /*from*/, std::string /*bytes*/) override {}
+  } deaf;
+  const bool was_alive = server.alive();
+  Crash(server);
+  if (!was_alive) return;
+  const NodeId witness{server.info().id, server.info().shards};
+  world_.network.Attach(witness, server.host(), deaf);
+  for (size_t number = 0; number < cluster_.shape().coordinators; ++number) {
+    world_.network.Send(witness, NodeId::Coordinator(number), DeathNotice{witness.server});
+  }
+}
+
 void Faults::Stop(ServerProcess& server) {
   ++count_;
   NoteOutage(server.host());
@@ -89,6 +103,11 @@ void Faults::Pause(Process& process) {
   ++count_;
   NoteOutage(process.host());
   process.Pause();
+}
+
+void Faults::Freeze(Process& process, Process::Counter counter) {
+  process.Freeze(counter);
+  Pause(process);
 }
 
 void Faults::CrashEtcdLeader() {

@@ -17,6 +17,8 @@ class Faults {
   Faults(World& world, Cluster& cluster) : world_(world), cluster_(cluster) {}
 
   void Crash(Process& process);
+  // Its witness outlives it, and tells the coordinators.
+  void CrashBeforeAWitness(ServerProcess& server);
   void Stop(ServerProcess& server);
   // Sends SIGTERM. The server exits when it chooses, and fails the run if that loses a needed copy.
   void Terminate(ServerProcess& server);
@@ -25,6 +27,7 @@ class Faults {
   void CrashEveryServer();
   void CrashEveryCoordinator();
   void Pause(Process& process);
+  void Freeze(Process& process, Process::Counter counter);
   void CrashEtcdLeader();
   // The direction is as seen from `host`.
   void Cut(Host host, Host other, Direction direction = Direction::kBoth);

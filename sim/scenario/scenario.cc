@@ -2,6 +2,7 @@
 
 #include "sim/scenario/outage_watch.h"
 #include "sim/world/describe.h"
+#include "transfer/salvage.h"
 
 namespace gimbal::sim {
 
@@ -81,7 +82,7 @@ absl::Status Scenario::Insist(const std::function<void(Admin&, Admin::Done)>& or
 void Scenario::StartMove(Admin& admin, const MoveRequest& request, Admin::Done done) {
   world.trace.Note("move {} to {}{}, {}", Describe(request.slots), request.to,
                    request.new_backups ? " with new backups" : "", NameOf(request.way));
-  admin.StartMove(request, [this, done = std::move(done)](const absl::StatusOr<MoveId>& id) {
+  admin.StartMove(request, [this, done = std::move(done)](const absl::StatusOr<OperationId>& id) {
     if (id.ok()) {
       ++moves_;
       last_move_ = *id;
@@ -113,6 +114,10 @@ void Scenario::OrderWay(Way way) {
   });
 }
 
+void Scenario::OrderWaves(std::optional<uint32_t> waves) {
+  Order([this, waves](Admin& admin) { admin.AllowWaves(last_move_, waves, [](auto) {}); });
+}
+
 void Scenario::OrderCancel() {
   Order([this](Admin& admin) {
     world.trace.Note("the last move is cancelled");
@@ -120,10 +125,10 @@ void Scenario::OrderCancel() {
   });
 }
 
-MoveStatus Scenario::LastMove() {
-  const auto move = std::make_shared<MoveStatus>();
+OperationStatus Scenario::LastMove() {
+  const auto move = std::make_shared<OperationStatus>();
   const absl::Status status = Insist([this, move](Admin& admin, Admin::Done done) {
-    const absl::StatusOr<MoveStatus> progress = admin.MoveProgress(last_move_);
+    const absl::StatusOr<OperationStatus> progress = admin.MoveProgress(last_move_);
     if (progress.ok()) *move = *progress;
     done(progress.status());
   });
@@ -131,18 +136,66 @@ MoveStatus Scenario::LastMove() {
   return *move;
 }
 
-void Scenario::Recover() {
-  const absl::Status status = Insist([](Admin& admin, Admin::Done done) {
-    admin.Recover([done](const auto& ranges) { done(ranges.status()); });
+absl::StatusOr<RecoveryPlan> Scenario::TryRecovery(const RecoveryRequest& request) {
+  const auto plan = std::make_shared<RecoveryPlan>();
+  const absl::Status status = Insist([plan, request](Admin& admin, Admin::Done done) {
+    admin.Recover(request, [plan, done](const absl::StatusOr<RecoveryPlan>& answer) {
+      if (answer.ok()) *plan = *answer;
+      done(answer.status());
+    });
   });
+  if (!status.ok()) return status;
+  return *plan;
+}
+
+void Scenario::Recover() {
+  const absl::Status status = TryRecovery().status();
   Expect(status.ok(), "the recovery was refused: {}", status.ToString());
 }
 
-void Scenario::AcceptLoss() {
-  const absl::Status status = Insist([](Admin& admin, Admin::Done done) {
-    admin.AcceptLoss(kAllSlots, [done](const auto& ranges) { done(ranges.status()); });
+RecoveryPlan Scenario::AcceptLoss() {
+  const absl::StatusOr<RecoveryPlan> plan = TryAcceptLoss();
+  Expect(plan.ok(), "the loss was not accepted: {}", plan.status().ToString());
+  return *plan;
+}
+
+absl::StatusOr<RecoveryPlan> Scenario::TryAcceptLoss() {
+  salvage_.clear();
+  absl::StatusOr<RecoveryPlan> plan = RecoveryPlan{};
+  Await("the fragments to be at rest", [&] {
+    plan = TryRecovery({.accept_loss = true, .salvaged = plan->fragments});
+    if (!plan.ok() || plan->is_recorded) return true;
+    if (!SaveFragments(*plan).ok()) plan->fragments = 0;
+    return false;
   });
-  Expect(status.ok(), "the loss was not accepted: {}", status.ToString());
+  return plan;
+}
+
+absl::Status Scenario::SaveFragments(const RecoveryPlan& plan) {
+  const auto endpoints = [](const Nodes& nodes) {
+    std::vector<Endpoint> all;
+    for (const NodeId node : nodes) all.push_back({std::to_string(NumberOf(node)), node.shard});
+    return all;
+  };
+  std::vector<transfer::Fragments> all;
+  for (const Cut& cut : plan.cuts) {
+    if (cut.fragments.empty()) continue;
+    all.push_back({cut.slots, cut.version, endpoints(cut.fragments), endpoints(cut.sources)});
+  }
+  std::string bytes;
+  RespValue reply;
+  const auto ask = [&](const Endpoint& shard, std::span<const std::string> command) {
+    const Address to{static_cast<ServerNumber>(std::stoul(shard.host)), shard.port};
+    bytes = Await(console.Send(to, {command.begin(), command.end()}));
+    reply = {};
+    ReadResp(bytes, reply);
+    return absl::StatusOr<const RespValue*>(&reply);
+  };
+  const auto save = [&](std::string_view run) {
+    salvage_ += run;
+    return absl::OkStatus();
+  };
+  return transfer::GatherFragments(all, ask, save).status();
 }
 
 void Scenario::StopEveryServer() {

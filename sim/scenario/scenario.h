@@ -46,13 +46,18 @@ class Scenario {
   // These are for the move that began last. They do not wait, and may come to nothing.
   void OrderWay(Way way);
   void OrderCancel();
+  void OrderWaves(std::optional<uint32_t> waves);
   // Waits for a coordinator that can tell.
-  MoveStatus LastMove();
+  OperationStatus LastMove();
 
   // As `gimbal recover`, which must be accepted.
   void Recover();
+  absl::StatusOr<RecoveryPlan> TryRecovery(const RecoveryRequest& request = {});
   // As `gimbal accept-loss` for all slots, which must be accepted.
-  void AcceptLoss();
+  RecoveryPlan AcceptLoss();
+  absl::StatusOr<RecoveryPlan> TryAcceptLoss();
+  // The records that the last of those has saved.
+  const std::string& salvage() const { return salvage_; }
   // Returns when they have all exited.
   void StopEveryServer();
 
@@ -74,8 +79,11 @@ class Scenario {
  private:
   void StartMove(Admin& admin, const MoveRequest& request, Admin::Done done);
 
+  absl::Status SaveFragments(const RecoveryPlan& plan);
+
+  std::string salvage_;
   uint64_t moves_ = 0;
-  MoveId last_move_{};
+  OperationId last_move_{};
   Duration longest_outage_{};
 };
 

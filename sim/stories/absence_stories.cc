@@ -61,12 +61,6 @@ TabletStatus StatusOfTheSlot(Story& s) {
   return *std::ranges::find(tablets, s.tablet().slots, &TabletStatus::slots);
 }
 
-absl::Status TryToRecover(Story& s) {
-  return s.Insist([](Admin& admin, Admin::Done done) {
-    admin.Recover([done](const auto& ranges) { done(ranges.status()); });
-  });
-}
-
 // The key is written while the slot is on its way to new members, whom this returns. Then the move
 // is cancelled, and the old members begin new copies beside their old ones.
 Nodes WriteInAMoveThatIsCancelled(Story& s, bool last_disk_hangs = false) {
@@ -105,29 +99,6 @@ void RecoverAwaitsTheDonorsOfACancelledMove(Story& s) {
          "recover said {}", status.ToString());
   Recover(s);
   s.See("GET k", "new");
-}
-
-// Every server reports as one of format 3 does, with one holding for a slot.
-Obstacle ReportInFormat3(Story& s) {
-  return s.Lose<Report>([&s](const Envelope& envelope) {
-    if (!envelope.As<Report>()->lists_copies_apart) return false;
-    Report report = *envelope.As<Report>();
-    report.lists_copies_apart = false;
-    std::vector<Holding> joined;
-    for (const Holding& held : report.disk.holdings) {
-      if (joined.empty() || joined.back().slots != held.slots) joined.push_back(held);
-      joined.back().complete |= held.complete;
-    }
-    report.disk.holdings = std::move(joined);
-    s.Forge(envelope, std::move(report));
-    return true;
-  });
-}
-
-template <void (*kTell)(Story&)>
-void InFormat3(Story& s) {
-  const auto older = ReportInFormat3(s);
-  kTell(s);
 }
 
 // The last of the new members has a disk that hung, if it comes back.
@@ -202,9 +173,8 @@ void OneServerThatIsSlowToBootIsNotCalledHalfOfThem(Story& s) {
   Recover(s);
 }
 
-}  // namespace
-
-// A known issue. As above, but one of the new members comes back, with a disk that had hung.
+// As when the start was not recorded, but one of the new members comes back, with a disk that had
+// hung.
 void AHungDiskDoesNotVouchForAnUnrecordedEpoch(Story& s) {
   SetSlotApart(s);
   auto bulk = StallTheSlot(s);
@@ -236,7 +206,7 @@ void AHungDiskDoesNotVouchForAnUnrecordedEpoch(Story& s) {
   s.See("GET k", "new");
 }
 
-// A known issue. Two new members crash before a move has started, and are replaced. After the power
+// Two new members crash before a move has started, and are replaced. After the power
 // cut a third is back empty, but the other two and the donors have every write.
 void AProposalThatNeverStartedStopsNoRecovery(Story& s) {
   SetSlotApart(s);
@@ -269,15 +239,13 @@ void AProposalThatNeverStartedStopsNoRecovery(Story& s) {
   s.See("GET k", "new");
 }
 
+}  // namespace
+
 std::vector<Script> AbsenceStories() {
   constexpr Shape kDisks{.disks = true};
   return {
       {"recover-awaits-the-donors-of-a-cancelled-move", RecoverAwaitsTheDonorsOfACancelledMove,
        kDisks},
-      {"recover-awaits-the-donors-of-servers-of-format-3",
-       InFormat3<RecoverAwaitsTheDonorsOfACancelledMove>, kDisks},
-      {"disks-of-format-3-lack-a-middle-epoch",
-       InFormat3<TheDisksLackAMiddleEpochWhoseMembersAreAway<3>>, kDisks},
       {"the-disks-lack-a-middle-epoch-whose-members-are-away",
        TheDisksLackAMiddleEpochWhoseMembersAreAway<3>, kDisks},
       {"the-disks-lack-a-middle-epoch-beside-one-that-had-hung",
@@ -287,6 +255,10 @@ std::vector<Script> AbsenceStories() {
        TheDisksLackAnEpochWhoseStartWasNotRecorded, kDisks},
       {"one-server-that-is-slow-to-boot-is-not-called-half-of-them",
        OneServerThatIsSlowToBootIsNotCalledHalfOfThem, kDisks},
+      {"a-hung-disk-does-not-vouch-for-an-unrecorded-epoch",
+       AHungDiskDoesNotVouchForAnUnrecordedEpoch, kDisks},
+      {"a-proposal-that-never-started-stops-no-recovery", AProposalThatNeverStartedStopsNoRecovery,
+       kDisks},
       {"half-of-the-servers-are-given-up", HalfOfTheServersAreGivenUp, kDisks}};
 }
 

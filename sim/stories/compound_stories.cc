@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "client/resp_reader.h"
 #include "sim/stories/stories.h"
 
 namespace gimbal::sim {
@@ -97,92 +96,6 @@ void AScanSeesAnInheritedKeyAboveItsTombstone(Story& s) {
   s.RunFor(10ms);
   Expect(!s.tablet().started, "the entry is not pending any more");
   ExpectTheKeyListed(s, BeginScan(s, s.tablet().Owner()));
-}
-
-constexpr std::string_view kScanFails = "-ERR slots have left this node";
-constexpr std::string_view kFlushFails = "-UNCERTAIN slots have left this node";
-
-// It matches no key, so its first page ends at the first slot that has one.
-Awaited ScanFrom(Story& s, NodeId node, const std::string& cursor = "0") {
-  return s.console.Send(Address::Of(node), {"SCAN", cursor, "MATCH", "none", "COUNT", "1"});
-}
-
-std::string CursorIn(const std::string& page) {
-  RespValue value;
-  ReadResp(page, value);
-  Expect(value.elements.size() == 2, "SCAN answered {}", page);
-  return std::string(value.elements[0].text);
-}
-
-void AScanFailsIfASlotAheadOfItLeaves(Story& s) {
-  s.See("SET k old", "+OK");
-  const NodeId owner = s.tablet().Owner();
-  const std::string cursor = CursorIn(s.Await(ScanFrom(s, owner)));
-  const auto move = [&](SlotRange slots) {
-    s.Move({.slots = slots, .to = NameOf(s.Outsider())});
-    s.AwaitSettled();
-  };
-  move({0, 10});
-  s.See(ScanFrom(s, owner, cursor), "*2");
-  move({Story::kSlot + 200, Story::kSlot + 210});
-  s.See(ScanFrom(s, owner, cursor), kScanFails);
-}
-
-// The slots that move have no part in the workload, which is never flushed.
-void ASlotMovesToANodeThatWasSwept(Story& s) {
-  const NodeId taker = s.cluster.TabletOf(kSlotCount / 2).Owner();
-  const NodeId giver = s.cluster.TabletOf(kAllSlots.last).Owner();
-  const auto move = [&](Slot slot) {
-    s.Move({.slots = {slot, slot}, .to = NameOf(NumberOf(taker))});
-    s.AwaitSettled();
-    return s.cluster.TabletOf(slot).Owner();
-  };
-  Conversation older(s, giver);
-  s.See(older.Say({"PING"}), "+PONG");
-  const NodeId owner = move(kAllSlots.last);
-  s.See(ScanFrom(s, giver), "*2");
-  s.See(s.BeginAt(giver, "FLUSHALL"), "+OK");
-
-  s.See(ScanFrom(s, owner), "*2");
-  s.See(s.BeginAt(owner, "FLUSHALL"), "+OK");
-  Expect(move(kAllSlots.last - 1) == owner, "the slot went to another shard");
-  s.See(ScanFrom(s, giver), kScanFails);
-  s.See(s.BeginAt(giver, "FLUSHALL"), kFlushFails);
-  s.See(older.Say({"FLUSHALL"}), kFlushFails);
-  s.See(ScanFrom(s, giver), "*2");
-  s.See(older.Say({"FLUSHALL"}), "+OK");
-}
-
-void ARestartedNodeFailsASweepThoughItHasSlotsAgain(Story& s) {
-  const ServerNumber server = s.Outsider();
-  s.faults.Crash(s.cluster.server(server));
-  s.AwaitSettled();
-  s.faults.EndAll();
-  s.AwaitSettled();
-  s.Move({.slots = {kAllSlots.last, kAllSlots.last}, .to = NameOf(server)});
-  s.AwaitSettled();
-  const NodeId owner = s.cluster.TabletOf(kAllSlots.last).Owner();
-  s.See(ScanFrom(s, owner), kScanFails);
-  s.See(ScanFrom(s, owner), "*2");
-}
-
-// Until the failover, every map gives the dead process's slots to the new one's address.
-void ANodeRefusesSweepsUntilItsPredecessorIsReplaced(Story& s) {
-  const NodeId dead = s.tablet().Owner();
-  const auto ask = [&](Command command) {
-    return s.Await(s.console.Send(Address::Of(dead), std::move(command)));
-  };
-  s.Crash(dead);
-  s.faults.EndAll();
-  int refusals = 0;
-  while (s.tablet().Owner() == dead) {
-    const std::string reply = ask({"SCAN", "0"});
-    Expect(!reply.starts_with('*'), "a scan passed over the dead process's slots");
-    Expect(!ask({"DBSIZE"}).starts_with(':') || s.tablet().Owner() != dead, "so did a count");
-    refusals += reply.find("earlier process") != std::string::npos;
-    s.RunFor(5ms);
-  }
-  Expect(refusals > 1, "the new process had no map before the failover");
 }
 
 // The number in a reply to SLOTCOUNT.
@@ -304,12 +217,6 @@ std::vector<Script> CompoundStories() {
           {"a-scan-waits-for-a-filling-slot", AScanWaitsForAFillingSlot},
           {"a-scan-sees-an-inherited-key-above-its-tombstone",
            AScanSeesAnInheritedKeyAboveItsTombstone},
-          {"a-scan-fails-if-a-slot-ahead-of-it-leaves", AScanFailsIfASlotAheadOfItLeaves},
-          {"a-restarted-node-fails-a-sweep-though-it-has-slots-again",
-           ARestartedNodeFailsASweepThoughItHasSlotsAgain},
-          {"a-node-refuses-sweeps-until-its-predecessor-is-replaced",
-           ANodeRefusesSweepsUntilItsPredecessorIsReplaced},
-          {"a-slot-moves-to-a-node-that-was-swept", ASlotMovesToANodeThatWasSwept},
           {"a-count-waits-for-a-filling-slot", ACountWaitsForAFillingSlot},
           {"a-count-sees-pending-writes", ACountSeesPendingWrites},
           {"a-flush-of-large-keys-makes-small-entries", AFlushOfLargeKeysMakesSmallEntries},

@@ -225,10 +225,8 @@ void ARebalanceWaitsForCalmAfterARepair(Story& s) {
     return s.cluster.TabletOf(envelope.As<SlotPull>()->asks.front().slot).IsUnderRepair();
   });
   bulk.Lift();
-  s.Await("the moves to end", [&] {
-    return std::ranges::count(s.cluster.map().tablets(), MoveId{}, &Tablet::move) ==
-           std::ssize(s.cluster.map().tablets());
-  });
+  s.Await("the moves to end",
+          [&] { return std::ranges::none_of(s.cluster.map().tablets(), &Tablet::IsMoving); });
   repairs.Lift();
   s.AwaitSettled();
   const auto is_moving = [&] { return !s.cluster.IsSettled(); };

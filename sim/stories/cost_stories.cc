@@ -146,33 +146,6 @@ void NoRequestWaitsBehindBulkData(Story& s) {
   s.world.network.weather.bulk_delay = {};
 }
 
-// The owner's writes become slow just as it begins to send bulk data.
-void ADonorWhoseRequestsSufferSlowsDown(Story& s) {
-  for (int key = 0; key < 200; ++key) {
-    s.See(fmt::format("SET {} {}", key, std::string(80'000, 'x')), "+OK");
-  }
-  const NodeId owner = s.tablet().Owner();
-  auto not_yet = s.Lose<SlotPull>();
-  s.Crash(s.tablet().members.back());
-  s.AwaitEpochAfter(s.tablet().epoch);
-  for (int i = 0; i < 500; ++i) {
-    s.Do("SET busy 1");
-    s.RunFor(2ms);
-  }
-  const auto only_the_owner_gives = s.Lose<SlotPull>(To(s.tablet().members[1]));
-  bool is_sending = false;
-  const auto long_fill = s.Hold<SlotChunk>(5ms, [&](const Envelope& envelope) {
-    const Slot slot = envelope.As<SlotChunk>()->parts.back().slot;
-    is_sending |= envelope.from == owner && slot == Story::kSlot;
-    return true;
-  });
-  const auto slow_writes = s.Hold<Ack>(4ms, [&](const Envelope&) { return is_sending; });
-  not_yet.Lift();
-  while (!s.tablet().filling.empty()) s.Do("SET busy 1");
-  s.Saw("flow.cut_the_rate");
-  s.See("GET 0", "$80000");
-}
-
 // Each of the three donors misses one pull. Timeouts that doubled each time would take 350 ms.
 void ALostPullDoesNotSlowTheNextDonor(Story& s) {
   s.traffic.Hush();
@@ -197,8 +170,7 @@ std::vector<Script> CostStories() {
           {"a-donor-that-answers-is-not-avoided", ADonorThatAnswersIsNotAvoided},
           {"a-move-reads-only-its-own-slots", AMoveReadsOnlyItsOwnSlots},
           {"a-filler-is-told-of-once-records-too", AFillerIsToldOfOnceRecordsToo},
-          {"no-request-waits-behind-bulk-data", NoRequestWaitsBehindBulkData},
-          {"a-donor-whose-requests-suffer-slows-down", ADonorWhoseRequestsSufferSlowsDown}};
+          {"no-request-waits-behind-bulk-data", NoRequestWaitsBehindBulkData}};
 }
 
 }  // namespace gimbal::sim

@@ -25,6 +25,18 @@ void LeaversStayUntilTheirCopiesAreMade(Story& s) {
   s.See("GET k", "precious");
 }
 
+void ALeaverRedirectsAQuietClient(Story& s) {
+  const NodeId leaver = s.tablet().Owner();
+  Client quiet(s.world, s.cluster);
+  s.See(Story::SendOn(quiet, leaver, Story::Parse("SET k v")), "+OK");
+  s.faults.Terminate(s.ServerOf(leaver));
+  s.Await("the handover", [&] { return s.tablet().Owner() != leaver; });
+  s.RunFor(4s);
+  Expect(s.ServerOf(leaver).alive(), "the server left a client that had not heard");
+  s.See(Story::SendOn(quiet, leaver, Story::Parse("GET k")), "-MOVED");
+  AwaitExit(s, s.ServerOf(leaver));
+}
+
 void ThreeLeaversAtOnceCostTheirTabletLittle(Story& s) {
   s.OrderMove({.slots = Story::kSlots, .to = NameOf(s.Outsider()), .way = Way::kCopyFirst});
   for (const NodeId leaver : Nodes(s.tablet().members)) s.faults.Terminate(s.ServerOf(leaver));
@@ -46,7 +58,8 @@ void ALeaverThatIsDownKeepsTheLastCopy(Story& s) {
   s.Await("it to learn that it is down",
           [&] { return !s.cluster.ShardOf(members[0]).map().IsLive(members[0].server); });
   s.faults.Terminate(s.ServerOf(members[0]));
-  s.RunFor(3s);
+  // Longer than it would stay for its clients alone.
+  s.RunFor(8s);
   unheard.Lift();
   unanswered.Lift();
   AwaitExit(s, last);
@@ -233,25 +246,26 @@ void RollingByTheProbeLosesNothing(Story& s) {
   s.See("GET k", "precious");
 }
 
-void AShutdownAwaitsTheEndOfARecovery(Story& s) {
-  s.See("SET k kept", "+OK");
+// The backups' disks lack the last write, and they have pulled nothing.
+void AShutdownInARecoveryNeedsNoOperator(Story& s) {
   LetTheDisksCatchUp(s);
+  for (const NodeId backup : {s.tablet().members[1], s.tablet().members[2]}) {
+    SetHealth(s.cluster.disk(NumberOf(backup)), FakeFolder::Health::kHung);
+  }
+  s.See("SET k kept", "+OK");
+  s.RunFor(1s);
   CrashEveryServer(s);
+  SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
   auto bulk = s.Lose<SlotPull>();
   s.faults.EndAll();
   s.RunFor(kRecoveryBound);
   s.Recover();
-  // At first the disks are still catching up, which is a reason of its own to refuse.
-  for (const Duration wait : {500ms, 4500ms}) {
-    s.RunFor(wait);
-    const absl::Status told =
-        s.Insist([](Admin& admin, auto done) { admin.ShutDown(false, done); });
-    Expect(told.message().find("has not ended") != std::string::npos, "the shutdown said {}",
-           told.ToString());
-  }
-  bulk.Lift();
+  s.RunFor(s.world.random.OneOf<Duration>({0ms, 500ms, 4500ms}));
+  Expect(s.tablet().IsRecovering(), "the recovery has ended");
   ShutDown(s);
+  bulk.Lift();
   s.faults.EndAll();
+  s.AwaitSettled();
   s.See("GET k", "kept");
 }
 
@@ -259,10 +273,11 @@ void AShutdownAwaitsTheEndOfARecovery(Story& s) {
 
 std::vector<Script> DepartureStories() {
   return {
-      {"a-shutdown-awaits-the-end-of-a-recovery",
-       AShutdownAwaitsTheEndOfARecovery,
+      {"a-shutdown-in-a-recovery-needs-no-operator",
+       AShutdownInARecoveryNeedsNoOperator,
        {.disks = true}},
       {"leavers-stay-until-their-copies-are-made", LeaversStayUntilTheirCopiesAreMade},
+      {"a-leaver-redirects-a-quiet-client", ALeaverRedirectsAQuietClient},
       {"a-leaver-that-is-down-keeps-the-last-copy", ALeaverThatIsDownKeepsTheLastCopy},
       {"without-disks-no-server-leaves-a-stopping-cluster",
        WithoutDisksNoServerLeavesAStoppingCluster},

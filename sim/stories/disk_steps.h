@@ -38,6 +38,14 @@ inline void LetTheDisksCatchUp(Story& s) {
   s.RunFor(2s);
 }
 
+inline absl::Status TryToRecover(Story& s) { return s.TryRecovery().status(); }
+
+inline bool HasFragments(const RecoveryPlan& plan, Slot slot) {
+  return std::ranges::any_of(plan.cuts, [&](const Cut& cut) {
+    return cut.slots.Contains(slot) && !cut.fragments.empty();
+  });
+}
+
 inline void Recover(Story& s) {
   s.faults.EndAll();
   s.RunFor(kRecoveryBound);
@@ -45,16 +53,5 @@ inline void Recover(Story& s) {
   s.Await("a map", [&] { return s.cluster.IsRunning(s.tablet().Owner()); });
   s.AwaitSettled();
 }
-
-// Sets a and b to 1, which is saved, and then to 2, which is on no disk. Then the slot begins to
-// move, a and c are set to 3, and the power is lost.
-struct Gap {
-  Duration move_lasts = 400ms;
-  bool new_backups = false;
-};
-void WriteAcrossAGap(Story& s, Gap gap);
-
-// A known issue, which shares its steps with the stories of losses.
-void ASecondRecoveryEndsAfterManyWrites(Story& s);
 
 }  // namespace gimbal::sim

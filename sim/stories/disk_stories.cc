@@ -63,7 +63,7 @@ size_t CountCompleteCopies(Story& s) {
 }
 
 // Only the disk of member `kBest` has the last write, and no server has room for the slot twice.
-template <size_t kBest, bool kIsDeciderSlow = false>
+template <size_t kBest, bool kIsSlow = false>
 void ARecoveryNeedsNoSlotTwice(Story& s) {
   const std::string value(20'000, 'v');
   const size_t count = kTight.memory_budget * 6 / 10 / value.size();
@@ -88,13 +88,13 @@ void ARecoveryNeedsNoSlotTwice(Story& s) {
   for (const auto& [server, disk] : behind) s.cluster.disk(server) = disk;
   s.faults.EndAll();
   s.RunFor(kRecoveryBound);
-  // So the backups reach the end of the decider's copy while that is still empty.
+  // So the backups reach the end of the owner's copy while that is still empty.
   const Instant slow_until = s.world.now() + 1s;
   const auto slow = s.Lose<SlotChunk>([&](const Envelope& envelope) {
     const auto has_records = [](const SlotPart& part) {
       return part.slot == Story::kSlot && !part.records.empty();
     };
-    return kIsDeciderSlow && s.world.now() < slow_until &&
+    return kIsSlow && s.world.now() < slow_until &&
            std::ranges::any_of(envelope.As<SlotChunk>()->parts, has_records);
   });
   s.Recover();
@@ -102,38 +102,11 @@ void ARecoveryNeedsNoSlotTwice(Story& s) {
   const bool has_one_copy = s.RunUntil([&] { return CountCompleteCopies(s) < 2; }, 5s);
   Expect(!has_one_copy, "both members that were behind gave their copies up at once");
   s.AwaitSettled();
-  s.Saw("disk.made_way_for_a_better_copy");
+  s.Saw("copy.folded_into_an_older_one");
   // A cluster of three would have nobody to replace it with.
   Expect(!s.HasReached("coordinator.replaced_a_full_member"), "a member ran out of memory");
   s.See("GET k", Story::kNil);
   for (size_t i = 0; i < count; ++i) s.See(s.console.Send({"GET", key(i)}), value);
-}
-
-// The backups pull what their disks already have, and neither has room for the slot twice.
-void ARecoveryLeavesEachSlotOnTwoDisks(Story& s) {
-  const std::string value(20'000, 'v');
-  for (size_t i = 0; i < kTight.memory_budget * 6 / 10 / value.size(); ++i) {
-    s.See(s.console.Send({"SET", KeyIn(Story::kSlot, std::to_string(i)), value}), "+OK");
-  }
-  LetTheDisksCatchUp(s);
-  s.RunFor(3s);
-  CrashEveryServer(s);
-  s.faults.EndAll();
-  s.RunFor(kRecoveryBound);
-  s.Recover();
-  s.Await("the recovery to start", [&] { return s.tablet().recovery && s.tablet().started; });
-  const Nodes members = s.tablet().members;
-  const auto has_it_on_disk = [&](NodeId backup) {
-    auto& shard = s.ServerOf(backup).loop(0).shard();
-    const Copy* copy = shard.tablets().slots()[Story::kSlot].copy.get();
-    while (copy != nullptr && !copy->loaded) copy = copy->older.get();
-    return copy != nullptr || shard.disk()->StateOf({Story::kSlot, Story::kSlot}) == OnDisk::kYes;
-  };
-  const bool is_on_one_disk =
-      s.RunUntil([&] { return !has_it_on_disk(members[1]) && !has_it_on_disk(members[2]); }, 5s);
-  Expect(!is_on_one_disk, "neither backup has the slot on its disk");
-  s.AwaitSettled();
-  s.Saw("disk.made_way_for_a_better_copy");
 }
 
 void ARestartLeavesNoFourthMember(Story& s) {
@@ -441,7 +414,6 @@ std::vector<Script> DiskStories() {
       {"a-recovery-from-the-third-disk-needs-no-slot-twice", ARecoveryNeedsNoSlotTwice<2>, kTight},
       {"a-slow-recovery-from-the-second-disk-ends", ARecoveryNeedsNoSlotTwice<1, true>, kTight},
       {"a-slow-recovery-from-the-third-disk-ends", ARecoveryNeedsNoSlotTwice<2, true>, kTight},
-      {"a-recovery-leaves-each-slot-on-two-disks", ARecoveryLeavesEachSlotOnTwoDisks, kTight},
       {"a-restart-leaves-no-fourth-member", ARestartLeavesNoFourthMember},
       {"an-empty-server-finds-its-disk-mended", AnEmptyServerFindsItsDiskMended},
       {"a-damaged-disk-is-no-heir", ADamagedDiskIsNoHeir},

@@ -35,8 +35,9 @@ void DeletionOutlivesTheBulkPull(Story& s) {
   s.See("SET k old", "+OK");
   auto bulk = s.Hold<SlotChunk>(100ms);
   s.MoveTo(s.Outsider());
+  s.Await("a chunk to be on its way", [&] { return bulk.hits() > 0; });
   s.See("DEL k", ":1");
-  Expect(bulk.hits() > 0 && !s.tablet().IsSettled(), "no chunk was on its way");
+  Expect(!s.tablet().IsSettled(), "the chunk came before the deletion");
   bulk.Lift();
   s.AwaitSettled();
   s.See("GET k", Story::kNil);

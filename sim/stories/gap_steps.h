@@ -1,6 +1,6 @@
 #pragma once
 
-// What the stories about gaps and about the names of torn slots have in common.
+// What the stories about gaps and about voids have in common.
 
 #include <algorithm>
 
@@ -18,9 +18,31 @@ inline void SetBoth(Story& s, const char* one, const char* other, const char* va
   s.See(s.console.Send(command), "+OK");
 }
 
-inline bool IsNamedAsTorn(Story& s, Slot slot) {
-  return std::ranges::any_of(s.cluster.ActiveCoordinator()->admin()->Status().torn_slots,
-                             [&](SlotRange slots) { return slots.Contains(slot); });
+// The slot has records above its cut, so it takes `gimbal accept-loss`, which saves those.
+inline void SalvageAndGoOn(Story& s) {
+  s.faults.EndAll();
+  s.RunFor(2 * kRecoveryBound);
+  Expect(!TryToRecover(s).ok(), "recover has given up writes that a server has");
+  Expect(HasFragments(s.AcceptLoss(), Story::kSlot), "writes were given up and not salvaged");
+  s.Await("a map", [&] { return s.cluster.IsRunning(s.tablet().Owner()); });
+  s.RunFor(kRecoveryBound);
+}
+
+inline void SeeState(Story& s, std::string_view a, std::string_view b, std::string_view c) {
+  s.See("GET a", a);
+  s.See("GET b", b);
+  s.See("GET c", c);
+}
+
+// At once, and then at every member.
+inline void SeeSettledState(Story& s, std::string_view a, std::string_view b, std::string_view c) {
+  SeeState(s, a, b, c);
+  s.AwaitSettled();
+  for (const NodeId member : Nodes(s.tablet().members)) {
+    s.See(s.BeginAt(member, "GET a"), a);
+    s.See(s.BeginAt(member, "GET b"), b);
+    s.See(s.BeginAt(member, "GET c"), c);
+  }
 }
 
 inline Obstacle LoseTheSlotsRecords(Story& s) {

@@ -7,17 +7,25 @@ namespace {
 
 constexpr Shape kDisks{.disks = true};
 
-void SeeTheFirstState(Story& s) {
-  s.See("GET a", "1");
-  s.See("GET b", "1");
-  s.See("GET c", Story::kNil);
-  Expect(!IsNamedAsTorn(s, Story::kSlot), "a whole slot is named as torn");
+// Sets a and b to 1, which is saved, and then to 2, which is on no disk. Then the slot begins to
+// move, a and c are set to 3, and the power is lost.
+struct Gap {
+  Duration move_lasts = 400ms;
+  bool new_backups = false;
+};
+void WriteAcrossAGap(Story& s, Gap gap) {
+  SetBoth(s, "a", "b", "1");
+  LetTheDisksCatchUp(s);
+  SetHealthOfMembersDisks(s, FakeFolder::Health::kHung);
+  SetBoth(s, "a", "b", "2");
+  const auto bulk = s.Lose<SlotPull>();
+  s.MoveTo(s.Outsider(), gap.new_backups);
+  SetBoth(s, "a", "c", "3");
+  s.RunFor(gap.move_lasts);
+  CutPower(s);
 }
 
-void ExpectWholeOrNamed(Story& s) {
-  const bool is_whole = s.Do("EXISTS c") == ":0\r\n" || s.Do("INCR b") == ":3\r\n";
-  Expect(is_whole || IsNamedAsTorn(s, Story::kSlot), "the slot is neither whole nor named");
-}
+void SeeTheFirstState(Story& s) { SeeSettledState(s, "1", "1", Story::kNil); }
 
 // The longer time is the most that a disk can be behind without an alarm.
 template <bool kNewBackups, int kMoveLastsMs>
@@ -60,20 +68,21 @@ void AGapWithoutAWriteCostsNothing(Story& s) {
   Recover(s);
   s.See("GET k", "old");
   s.See("GET later", "kept");
-  Expect(!IsNamedAsTorn(s, Story::kSlot), "a whole slot is named as torn");
 }
 
-// The third write has been on a sound disk for too long to be given up.
-void ARecoveryNamesTheSlotsThatAreNotWhole(Story& s) {
+// The third write has been on a sound disk for long.
+void ALongGapLeavesAStateThatWas(Story& s) {
   WriteAcrossAGap(s, {.move_lasts = 3s});
-  Recover(s);
-  s.See("GET c", "3");
-  Expect(IsNamedAsTorn(s, Story::kSlot), "a torn slot is not named");
-  Expect(!IsNamedAsTorn(s, Story::kSlot + 1), "a whole slot is named as torn");
+  s.faults.EndAll();
+  s.RunFor(2 * kRecoveryBound);
+  const auto plan = s.TryRecovery({.accept_loss = true, .dry_run = true});
+  Expect(plan.ok() && !HasFragments(*plan, Story::kSlots.last + 1), "a whole slot has fragments");
+  SalvageAndGoOn(s);
+  SeeTheFirstState(s);
 }
 
 // The new members keep running. The donors' disks lack the second write.
-void ALossUnderRunningMembersNamesTheSlotsThatAreNotWhole(Story& s) {
+void ALossUnderRunningMembersLeavesAStateThatWas(Story& s) {
   s.losses = Losses::kBeyondPromise;
   SetBoth(s, "a", "b", "1");
   LetTheDisksCatchUp(s);
@@ -86,16 +95,12 @@ void ALossUnderRunningMembersNamesTheSlotsThatAreNotWhole(Story& s) {
   for (const NodeId donor : donors) s.Crash(donor);
   SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
   bulk.Lift();
-  s.faults.EndAll();
-  s.RunFor(2 * kRecoveryBound);
-  s.AcceptLoss();
-  s.AwaitSettled();
-  s.See("GET c", "3");
-  Expect(IsNamedAsTorn(s, Story::kSlot), "a torn slot is not named");
+  SalvageAndGoOn(s);
+  SeeTheFirstState(s);
 }
 
 // The old members' disks have hung, and raised alarms, before the move. The new member's is sound.
-void ASoundDisksWritesAboveAGapAreKept(Story& s) {
+void ASoundDisksWritesAboveAGapAreSalvaged(Story& s) {
   LetTheDisksCatchUp(s);
   SetHealthOfMembersDisks(s, FakeFolder::Health::kHung);
   s.See("SET before x", "+OK");
@@ -106,8 +111,9 @@ void ASoundDisksWritesAboveAGapAreKept(Story& s) {
   s.RunFor(2s);
   CutPower(s);
   bulk.Lift();
-  Recover(s);
-  s.See("GET after", "x");
+  SalvageAndGoOn(s);
+  s.See("GET before", Story::kNil);
+  s.See("GET after", Story::kNil);
 }
 
 // The last commit point before the move is only on the old owner's disk, which hangs.
@@ -131,7 +137,7 @@ void ADonorThatMissedTheLastCommitShowsNoGap(Story& s) {
   s.See("GET later", "kept");
 }
 
-// The first recovery has served the write above the gap, and has yet to copy what lies below it.
+// The first recovery has served a write on top of its cut, and has yet to copy what lies below it.
 void AGapThatWasAcceptedCostsNothingInTheNextRecovery(Story& s) {
   s.losses = Losses::kBeyondPromise;
   s.See("SET k old", "+OK");
@@ -141,7 +147,7 @@ void AGapThatWasAcceptedCostsNothingInTheNextRecovery(Story& s) {
   s.See("SET k lost", "+OK");
   auto bulk = s.Lose<SlotPull>();
   s.MoveTo(s.Outsider(), /*new_backups=*/true);
-  s.See("SET later kept", "+OK");
+  s.See("SET later salvaged", "+OK");
   for (const NodeId donor : donors) s.Crash(donor);
   SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
   bulk.Lift();
@@ -151,6 +157,9 @@ void AGapThatWasAcceptedCostsNothingInTheNextRecovery(Story& s) {
   s.AcceptLoss();
   s.RunFor(2 * kRecoveryBound);
   s.See("GET k", "old");
+  s.See("GET later", Story::kNil);
+  s.See("SET later kept", "+OK");
+  s.RunFor(1s);
   CutPower(s);
   records.Lift();
   Recover(s);
@@ -158,40 +167,38 @@ void AGapThatWasAcceptedCostsNothingInTheNextRecovery(Story& s) {
   s.See("GET later", "kept");
 }
 
-void ATornSlotIsStillNamedAfterASecondPowerCut(Story& s) {
+// The disks still have the write that was salvaged.
+void ASalvagedWriteStaysOutAfterASecondPowerCut(Story& s) {
   WriteAcrossAGap(s, {.move_lasts = 3s});
-  auto backups = s.Lose<SlotPull>([&](const Envelope& e) { return e.from != s.tablet().Owner(); });
-  s.faults.EndAll();
-  s.RunFor(kRecoveryBound);
-  s.Recover();
-  s.Await("the slot to be named", [&] { return IsNamedAsTorn(s, Story::kSlot); });
+  auto bulk = s.Lose<SlotPull>();
+  SalvageAndGoOn(s);
   s.RunFor(3s);
-  Expect(!s.tablet().IsSettled(), "the recovery has ended");
   s.faults.CrashEveryCoordinator();
   CutPower(s);
-  backups.Lift();
+  bulk.Lift();
   Recover(s);
-  ExpectWholeOrNamed(s);
+  SeeTheFirstState(s);
 }
 
-void ATornSlotIsStillNamedWithoutItsDecidersDisk(Story& s) {
+void ASalvagedWriteStaysOutWithoutTheOwnersDisk(Story& s) {
   WriteAcrossAGap(s, {.move_lasts = 3s});
-  Recover(s);
-  const ServerNumber decider = NumberOf(s.tablet().Owner());
+  SalvageAndGoOn(s);
+  s.AwaitSettled();
+  const ServerNumber owner = NumberOf(s.tablet().Owner());
   LetTheDisksCatchUp(s);
   s.faults.CrashEveryCoordinator();
   CutPower(s);
-  s.cluster.disk(decider) = Disk(1);
+  s.cluster.disk(owner) = Disk(1);
   Recover(s);
-  ExpectWholeOrNamed(s);
+  SeeTheFirstState(s);
 }
 
-// Only one disk has the second write. The first recovery serves a third on top of it.
-template <bool kIsTheDeciders, bool kIsLost>
-void ASlotIsNamedIfARecoveryLosesTheDiskThatItChose(Story& s) {
+// Only the disk of member `kBest` has the second write. The first recovery serves a third on top.
+template <size_t kBest, bool kIsLost>
+void ASecondRecoveryMayLackTheDiskOfTheFirstCut(Story& s) {
   SetBoth(s, "a", "b", "1");
   LetTheDisksCatchUp(s);
-  const ServerNumber best = NumberOf(s.tablet().members[kIsTheDeciders ? 0 : 2]);
+  const ServerNumber best = NumberOf(s.tablet().members[kBest]);
   SetHealthOfMembersDisks(s, FakeFolder::Health::kHung);
   SetHealth(s.cluster.disk(best), FakeFolder::Health::kSound);
   SetBoth(s, "a", "b", "2");
@@ -204,45 +211,22 @@ void ASlotIsNamedIfARecoveryLosesTheDiskThatItChose(Story& s) {
   s.RunFor(2 * kRecoveryBound);
   s.Recover();
   s.RunFor(2 * kRecoveryBound);
-  Expect((NumberOf(s.tablet().Owner()) == best) == kIsTheDeciders, "another server decides");
   s.See("GET b", "2");
   SetBoth(s, "a", "c", "3");
   s.RunFor(3s);
   CutPower(s);
-  if (kIsLost) s.cluster.disk(best) = Disk(1);
   records.Lift();
+  if (kIsLost) {
+    s.cluster.disk(best) = Disk(1);
+    SalvageAndGoOn(s);
+    return SeeTheFirstState(s);
+  }
   Recover(s);
-  ExpectWholeOrNamed(s);
-  Expect(kIsLost || !IsNamedAsTorn(s, Story::kSlot), "a whole slot is named as torn");
+  SeeSettledState(s, "3", "2", "3");
 }
 
-// Only the owner's disk has the second write. The first recovery serves a third on top of it.
-void ASlotIsNamedIfARecoveryLosesTheOldOwnersDisk(Story& s) {
-  SetBoth(s, "a", "b", "1");
-  LetTheDisksCatchUp(s);
-  const ServerNumber best = NumberOf(s.tablet().Owner());
-  SetHealthOfMembersDisks(s, FakeFolder::Health::kHung);
-  SetHealth(s.cluster.disk(best), FakeFolder::Health::kSound);
-  SetBoth(s, "a", "b", "2");
-  s.RunFor(1s);
-  CutPower(s);
-  auto records = LoseTheSlotsRecords(s);
-  s.faults.EndAll();
-  s.RunFor(kRecoveryBound);
-  s.Recover();
-  s.RunFor(2 * kRecoveryBound);
-  s.See("GET b", "2");
-  SetBoth(s, "a", "c", "3");
-  s.RunFor(3s);
-  CutPower(s);
-  s.cluster.disk(best) = Disk(1);
-  records.Lift();
-  Recover(s);
-  ExpectWholeOrNamed(s);
-}
-
-// The first recovery takes a write that needs nothing older, and has chosen no state yet.
-void ASlotIsNotNamedIfARecoveryHadNotChosen(Story& s) {
+// The first recovery takes a write that needs nothing older, and has pulled nothing.
+void ARecoveryThatHasPulledNothingKeepsItsWrites(Story& s) {
   SetBoth(s, "a", "b", "1");
   LetTheDisksCatchUp(s);
   CutPower(s);
@@ -361,9 +345,7 @@ void RecoverTakesNoDonorsDiskBesideOneThatHadHung(Story& s) {
   }
   s.faults.EndAll();
   s.RunFor(2 * kRecoveryBound);
-  const absl::Status status = s.Insist([](Admin& admin, Admin::Done done) {
-    admin.Recover([done](const auto& ranges) { done(ranges.status()); });
-  });
+  const absl::Status status = TryToRecover(s);
   Expect(status.message().find("copies of slots 100-115") != std::string::npos, "recover said {}",
          status.ToString());
   for (const auto& [server, disk] : unmounted) {
@@ -408,18 +390,6 @@ void AnAlarmLastsUntilARecoverysWritesAreSaved(Story& s) {
 
 }  // namespace
 
-void WriteAcrossAGap(Story& s, Gap gap) {
-  SetBoth(s, "a", "b", "1");
-  LetTheDisksCatchUp(s);
-  SetHealthOfMembersDisks(s, FakeFolder::Health::kHung);
-  SetBoth(s, "a", "b", "2");
-  const auto bulk = s.Lose<SlotPull>();
-  s.MoveTo(s.Outsider(), gap.new_backups);
-  SetBoth(s, "a", "c", "3");
-  s.RunFor(gap.move_lasts);
-  CutPower(s);
-}
-
 std::vector<Script> GapStories() {
   return {
       {"a-gap-early-in-a-move-leaves-a-state-that-was",
@@ -428,27 +398,25 @@ std::vector<Script> GapStories() {
        APowerCutEarlyInAMoveLeavesAStateThatWas<true, 1400>, kDisks},
       {"a-gap-is-judged-alike-by-a-second-recovery", ASecondRecoveryGivesUpTheSameWrites, kDisks},
       {"a-gap-without-a-write-costs-nothing", AGapWithoutAWriteCostsNothing, kDisks},
-      {"a-gap-that-stays-is-named", ARecoveryNamesTheSlotsThatAreNotWhole, kDisks},
-      {"a-gap-under-running-members-is-named", ALossUnderRunningMembersNamesTheSlotsThatAreNotWhole,
-       kDisks},
-      {"a-gap-does-not-cost-a-sound-disks-writes", ASoundDisksWritesAboveAGapAreKept, kDisks},
+      {"a-long-gap-leaves-a-state-that-was", ALongGapLeavesAStateThatWas, kDisks},
+      {"a-gap-under-running-members-leaves-a-state-that-was",
+       ALossUnderRunningMembersLeavesAStateThatWas, kDisks},
+      {"a-gap-does-not-cost-a-sound-disks-writes", ASoundDisksWritesAboveAGapAreSalvaged, kDisks},
       {"a-gap-is-not-seen-in-a-missed-commit", ADonorThatMissedTheLastCommitShowsNoGap, kDisks},
       {"a-gap-that-was-accepted-costs-nothing-more",
        AGapThatWasAcceptedCostsNothingInTheNextRecovery, kDisks},
-      {"a-torn-slot-is-still-named-after-a-second-power-cut",
-       ATornSlotIsStillNamedAfterASecondPowerCut, kDisks},
-      {"a-torn-slot-is-still-named-without-its-deciders-disk",
-       ATornSlotIsStillNamedWithoutItsDecidersDisk, kDisks},
-      {"a-slot-is-named-if-a-recovery-loses-the-disk-that-it-chose",
-       ASlotIsNamedIfARecoveryLosesTheDiskThatItChose<false, true>, kDisks},
-      {"a-slot-is-named-if-a-recovery-loses-its-deciders-disk",
-       ASlotIsNamedIfARecoveryLosesTheDiskThatItChose<true, true>, kDisks},
-      {"a-slot-is-named-if-a-recovery-loses-the-old-owners-disk",
-       ASlotIsNamedIfARecoveryLosesTheOldOwnersDisk, kDisks},
-      {"a-slot-is-not-named-if-a-recovery-keeps-the-disk-that-it-chose",
-       ASlotIsNamedIfARecoveryLosesTheDiskThatItChose<false, false>, kDisks},
-      {"a-slot-is-not-named-if-a-recovery-had-not-chosen", ASlotIsNotNamedIfARecoveryHadNotChosen,
-       kDisks},
+      {"a-salvaged-write-stays-out-after-a-second-power-cut",
+       ASalvagedWriteStaysOutAfterASecondPowerCut, kDisks},
+      {"a-salvaged-write-stays-out-without-the-owners-disk",
+       ASalvagedWriteStaysOutWithoutTheOwnersDisk, kDisks},
+      {"a-second-recovery-lacks-the-backups-disk-of-the-first-cut",
+       ASecondRecoveryMayLackTheDiskOfTheFirstCut<2, true>, kDisks},
+      {"a-second-recovery-lacks-the-owners-disk-of-the-first-cut",
+       ASecondRecoveryMayLackTheDiskOfTheFirstCut<0, true>, kDisks},
+      {"a-second-recovery-has-the-disk-of-the-first-cut",
+       ASecondRecoveryMayLackTheDiskOfTheFirstCut<2, false>, kDisks},
+      {"a-recovery-that-has-pulled-nothing-keeps-its-writes",
+       ARecoveryThatHasPulledNothingKeepsItsWrites, kDisks},
       {"sound-disks-pass-just-after-a-merge", SoundDisksPassJustAfterAMerge, kDisks},
       {"sound-disks-pass-just-after-a-merge-and-a-move", SoundDisksPassJustAfterAMergeAndAMove,
        kDisks},

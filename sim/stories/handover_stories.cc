@@ -265,7 +265,8 @@ void ExpiryIsTheOwnersDecision(Story& s) {
 // Stock clients take a MOVED to the owner that they know for a failover, or ask the backup again.
 void ABackupAnswersForAKeyThatHasJustExpired(Story& s) {
   const NodeId backup = s.tablet().members[1];
-  s.ServerOf(backup).StepWallClock(50ms);
+  auto wrong = s.MisleadAboutTime(backup, 50ms);
+  s.RunFor(2 * kPingInterval);
   for (const Duration after : {40ms, 80ms, 150ms}) {
     s.See("SET k alive PX 100", "+OK");
     s.RunFor(after);
@@ -313,9 +314,9 @@ void ABackupRepeatsFewRequestsToASilentOwner(Story& s) {
   const NodeId backup = s.tablet().members[1];
   const Command read = SetManyKeysThatExpire(s);
   const auto lost = s.Lose<ExpiryWanted>();
-  s.ServerOf(backup).StepWallClock(1min);
+  auto wrong = s.MisleadAboutTime(backup, 1min);
+  s.RunFor(2 * kPingInterval);
   s.See(s.console.Send(Address::Of(backup), read, /*read_only=*/true), "-MOVED");
-  s.ServerOf(backup).StepWallClock(-1min);
   Expect(lost.hits() < 30'000, "{} requests would have filled a slow link", lost.hits());
 }
 
@@ -323,14 +324,14 @@ void AHeldReadGivesNoKeyMoreLifeThanItHas(Story& s) {
   s.traffic.Hush();
   s.RunFor(6s);
   const NodeId backup = s.tablet().members[1];
+  auto wrong = s.MisleadAboutTime(backup, 1s);
+  s.RunFor(2 * kPingInterval);
   s.See("SET k old PX 500", "+OK");
-  s.ServerOf(backup).StepWallClock(1s);
   auto lost = s.Lose<ExpiryWanted>();
   const Awaited life = s.BeginAt(backup, "PTTL k");
   s.RunFor(200ms);
   s.See("SET k new PX 5000", "+OK");
   const int64_t left = IntegerIn(s.Await(life));
-  s.ServerOf(backup).StepWallClock(-1s);
   Expect(left < 4100, "the key has {} ms left by a clock that is a second ahead", left);
 }
 
@@ -354,14 +355,14 @@ void ABackupWhoseClockIsAheadGoesByTheOwners(Story& s) {
   s.traffic.Hush();
   s.RunFor(6s);
   const NodeId backup = s.tablet().members[1];
+  auto wrong = s.MisleadAboutTime(backup, 1min);
+  s.RunFor(2 * kPingInterval);
   s.See("SET k alive EX 10", "+OK");
-  s.ServerOf(backup).StepWallClock(1min);
   s.See(s.BeginAt(backup, "GET k"), "alive");
   s.RunFor(9700ms);
   s.See(s.BeginAt(backup, "GET k"), "alive");
   s.RunFor(400ms);
   s.See(s.BeginAt(backup, "GET k"), Story::kNil);
-  s.ServerOf(backup).StepWallClock(-1min);
 }
 
 void ABackupThatGetsNoAnswerAboutAKeySendsTheReadToTheOwner(Story& s) {
@@ -369,11 +370,13 @@ void ABackupThatGetsNoAnswerAboutAKeySendsTheReadToTheOwner(Story& s) {
   s.RunFor(6s);
   const NodeId backup = s.tablet().members[1];
   const auto lost = s.Lose<ExpiryWanted>();
+  auto wrong = s.MisleadAboutTime(backup, 1min);
+  s.RunFor(2 * kPingInterval);
   s.See("SET k alive EX 10", "+OK");
-  s.ServerOf(backup).StepWallClock(1min);
   s.See(s.BeginAt(backup, "GET k"), "-MOVED");
   s.Saw("read.sent_to_owner_to_expire");
-  s.ServerOf(backup).StepWallClock(-1min);
+  wrong.Lift();
+  s.RunFor(2 * kPingInterval);
   s.See(s.BeginAt(backup, "GET k"), "alive");
 }
 

@@ -56,7 +56,7 @@ void ThreeMembersAreGivenUp(Story& s) {
   s.faults.EndAll();
   SeeClusterDownOnlyThere(s);
   AcceptLoss(s);
-  s.Saw("handover.accepted_a_lost_log");
+  s.Saw("handover.went_on_from_the_cut");
   s.See("GET k", Story::kNil);
   Expect(IntegerIn(s.Do("SETV k new")) > version, "a version fell");
 }
@@ -94,18 +94,30 @@ void ThreeDonorsAreGivenUp(Story& s) {
   s.See("SET k lost", "+OK");
   auto bulk = s.Lose<SlotPull>();
   MoveSlotAlone(s);
-  s.See("SET later kept", "+OK");
+  s.See("SET later salvaged", "+OK");
   for (const NodeId donor : donors) s.Crash(donor);
   bulk.Lift();
   SeeClusterDownOnlyThere(s);
-  AcceptLoss(s);
-  s.Saw("fill.accepted_a_gap");
+  Expect(HasFragments(s.AcceptLoss(), Story::kSlot), "a write was given up and not salvaged");
+  s.AwaitSettled();
   s.See("GET k", Story::kNil);
-  s.See("GET later", "kept");
-  s.Await("the slot to be named as torn", [&] {
-    return s.cluster.ActiveCoordinator()->admin()->Status().torn_slots ==
-           std::vector<SlotRange>{{Story::kSlot, Story::kSlot}};
-  });
+  s.See("GET later", Story::kNil);
+}
+
+// The new members have only the later write when the three donors are lost.
+void AnAcceptedLossKeepsATransactionWhole(Story& s) {
+  const Nodes donors = SetSlotApart(s);
+  s.See(s.console.Send({"MSET", KeyIn(Story::kSlot, "a"), "1", KeyIn(Story::kSlot, "b"), "1"}),
+        "+OK");
+  auto bulk = s.Lose<SlotPull>();
+  MoveSlotAlone(s);
+  s.See("INCR a", ":2");
+  for (const NodeId donor : donors) s.Crash(donor);
+  bulk.Lift();
+  s.RunFor(2 * kRecoveryBound);
+  s.AcceptLoss();
+  s.AwaitSettled();
+  Expect(s.Do("EXISTS a") == s.Do("EXISTS b"), "half of an MSET is left");
 }
 
 void AcceptLossAndAwaitItsEpoch(Story& s) {
@@ -123,8 +135,9 @@ void AnAcceptedLossCoversNoLaterEpoch(Story& s) {
   for (const NodeId member : SetSlotApart(s)) s.Crash(member);
   s.faults.EndAll();
   SeeClusterDownOnlyThere(s);
-  const auto slow =
-      s.Lose<SlotPull>([&](const Envelope& e) { return e.from != s.tablet().Owner(); });
+  const auto unsettled = s.Lose<Report>([&](const Envelope& e) {
+    return s.tablet().IsRecovering() && e.from == s.tablet().members.back();
+  });
   AcceptLossAndAwaitItsEpoch(s);
   s.RunFor(300ms);
   s.See("SET k first", "+OK");
@@ -144,7 +157,7 @@ void AnAcceptedLossCoversNoLaterEpoch(Story& s) {
 }
 
 // Only a backup had pulled the key when its donors were lost.
-void BackupsKeepNothingThatTheDeciderLacks(Story& s) {
+void BackupsKeepNothingFromAboveTheCut(Story& s) {
   const Nodes donors = SetSlotApart(s);
   s.See("SET k lost", "+OK");
   auto bulk = s.Lose<SlotPull>();
@@ -158,7 +171,7 @@ void BackupsKeepNothingThatTheDeciderLacks(Story& s) {
   SeeAtEveryMember(s, "GET k", Story::kNil);
 }
 
-// The decider has given the key up, and the backups have copied nothing yet.
+// The key has been given up, and the backups have copied nothing yet.
 void ADonorThatReturnsAfterALossFillsNoBackup(Story& s) {
   const Nodes donors = PauseThreeDonors(s);
   auto slow = s.Lose<SlotPull>([&](const Envelope& e) { return e.from != s.tablet().Owner(); });
@@ -173,33 +186,34 @@ void ADonorThatReturnsAfterALossFillsNoBackup(Story& s) {
   SeeAtEveryMember(s, "GET k", Story::kNil);
 }
 
-// Otherwise what the decider shows of a slot could depend on whom it happens to ask.
+// Otherwise what a member shows of a slot could depend on whom it happens to ask.
 void ADonorThatReturnsAfterALossStaysGivenUp(Story& s) {
   const Nodes donors = PauseThreeDonors(s);
   auto bulk = s.Lose<SlotPull>();
   AcceptLossAndAwaitItsEpoch(s);
   s.ServerOf(donors.back()).Resume();
   s.RunFor(kRecoveryBound);
-  s.See("GET k", "-TRYAGAIN");
+  s.See("GET k", Story::kNil);
   bulk.Lift();
   s.AwaitSettled();
   SeeAtEveryMember(s, "GET k", Story::kNil);
 }
 
-// No other member takes over what the decider may have shown to clients.
-void ARecoveryThatLosesItsDeciderIsRunAgain(Story& s) {
+// The cut is in the map, so what follows is a repair like any other.
+void ARecoveryOutlivesItsOwnerAndAMove(Story& s) {
   const Nodes donors = PauseThreeDonors(s);
-  auto bulk = s.Lose<SlotPull>();
-  AcceptLossAndAwaitItsEpoch(s);
-  s.See("SET later kept", "+OK");
-  Expect(!s.TryMove({.slots = Story::kSlots, .to = NameOf(s.Outsider())}).ok(),
-         "a move took the decider's place");
+  auto installs = s.Lose<Install>();
+  s.AcceptLoss();
+  s.RunFor(100ms);
   s.Crash(s.tablet().Owner());
-  bulk.Lift();
   s.ServerOf(donors.back()).Resume();
-  SeeClusterDownOnlyThere(s);
-  AcceptLoss(s);
-  SeeAtEveryMember(s, "GET k", "kept");
+  s.RunFor(kRecoveryBound);
+  installs.Lift();
+  s.RunFor(kRecoveryBound);
+  s.See("SET later kept", "+OK");
+  s.MoveTo(NumberOf(s.tablet().members[1]));
+  s.AwaitSettled();
+  SeeAtEveryMember(s, "GET k", Story::kNil);
   SeeAtEveryMember(s, "GET later", "kept");
 }
 
@@ -327,31 +341,47 @@ void SaveEverything(Story& s) {
   s.RunFor(1s);
 }
 
-// The power goes again when only the decider of a recovery is complete, and no server has room for
-// the slot twice. It may decide again, with a copy that overlaps the backups' unfinished ones. If
-// its disk is gone a backup decides, whose unfinished copy lies above its complete one.
-// If many keys were added, a backup's loaded copies leave it no room for what it lacks.
-template <bool kDecidesAgain, size_t kKeysRewritten = 0, size_t kKeysAdded = 0>
+void CutThePowerAfterOneMoreWrite(Story& s, bool backups_miss_it) {
+  SaveEverything(s);
+  const Nodes members = s.tablet().members;
+  const Disk backups[] = {s.cluster.disk(NumberOf(members[1])),
+                          s.cluster.disk(NumberOf(members[2]))};
+  s.See("SET missed x", "+OK");
+  SaveEverything(s);
+  CrashEveryServer(s);
+  s.faults.CrashEveryCoordinator();
+  for (size_t i = 1; i < kCopies && backups_miss_it; ++i) {
+    s.cluster.disk(NumberOf(members[i])) = backups[i - 1];
+  }
+  s.faults.EndAll();
+  s.RunFor(2 * kRecoveryBound);
+}
+
+// The power goes again when only the owner of a recovery is complete, and no server has room for
+// the slot twice. The backups' disks lack a write, so each has an unfinished copy above its
+// complete one. The owner's disk may lack the last writes too, or be gone, and then the backups'
+// lack none. If many keys were added, a backup's loaded copies leave it no room for what it lacks.
+enum class OwnersDisk : uint8_t { kSound, kBehind, kGone };
+template <OwnersDisk kOwners, size_t kKeysRewritten = 0, size_t kKeysAdded = 0>
 void ASecondRecoveryNeedsNoSlotTwice(Story& s) {
   const std::string value(20'000, 'v');
   const size_t count = kTight.memory_budget * 6 / 10 / value.size();
   const auto key = [](size_t i) { return KeyIn(Story::kSlot, std::to_string(i)); };
   for (size_t i = 0; i < count; ++i) s.See(s.console.Send({"SET", key(i), value}), "+OK");
   for (const char* line : {"SET k old", "SET early old", "SET late old"}) s.See(line, "+OK");
-  SaveEverything(s);
-  CrashEveryServer(s);
-  s.faults.EndAll();
-  s.RunFor(kRecoveryBound);
+  CutThePowerAfterOneMoreWrite(s, /*backups_miss_it=*/kOwners != OwnersDisk::kGone);
   auto bulk = s.Lose<SlotPull>([&](const Envelope& envelope) {
     return envelope.from != s.tablet().Owner() && Includes(s.tablet().members, envelope.from) &&
            std::ranges::count(envelope.As<SlotPull>()->asks, Story::kSlot, &SlotAsk::slot) > 0;
   });
   s.Recover();
-  s.Await("the decider to be complete",
-          [&] { return s.tablet().recovery && !s.tablet().NeedsItsDecider(); });
-  const ServerNumber decider = NumberOf(s.tablet().Owner());
+  s.Await("the owner to be complete", [&] {
+    return s.cluster.IsRunning(s.tablet().Owner()) &&
+           !Includes(s.tablet().filling, s.tablet().Owner());
+  });
+  const ServerNumber owner = NumberOf(s.tablet().Owner());
   for (size_t i = 0; i != kKeysRewritten; ++i) s.See(s.console.Send({"SET", key(i), value}), "+OK");
-  // The backups hear no size but that of the second decider, which has these keys.
+  // The backups hear no size but that of the second recovery's owner, which has these keys.
   auto unmeasured = s.Lose<SizeReply>([](const Envelope&) { return kKeysAdded > 0; });
   for (size_t i = count; i != count + kKeysAdded; ++i) {
     s.See(s.console.Send({"SET", key(i), value}), "+OK");
@@ -359,30 +389,29 @@ void ASecondRecoveryNeedsNoSlotTwice(Story& s) {
   s.See("SET k first", "+OK");
   s.See("DEL early", ":1");
   SaveEverything(s);
-  Disk behind = s.cluster.disk(decider);
-  if (!kDecidesAgain) {
-    for (FakeFolder& folder : behind) folder.files.clear();
-  }
+  const Disk behind = s.cluster.disk(owner);
   s.See("SET k second", "+OK");
   s.See("DEL late", ":1");
   SaveEverything(s);
   CrashEveryServer(s);
   // So the next coordinator meets all the servers at once, and leaves the owner as it is.
   s.faults.CrashEveryCoordinator();
-  if (kKeysAdded == 0) s.cluster.disk(decider) = behind;
+  if (kOwners != OwnersDisk::kSound)
+    s.cluster.disk(owner) = kOwners == OwnersDisk::kGone ? Disk(1) : behind;
   bulk.Lift();
   const auto see_it_all = [&] {
     s.See("GET k", "second");
     s.See("GET early", Story::kNil);
     s.See("GET late", Story::kNil);
+    s.See("GET missed", "x");
     for (size_t i = 0; i < count + kKeysAdded; ++i) s.See(s.console.Send({"GET", key(i)}), value);
   };
   s.faults.EndAll();
   s.RunFor(2 * kRecoveryBound);
   s.Recover();
-  s.Await("the recovery to start", [&] { return s.tablet().recovery && s.tablet().started; });
-  Expect((NumberOf(s.tablet().Owner()) == decider) == kDecidesAgain, "the wrong server decides");
-  s.Await("the second decider to be complete", [&] { return !s.tablet().NeedsItsDecider(); });
+  s.Await("a complete copy", [&] {
+    return s.cluster.IsRunning(s.tablet().Owner()) && s.tablet().filling.size() < kCopies;
+  });
   unmeasured.Lift();
   const NodeId first_backup = s.tablet().members[1];
   s.AwaitSettled();
@@ -400,10 +429,6 @@ void ASecondRecoveryNeedsNoSlotTwice(Story& s) {
 
 }  // namespace
 
-void ASecondRecoveryEndsAfterManyWrites(Story& s) {
-  ASecondRecoveryNeedsNoSlotTwice<false, 220>(s);
-}
-
 std::vector<Script> LossStories() {
   constexpr Shape kTightWithDisks{.memory_budget = kTight.memory_budget, .disks = true};
   return {
@@ -413,23 +438,28 @@ std::vector<Script> LossStories() {
       {"sweeps-do-not-pass-over-a-lost-slot", SweepsDoNotPassOverALostSlot},
       {"a-replaced-owner-counts-no-keys", AReplacedOwnerCountsNoKeys},
       {"a-deep-pipeline-is-answered-in-time", ADeepPipelineIsAnsweredInTime},
-      {"a-second-recovery-by-the-same-decider-ends", ASecondRecoveryNeedsNoSlotTwice<true>,
-       kTightWithDisks},
-      {"a-second-recovery-by-a-backup-ends", ASecondRecoveryNeedsNoSlotTwice<false>,
-       kTightWithDisks},
-      {"backups-make-way-in-a-second-recovery", ASecondRecoveryNeedsNoSlotTwice<true, 0, 180>,
-       kTightWithDisks},
+      {"a-second-recovery-needs-no-slot-twice",
+       ASecondRecoveryNeedsNoSlotTwice<OwnersDisk::kBehind>, kTightWithDisks},
+      {"a-second-recovery-ends-after-many-writes",
+       ASecondRecoveryNeedsNoSlotTwice<OwnersDisk::kBehind, 220>, kTightWithDisks},
+      {"a-second-recovery-ends-after-many-new-keys",
+       ASecondRecoveryNeedsNoSlotTwice<OwnersDisk::kSound, 0, 180>, kTightWithDisks},
+      {"a-second-recovery-without-the-owners-disk-ends",
+       ASecondRecoveryNeedsNoSlotTwice<OwnersDisk::kGone>, kTightWithDisks},
+      {"a-second-recovery-without-the-owners-disk-ends-after-many-writes",
+       ASecondRecoveryNeedsNoSlotTwice<OwnersDisk::kGone, 220>, kTightWithDisks},
       {"three-members-return", ThreeMembersReturn},
       {"three-members-are-given-up", ThreeMembersAreGivenUp},
       {"three-donors-return", ThreeDonorsReturn},
       {"a-loss-ends-before-the-sweep-comes", ALossEndsBeforeTheSweepComes},
       {"three-donors-are-given-up", ThreeDonorsAreGivenUp},
       {"an-accepted-loss-covers-no-later-epoch", AnAcceptedLossCoversNoLaterEpoch},
-      {"backups-keep-nothing-that-the-decider-lacks", BackupsKeepNothingThatTheDeciderLacks},
+      {"backups-keep-nothing-from-above-the-cut", BackupsKeepNothingFromAboveTheCut},
       {"a-donor-that-returns-after-a-loss-fills-no-backup",
        ADonorThatReturnsAfterALossFillsNoBackup},
       {"a-donor-that-returns-after-a-loss-stays-given-up", ADonorThatReturnsAfterALossStaysGivenUp},
-      {"a-recovery-that-loses-its-decider-is-run-again", ARecoveryThatLosesItsDeciderIsRunAgain}};
+      {"a-recovery-outlives-its-owner-and-a-move", ARecoveryOutlivesItsOwnerAndAMove},
+      {"an-accepted-loss-keeps-a-transaction-whole", AnAcceptedLossKeepsATransactionWhole}};
 }
 
 }  // namespace gimbal::sim

@@ -86,7 +86,7 @@ Ballast BallastEverywhere(Story& s) {
 
 // Clients fill one server, by writing to the settled tablets that it is a member of.
 void FillUp(Story& s, NodeId member) {
-  for (const Tablet& tablet : s.cluster.SharedMap()->tablets()) {
+  for (const auto held = s.cluster.SharedMap(); const Tablet& tablet : held->tablets()) {
     if (!Includes(tablet.members, member) || !tablet.IsSettled()) continue;
     for (const size_t bytes : {kBallastBytesMax, size_t{1000}}) {
       Ballast(s, {tablet.slots.last}, bytes).FillTo(1);
@@ -152,6 +152,9 @@ void AFullOwnerStillReadsAndDeletes(Story& s) {
 
 void ANewOwnerKnowsThatItsBackupIsFull(Story& s) {
   FillUp(s, s.tablet().members[1]);
+  // An idle claim may hold the last of the room, and the seal would give that back.
+  s.RunFor(200ms);
+  Ballast(s, {s.tablet().slots.last}, 1000).FillTo(1);
   const auto slow = s.Hold<Ack>(50ms);
   const NodeId target{s.cluster.server(s.Outsider()).info().id, 0};
   s.OrderMove(

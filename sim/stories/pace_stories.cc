@@ -25,6 +25,7 @@ void MoveBetweenThrottledServers(Story& s, Duration stopped) {
 }
 
 void ThrottledServersMoveAtAUsefulRate(Story& s) { MoveBetweenThrottledServers(s, 75ms); }
+void ServersThatStopForLongMoveAtAUsefulRate(Story& s) { MoveBetweenThrottledServers(s, 135ms); }
 
 // Pulls wait as they do at donors that lack CPU time, and most of a recovery's pulls are refused.
 // Requests meanwhile bring their slots forward, which mixes up the slots that each donor refused.
@@ -52,12 +53,13 @@ void ARecoveryUnderLoadNeedsFewRoundTrips(Story& s) {
 
 }  // namespace
 
-void ServersThatStopForLongMoveAtAUsefulRate(Story& s) { MoveBetweenThrottledServers(s, 135ms); }
-
 std::vector<Script> PaceStories() {
   return {{"a-recovery-under-load-needs-few-round-trips",
            ARecoveryUnderLoadNeedsFewRoundTrips,
            {.tablets_per_shard = 4, .chunk_bytes = 1024 * 1024, .disks = true}},
+          {"servers-that-stop-for-long-move-at-a-useful-rate",
+           ServersThatStopForLongMoveAtAUsefulRate,
+           {.chunk_bytes = 1024 * 1024}},
           {"throttled-servers-move-at-a-useful-rate",
            ThrottledServersMoveAtAUsefulRate,
            {.chunk_bytes = 1024 * 1024}}};

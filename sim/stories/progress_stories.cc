@@ -91,7 +91,9 @@ void AwaitSettledWithRoom(Story& s, NodeId member) {
   Expect(!is_full(), "the server has filled up with a second copy of the slot");
 }
 
-// It misses more than can be folded into its old copy in one turn.
+// It misses more than can be folded into its old copy in one turn. Absorbing that copy takes it off
+// the disk, so it must not be done while the other members' disks are behind.
+template <bool kOthersAreBehind = false>
 void AMemberCatchesUpALargeSlotInPlace(Story& s) {
   WriteRecords(s, 0, kLargeRecords, kLargeBytes);
   const NodeId away = s.tablet().members[1];
@@ -103,7 +105,8 @@ void AMemberCatchesUpALargeSlotInPlace(Story& s) {
   s.See("DEL record-0", ":1");
   s.faults.EndAll();
   AwaitSettledWithRoom(s, away);
-  s.Saw("copy.absorbed_an_older_one");
+  Expect(s.HasReached("copy.absorbed_an_older_one") != kOthersAreBehind,
+         "the old copy went the wrong way");
   s.See(s.BeginAt(away, "STRLEN record-0"), ":0");
   s.See(s.BeginAt(away, "STRLEN record-1"), ":99999");
   s.See(s.BeginAt(away, "STRLEN record-90"), ":100000");
@@ -283,7 +286,7 @@ void ALargeSlotComesBackFromNewBackups(Story& s) {
   s.RunFor(1s);
   // One of them is complete before the others ask.
   auto late = s.Hold<SlotPull>(100ms, From(before.members[2]));
-  s.Order([id = s.tablet().move](Admin& admin) { admin.CancelMove(id, [](auto) {}); });
+  s.Order([id = s.tablet().operation](Admin& admin) { admin.CancelMove(id, [](auto) {}); });
   AwaitSettledWithRoom(s, before.members[2]);
   Expect(s.tablet().members == before.members, "the slot has gone elsewhere");
   s.See("STRLEN record-0", ":0");
@@ -291,7 +294,7 @@ void ALargeSlotComesBackFromNewBackups(Story& s) {
   s.See("STRLEN record-90", ":100000");
 }
 
-Ballast BallastEverywhere(Story& s) {
+Ballast SpreadBallast(Story& s) {
   std::vector<Slot> slots;
   for (size_t slot = Story::kSlots.last + 1; slot < kSlotCount; slot += 40) slots.push_back(slot);
   return {s, slots, s.cluster.shape().memory_budget / 256};
@@ -299,9 +302,9 @@ Ballast BallastEverywhere(Story& s) {
 
 // The first to return could take all the copies that come before the last tablet's.
 void AFullClusterHealsWhenItsServersAreBack(Story& s) {
-  Ballast ballast = BallastEverywhere(s);
+  Ballast ballast = SpreadBallast(s);
   ballast.FillTo(1);
-  for (const Tablet& tablet : s.cluster.SharedMap()->tablets()) {
+  for (const auto held = s.cluster.SharedMap(); const Tablet& tablet : held->tablets()) {
     std::vector<Slot> slots;
     for (int slot = tablet.slots.last; slot > tablet.slots.last - 1000; slot -= 40) {
       slots.push_back(slot);
@@ -322,7 +325,7 @@ void AFullClusterHealsWhenItsServersAreBack(Story& s) {
 
 // Some survivor is granted room up to the very limit, and its garbage keeps it from getting there.
 void ARepairThatBarelyFitsEnds(Story& s) {
-  Ballast ballast = BallastEverywhere(s);
+  Ballast ballast = SpreadBallast(s);
   ballast.FillTo(0.86);
   s.RunFor(2s);
   s.Crash(s.tablet().members[1]);
@@ -370,6 +373,26 @@ void AMachineThatCannotHoldEveryCopyKeepsItsRoomToServe(Story& s) {
   Expect(!s.RunUntil([&] { return pool.Room() < kBudget / 20; }, 8s), "the server has filled up");
 }
 
+void NoWriteLandsOnTwoMachinesBesideAFullThird(Story& s) {
+  Ballast ballast = FillTheThirdMachineTo(s, 0.55);
+  s.faults.Crash(s.cluster.server(9));
+  s.AwaitSettled();
+  const std::span<const Tablet> tablets = s.cluster.map().tablets();
+  const auto sharing = std::ranges::find_if(tablets, [&](const Tablet& tablet) {
+    return s.cluster.map().CountMachines(tablet.members) < kCopies &&
+           !tablet.slots.Overlaps(Story::kSlots) && !ballast.KeysIn(tablet.slots, 1).empty();
+  });
+  Expect(sharing != tablets.end(), "every copy fits on the third machine");
+  const std::string key = ballast.KeysIn(sharing->slots, 1).front();
+  s.See(s.console.Send({"SET", key, "new"}), "-OOM command not allowed: no third machine");
+  ballast.ExpectIntact();
+  ballast.Forget(key);
+  s.See(s.console.Send({"DEL", key}), ":1");
+  s.faults.EndAll();
+  AwaitThreeMachines(s);
+  s.See(s.console.Send({"SET", key, "new"}), "+OK");
+}
+
 void ANearlyFullMachineGetsAllItsCopiesBack(Story& s) {
   Ballast ballast = FillTheThirdMachineTo(s, 0.95);
   for (const ServerNumber number : {8, 9}) s.faults.Crash(s.cluster.server(number));
@@ -385,7 +408,7 @@ void FullFillersKeepTheWritesThatPausedMembersMissed(Story& s) {
   constexpr int kKeys = 2000;
   const auto key = [](int i) { return KeyIn(Story::kSlot, fmt::format("{:k<1000}", i)); };
   for (int i = 0; i < kKeys; ++i) s.See(s.console.Send({"SET", key(i), "1"}), "+OK");
-  Ballast ballast = BallastEverywhere(s);
+  Ballast ballast = SpreadBallast(s);
   ballast.FillTo(1);
   const Tablet before = s.tablet();
   auto bulk = s.Lose<SlotPull>();
@@ -414,10 +437,12 @@ std::vector<Script> ProgressStories() {
   const Shape small{.chunk_bytes = 32 * 1024, .memory_budget = kBudget};
   Shape small_with_disks = small;
   small_with_disks.disks = true;
+  Shape with_disks_that_keep_up = small_with_disks;
+  with_disks_that_keep_up.backlog_bytes = 64 * kMiB;
   Shape three_machines = small;
   three_machines.servers_per_machine = 4;
   return {
-      {"a-member-catches-up-a-large-slot-in-place", AMemberCatchesUpALargeSlotInPlace, small},
+      {"a-member-catches-up-a-large-slot-in-place", AMemberCatchesUpALargeSlotInPlace<>, small},
       {"an-interrupted-catch-up-ends-in-a-fold", AnInterruptedCatchUpEndsInAFold, small},
       {"an-interrupted-catch-up-with-disks-ends-in-a-fold", AnInterruptedCatchUpEndsInAFold,
        small_with_disks},
@@ -428,10 +453,14 @@ std::vector<Script> ProgressStories() {
        AMachinesLastServerGivesUpItsRoomToKeepCopiesApart, three_machines},
       {"a-machine-that-cannot-hold-every-copy-keeps-its-room-to-serve",
        AMachineThatCannotHoldEveryCopyKeepsItsRoomToServe, three_machines},
+      {"no-write-lands-on-two-machines-beside-a-full-third",
+       NoWriteLandsOnTwoMachinesBesideAFullThird, three_machines},
       {"a-nearly-full-machine-gets-all-its-copies-back", ANearlyFullMachineGetsAllItsCopiesBack,
        three_machines},
-      {"a-member-with-a-disk-catches-up-a-large-slot-in-place", AMemberCatchesUpALargeSlotInPlace,
-       small_with_disks},
+      {"a-member-with-a-disk-catches-up-a-large-slot-in-place", AMemberCatchesUpALargeSlotInPlace<>,
+       with_disks_that_keep_up},
+      {"a-member-keeps-its-old-copy-while-the-other-disks-are-behind",
+       AMemberCatchesUpALargeSlotInPlace<true>, small_with_disks},
       {"a-member-that-missed-many-deletions-gets-them-from-its-replacement",
        AMemberThatMissedManyDeletionsGetsThemFromItsReplacement, small},
       {"changes-that-do-not-fit-leave-room-for-writes", ChangesThatDoNotFitLeaveRoomForWrites,

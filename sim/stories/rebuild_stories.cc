@@ -24,7 +24,25 @@ void EmptyEtcd(Story& s) {
   s.cluster.etcd().values.clear();
 }
 
-// One of format 3 does not take it, and `gimbal recover` must be able to say whom it waits for.
+void ALossIsAcceptedWithoutAMap(Story& s) {
+  s.See("SET k kept", "+OK");
+  LetTheDisksCatchUp(s);
+  const Nodes members = s.tablet().members;
+  CrashEveryServer(s);
+  EmptyEtcd(s);
+  for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server) {
+    if (server != NumberOf(members[0])) s.cluster.disk(server) = Disk(1);
+  }
+  s.faults.EndAll();
+  s.RunFor(2 * kRecoveryBound);
+  Expect(!TryToRecover(s).ok(), "recover has gone on without most of the slots");
+  Expect(s.TryRecovery({.accept_loss = true}).ok(), "the loss was not accepted");
+  s.Await("a map", [&] { return s.cluster.IsRunning(s.tablet().Owner()); });
+  s.AwaitSettled();
+  s.See("GET k", "kept");
+}
+
+// `gimbal recover` must be able to say whom it waits for.
 void AServerWithoutTheRebuiltMapIsNamed(Story& s) {
   LetTheDisksCatchUp(s);
   CrashEveryServer(s);
@@ -40,7 +58,7 @@ void AServerWithoutTheRebuiltMapIsNamed(Story& s) {
   };
   Expect(named().empty(), "a server is named before any rebuild");
   auto maps = s.Lose<MapUpdate>([](const Envelope& e) { return NumberOf(e.to) == 1; });
-  s.Recover();
+  s.Order([](Admin& admin) { admin.Recover({}, [](const auto&) {}); });
   s.RunFor(500ms);
   Expect(named() == std::vector{NameOf(1)}, "the status does not name the server");
   maps.Lift();
@@ -217,6 +235,7 @@ void AnotherClustersDiskIsSetAside(Story& s) {
 std::vector<Script> RebuildStories() {
   std::vector<Script> scripts{
       {"the-map-is-rebuilt-from-the-disks", TheMapIsRebuiltFromTheDisks},
+      {"a-loss-is-accepted-without-a-map", ALossIsAcceptedWithoutAMap},
       {"a-server-without-the-rebuilt-map-is-named", AServerWithoutTheRebuiltMapIsNamed},
       {"a-rebuilt-map-keeps-pending-entries", ARebuiltMapKeepsPendingEntries},
       {"a-rebuilt-map-drops-what-only-one-backup-has", ARebuiltMapDropsWhatOnlyOneBackupHas},

@@ -25,12 +25,6 @@ void MoveSlotAlone(Story& s) {
   s.AwaitEpochAfter(before);
 }
 
-absl::Status TryToRecover(Story& s) {
-  return s.Insist([](Admin& admin, Admin::Done done) {
-    admin.Recover([done](const auto& ranges) { done(ranges.status()); });
-  });
-}
-
 bool ShowsALoss(Story& s) {
   return std::ranges::count(s.cluster.ActiveCoordinator()->admin()->Status().tablets,
                             TabletState::kUnavailable, &TabletStatus::state) > 0;
@@ -100,7 +94,10 @@ template <size_t kAway>
 void DonorsDisksDoNotPassForThoseOfMembersWhoAreAway(Story& s) {
   SetSlotApart(s);
   auto bulk = s.Lose<SlotPull>();
+  // From before the move, so that such a disk cannot have been told of the new epoch.
+  SetHealthOfEveryDisk(s, FakeFolder::Health::kHung);
   MoveSlotAlone(s);
+  SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
   Nodes away = s.tablet().members;
   for (; away.size() > kAway; away.pop_back()) {
     if (kAway > 1) SetHealth(s.cluster.disk(NumberOf(away.back())), FakeFolder::Health::kHung);
@@ -177,8 +174,7 @@ void RecoverTakesNoDonorsDiskAlone(Story& s) {
   s.See("GET k", "new");
 }
 
-// Only the owner's disk is left. A new member fails when the owner has done some of the slots,
-// and nobody has copied the first from it.
+// Only one disk is left. Its server restarts before anybody has copied the first slot from it.
 void AnInterruptedRecoveryIsRunAgain(Story& s) {
   s.losses = Losses::kBeyondPromise;
   s.See("SET k kept", "+OK");
@@ -196,27 +192,24 @@ void AnInterruptedRecoveryIsRunAgain(Story& s) {
   s.faults.EndAll();
   s.RunFor(kRecoveryBound);
   auto bulk = s.Lose<SlotChunk>([&](const Envelope& envelope) {
-    const std::vector<SlotPart>& parts = envelope.As<SlotChunk>()->parts;
-    const Slot held = envelope.to == s.tablet().Owner() ? s.tablet().slots.last : 0;
-    return std::ranges::count(parts, held, &SlotPart::slot) > 0;
+    return std::ranges::count(envelope.As<SlotChunk>()->parts, Story::kSlot, &SlotPart::slot) > 0;
   });
   s.Recover();
-  s.AwaitMark("copy.folded_into_an_older_one");
-  s.RunFor(500ms);
-  Expect(s.tablet().NeedsItsDecider(), "the recovery is over");
-  s.Crash(s.tablet().members.back());
+  s.RunFor(1s);
+  Expect(s.tablet().IsRecovering(), "the recovery is over");
+  s.faults.Crash(s.cluster.server(NumberOf(members.front())));
   s.RunFor(kRecoveryBound);
   s.faults.EndAll();
-  bulk.Lift();
   s.RunFor(kRecoveryBound);
-  s.Await("the loss", [&] { return ShowsALoss(s); });
+  // No pull of the slot is answered, so its members cannot find out that it is lost again.
   s.Recover();
+  bulk.Lift();
   s.AwaitSettled();
   s.See("GET k", "kept");
 }
 
-// An owner of format 3 starts no epoch once the acceptance has lapsed. Here the installs are lost.
-void ARecoveryThatLapsedBeforeItStartedIsRunAgain(Story& s) {
+// A member fails before the recovery's epoch has started.
+void ARecoveryThatLosesAMemberBeforeItStartsGoesOn(Story& s) {
   s.See("SET k kept", "+OK");
   LetTheDisksCatchUp(s);
   CrashEveryServer(s);
@@ -230,16 +223,18 @@ void ARecoveryThatLapsedBeforeItStartedIsRunAgain(Story& s) {
   s.RunFor(500ms);
   s.faults.EndAll();
   s.RunFor(kRecoveryBound);
-  Expect(!s.tablet().started && !s.tablet().accept_loss, "the recovery has not lapsed");
-  s.Recover();
-  s.Await("the new acceptance", [&] { return s.tablet().accept_loss; });
+  Expect(s.tablet().recovery == RecoveryStage::kAtCut, "the recovery has started");
   installs.Lift();
+  s.RunFor(kRecoveryBound);
+  s.See("GET k", "kept");
+  // Its disk may have been the only one that reached the cut of another tablet.
+  if (ShowsALoss(s)) s.Recover();
   s.AwaitSettled();
   s.See("GET k", "kept");
 }
 
-// No pull gets through, so no member can find out that its slots are lost again.
-void ARecoveryIsRunAgainBeforeTheLossShows(Story& s) {
+// No pull gets through until a member has failed.
+void ARecoveryThatLosesAMemberGoesOn(Story& s) {
   s.losses = Losses::kBeyondPromise;
   s.See("SET k kept", "+OK");
   s.traffic.Hush();
@@ -253,42 +248,10 @@ void ARecoveryIsRunAgainBeforeTheLossShows(Story& s) {
   s.Crash(s.tablet().members.back());
   s.faults.EndAll();
   s.RunFor(kRecoveryBound);
-  Expect(!s.tablet().accept_loss && !ShowsALoss(s), "the recovery is not silently interrupted");
-  s.Recover();
+  Expect(!ShowsALoss(s), "the status shows a loss");
   bulk.Lift();
   s.AwaitSettled();
   s.See("GET k", "kept");
-}
-
-// Every disk raises its alarm, and no backup has room for the slot twice.
-template <FakeFolder::Health kHealth>
-void TroubledDisksKeepWhatARecoveryHasNotSaved(Story& s) {
-  const std::string value(20'000, 'v');
-  for (size_t i = 0; i < kTight.memory_budget * 6 / 10 / value.size(); ++i) {
-    s.See(s.console.Send({"SET", KeyIn(Story::kSlot, std::to_string(i)), value}), "+OK");
-  }
-  LetTheDisksCatchUp(s);
-  s.RunFor(3s);
-  CrashEveryServer(s);
-  s.faults.EndAll();
-  s.RunFor(kRecoveryBound);
-  SetHealthOfEveryDisk(s, kHealth);
-  s.Recover();
-  const auto has_it_loaded = [&](NodeId member) {
-    const Copy* copy =
-        s.ServerOf(member).loop(0).shard().tablets().slots()[Story::kSlot].copy.get();
-    while (copy != nullptr && !copy->loaded) copy = copy->older.get();
-    return copy != nullptr;
-  };
-  s.RunFor(6s);
-  Expect(std::ranges::any_of(s.tablet().members, has_it_loaded),
-         "every member has dropped its loaded copy, and none has saved a new one");
-  // One disk that works is enough to go on.
-  SetHealth(s.cluster.disk(NumberOf(s.tablet().Owner())), FakeFolder::Health::kSound);
-  s.Await("three copies", [&] { return s.tablet().filling.empty(); });
-  SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
-  s.AwaitSettled();
-  s.See("GET 0", value);
 }
 
 // Were the dead process admitted under another name, a recovery would wait for that name for ever.
@@ -323,12 +286,11 @@ void HoldersReturnToFindTheirNamesTaken(Story& s) {
   for (const NodeId member : members) {
     namesakes.push_back(&s.cluster.StartNamesake(NumberOf(member)));
   }
-  s.RunFor(kRecoveryBound);
+  // Until then the loss could not be accepted in any case.
+  s.RunFor(kRecoveryBound + kMembershipLease);
   for (const NodeId member : members) s.ServerOf(member).Resume();
   s.RunFor(100ms);
-  const absl::Status accepted = s.Insist([](Admin& admin, Admin::Done done) {
-    admin.AcceptLoss(kAllSlots, [done](const auto& ranges) { done(ranges.status()); });
-  });
+  const auto accepted = s.TryRecovery({.accept_loss = true});
   Expect(!accepted.ok(), "a loss was accepted while the copies were coming back");
   s.Saw("coordinator.admitted_under_another_name");
   s.Await("the three to be drained", [&] {
@@ -406,13 +368,13 @@ void AnHeirOfTheGivenUpIsGivenUpToo(Story& s) {
   s.Crash(members[1]);
   s.faults.Stop(s.ServerOf(members[2]));
   s.RunFor(2 * kRecoveryBound);
-  auto seals = s.Lose<Seal>();
+  auto installs = s.Lose<Install>();
   s.AcceptLoss();
   s.cluster.StartServer(NumberOf(members[2]));
-  s.AwaitMark("coordinator.seated_an_heir");
+  s.RunFor(kRecoveryBound);
   s.faults.Crash(s.cluster.server(NumberOf(members[2])));
   s.RunFor(kRecoveryBound);
-  seals.Lift();
+  installs.Lift();
   s.RunFor(kRecoveryBound);
   Expect(s.tablet().started, "the epoch that was given up is waited for again");
   s.AwaitSettled();
@@ -469,16 +431,9 @@ std::vector<Script> RecoveryStories() {
           {"recover-takes-no-replaced-servers-disk", RecoverTakesNoReplacedServersDisk, kDisks},
           {"recover-takes-no-donors-disk-alone", RecoverTakesNoDonorsDiskAlone, kDisks},
           {"an-interrupted-recovery-is-run-again", AnInterruptedRecoveryIsRunAgain, kDisks},
-          {"a-recovery-that-lapsed-before-it-started-is-run-again",
-           ARecoveryThatLapsedBeforeItStartedIsRunAgain, kDisks},
-          {"a-recovery-is-run-again-before-the-loss-shows", ARecoveryIsRunAgainBeforeTheLossShows,
-           kDisks},
-          {"slow-disks-keep-what-a-recovery-has-not-saved",
-           TroubledDisksKeepWhatARecoveryHasNotSaved<FakeFolder::Health::kHung>,
-           {.memory_budget = kTight.memory_budget, .disks = true}},
-          {"full-disks-keep-what-a-recovery-has-not-saved",
-           TroubledDisksKeepWhatARecoveryHasNotSaved<FakeFolder::Health::kFailing>,
-           {.memory_budget = kTight.memory_budget, .disks = true}},
+          {"a-recovery-that-loses-a-member-before-it-starts-goes-on",
+           ARecoveryThatLosesAMemberBeforeItStartsGoesOn, kDisks},
+          {"a-recovery-that-loses-a-member-goes-on", ARecoveryThatLosesAMemberGoesOn, kDisks},
           {"late-reports-bring-nobody-back", LateReportsBringNobodyBack},
           {"holders-return-to-find-their-names-taken", HoldersReturnToFindTheirNamesTaken},
           {"a-useless-holder-ends-no-loss", AUselessHolderEndsNoLoss},

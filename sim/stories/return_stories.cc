@@ -84,6 +84,22 @@ void TooManyDeletionsMeanAFullCopy(Story& s) {
   s.See(s.BeginAt(away, "GET old-1"), Story::kNil);
 }
 
+// It does not wait for the map to say that the tablet has settled.
+void AnOldCopyGoesOnceItsSlotIsComplete(Story& s) {
+  WriteOldRecords(s);
+  const NodeId away = s.tablet().members[1];
+  const Epoch epoch = s.tablet().epoch;
+  const auto stalled = SendAway(s, away);
+  s.AwaitEpochAfter(epoch);
+  DeleteOldRecords(s);
+  const auto maps =
+      s.Lose<MapUpdate>([&](const Envelope& e) { return e.to == away && s.tablet().IsSettled(); });
+  AwaitRecall(s, away);
+  AwaitCaughtUp(s, away);
+  const Copy& copy = *s.cluster.ShardOf(away).tablets().slots()[Story::kSlot].copy;
+  Expect(copy.IsComplete() && copy.older == nullptr, "the member holds the slot twice");
+}
+
 void ASweepBeginsAgainWhenItsHorizonGoes(Story& s) {
   s.See("SET untouched " + std::string(300, 'x'), "+OK");
   WriteOldRecords(s);
@@ -200,7 +216,8 @@ void AMemberWithABrokenLinkIsNotRecalled(Story& s) {
 }  // namespace
 
 std::vector<Script> ReturnStories() {
-  return {{"a-member-with-a-broken-link-is-not-recalled", AMemberWithABrokenLinkIsNotRecalled},
+  return {{"an-old-copy-goes-once-its-slot-is-complete", AnOldCopyGoesOnceItsSlotIsComplete},
+          {"a-member-with-a-broken-link-is-not-recalled", AMemberWithABrokenLinkIsNotRecalled},
           {"empty-slots-are-caught-up-many-at-a-time", EmptySlotsAreCaughtUpManyAtATime},
           {"a-blip-copies-nothing-and-restores-the-layout", ABlipCopiesNothingAndRestoresTheLayout},
           {"a-member-that-relapses-at-once-is-not-recalled-again",

@@ -55,7 +55,11 @@ void AKeyRewrittenBehindAReplacedFillerOutlivesALossOfPower(Story& s) {
     CrashEveryServer(s);
   }
   SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
-  Recover(s);
+  // No disk has the last seconds.
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  s.AcceptLoss();
+  s.AwaitSettled();
   s.See("GET k", "value");
 }
 

@@ -25,7 +25,7 @@ void DeleteLongKeys(Story& s, SlotRange slots, int first, int end) {
 }
 
 void FillUp(Story& s, NodeId member) {
-  for (const Tablet& tablet : s.cluster.SharedMap()->tablets()) {
+  for (const auto held = s.cluster.SharedMap(); const Tablet& tablet : held->tablets()) {
     if (Includes(tablet.members, member) && tablet.IsSettled()) {
       Ballast(s, {tablet.slots.last}, 1000).FillTo(1);
     }
@@ -283,7 +283,7 @@ void ARepairThatCannotEndLeavesEveryServerRoom(Story& s) {
   const NodeId filler =
       std::ranges::min(fillers, {}, [&](NodeId node) { return s.ServerOf(node).pool().Awaited(); });
   const MemoryPool& pool = s.ServerOf(filler).pool();
-  for (const Tablet& tablet : s.cluster.SharedMap()->tablets()) {
+  for (const auto held = s.cluster.SharedMap(); const Tablet& tablet : held->tablets()) {
     while (Includes(tablet.filling, filler) && pool.Awaited() > 0) {
       const std::vector<std::string> keys = ballast.KeysIn(tablet.slots, 4);
       if (keys.empty()) break;
@@ -299,6 +299,64 @@ void ARepairThatCannotEndLeavesEveryServerRoom(Story& s) {
   Expect(pool.Room() > kBudget / 100, "a server has given up its room to serve");
   // With the two back it can end, and the server must not hold back any more.
   s.faults.EndAll();
+}
+
+// Its one large slot does not fit twice. It is restarted while it catches up, so its disk has an
+// unfinished copy above the old one.
+void AMemberThatIsRestartedWhileItCatchesUpEnds(Story& s) {
+  const auto write = [&](int first, int end, size_t bytes) {
+    for (int i = first; i < end; ++i) {
+      s.See(fmt::format("SET record-{} {}", i, std::string(bytes, 'x')), "+OK");
+    }
+  };
+  write(0, 92, 100'000);
+  s.RunFor(2s);
+  const NodeId away = s.tablet().members[1];
+  const ServerNumber number = NumberOf(away);
+  const auto others_stalled =
+      s.Lose<SlotChunk>([&](const Envelope& chunk) { return NumberOf(chunk.to) != number; });
+  auto stalled = s.Lose<SlotChunk>();
+  s.Pause(away);
+  s.AwaitEpochAfter(s.tablet().epoch);
+  write(10, 40, 99'999);
+  s.faults.EndAll();
+  const auto is_member = [&] {
+    return s.tablet().started && std::ranges::any_of(s.tablet().members, [&](NodeId member) {
+             return NumberOf(member) == number && s.cluster.IsRunning(member);
+           });
+  };
+  s.Await("the member to return", is_member, 10s);
+  s.See("DEL record-1", ":1");
+  s.RunFor(1s);
+  ServerProcess& server = s.cluster.server(number);
+  s.faults.Stop(server);
+  s.Await("the member to exit", [&] { return !server.alive(); });
+  s.RunFor(kRecoveryBound);
+  s.See("SET record-2 missed", "+OK");
+  s.faults.EndAll();
+  s.RunFor(kRecoveryBound);
+  if (!is_member()) s.MoveTo(number);
+  // It first gets what it missed from its replacement, which takes it back to its old copy.
+  auto only_changes = s.Lose<SlotChunk>([&](const Envelope& chunk) {
+    return std::ranges::any_of(chunk.As<SlotChunk>()->parts, [](const SlotPart& part) {
+      return part.slot == Story::kSlot && part.version == Version{};
+    });
+  });
+  stalled.Lift();
+  s.RunFor(5s);
+  only_changes.Lift();
+  s.Await(
+      "the member to be complete",
+      [&] {
+        return is_member() && std::ranges::none_of(s.tablet().filling, [&](NodeId filler) {
+                 return NumberOf(filler) == number;
+               });
+      },
+      20s);
+  s.See("EXISTS record-1", ":0");
+  s.See("GET record-2", "missed");
+  s.See("STRLEN record-10", ":99999");
+  s.See("STRLEN record-90", ":100000");
 }
 
 }  // namespace
@@ -361,6 +419,9 @@ std::vector<Script> RoomStories() {
       {"a-capped-move-of-a-large-slot-does-not-fill-its-target",
        ACappedMoveOfALargeSlotDoesNotFillItsTarget,
        {.chunk_bytes = 32 * 1024, .memory_budget = 4 * kBudget}},
+      {"a-member-that-is-restarted-while-it-catches-up-ends",
+       AMemberThatIsRestartedWhileItCatchesUpEnds,
+       {.chunk_bytes = 32 * 1024, .memory_budget = 4 * kBudget, .disks = true}},
       {"a-full-filler-gets-rid-of-its-tombstones", AFullFillerGetsRidOfItsTombstones, small}};
 }
 

@@ -14,21 +14,37 @@ Case CaseOf(std::string_view group, const Script& script) {
 }  // namespace
 
 std::vector<Script> AbsenceStories();
+std::vector<Script> CutStories();
+std::vector<Script> ClientStories();
+std::vector<Script> ClockStories();
+std::vector<Script> DealingStories();
 std::vector<Script> GapStories();
-std::vector<Script> NamingStories();
+std::vector<Script> VoidStories();
+std::vector<Script> LuaStories();
+std::vector<Script> CollectionStories();
+std::vector<Script> IslandStories();
+std::vector<Script> SalvageStories();
+std::vector<Script> DeathStories();
 std::vector<Script> PaceStories();
+std::vector<Script> SnapshotStories();
+std::vector<Script> SweepStories();
+std::vector<Script> ThreadStories();
 
 std::vector<Case> Stories() {
   std::vector<Case> cases;
   for (const auto& scripts :
-       {FillingStories(),   HandoverStories(), CoordinatorStories(), LossStories(),
-        DiskStories(),      RebuildStories(),  RewriteStories(),     RecoveryStories(),
-        MemoryStories(),    ProgressStories(), RoomStories(),        ReturnStories(),
-        CompoundStories(),  CostStories(),     WayStories(),         LimpStories(),
-        DepartureStories(), RepeatStories(),   GapStories(),         PaceStories(),
-        AbsenceStories(),   NamingStories()}) {
+       {FillingStories(), HandoverStories(), CoordinatorStories(), LossStories(),
+        DiskStories(),    SavingStories(),   WaitAofStories(),     RebuildStories(),
+        RewriteStories(), RecoveryStories(), MemoryStories(),      ProgressStories(),
+        RoomStories(),    ReturnStories(),   CompoundStories(),    CostStories(),
+        WayStories(),     LimpStories(),     DepartureStories(),   RepeatStories(),
+        GapStories(),     PaceStories(),     AbsenceStories(),     VoidStories(),
+        CutStories(),     LuaStories(),      CollectionStories(),  IslandStories(),
+        SalvageStories(), DeathStories(),    ClockStories(),       SnapshotStories(),
+        SweepStories(),   ThreadStories(),   DealingStories()}) {
     for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
   }
+  for (const Script& script : ClientStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : KnownStories()) cases.push_back(CaseOf("known", script));
   return cases;
 }

@@ -23,6 +23,8 @@ std::vector<Script> CostStories();
 std::vector<Script> LossStories();
 std::vector<Script> RecoveryStories();
 std::vector<Script> DiskStories();
+std::vector<Script> SavingStories();
+std::vector<Script> WaitAofStories();
 std::vector<Script> RebuildStories();
 std::vector<Script> RewriteStories();
 std::vector<Script> MemoryStories();

@@ -97,6 +97,25 @@ void Story::Forge(const Envelope& like, Message message) {
   });
 }
 
+Obstacle Story::MisleadAboutTime(NodeId node, Duration ahead) {
+  return Lose<Pong>([=, this](const Envelope& envelope) {
+    Pong pong = *envelope.As<Pong>();
+    const WallMs shown = ServerOf(envelope.from).WallNow();
+    const bool is_forged = pong.wall > shown + ahead / 2ms;
+    if (envelope.to != node || is_forged) return false;
+    pong.wall += ahead / 1ms;
+    Forge(envelope, pong);
+    return true;
+  });
+}
+
+Awaited Story::SendOn(Client& client, NodeId node, const Command& command) {
+  auto awaited = std::make_shared<std::optional<std::string>>();
+  client.Call(Address::Of(node), /*read_only=*/false, command,
+              [awaited](auto reply) { awaited->emplace(reply.value_or("")); });
+  return awaited;
+}
+
 void Story::AwaitMark(std::string_view mark) {
   RunUntil([&] { return HasReached(mark); }, 10s);
   Saw(mark);

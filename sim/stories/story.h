@@ -48,6 +48,8 @@ class Story : public Scenario {
   static Command Parse(std::string_view line);
   Awaited Begin(std::string_view line);
   Awaited BeginAt(NodeId node, std::string_view line);
+  // On that client's one connection to the node.
+  static Awaited SendOn(Client& client, NodeId node, const Command& command);
   std::string Do(std::string_view line) { return Await(Begin(line)); }
 
   // The reply must start with `expected`; a string stands for its own text.
@@ -97,6 +99,9 @@ class Story : public Scenario {
   }
   // Sends `message` the same way as the one in the envelope, just after it.
   void Forge(const Envelope& like, Message message);
+
+  // Until it is lifted, the node hears that its peers' wall clocks are this far ahead.
+  Obstacle MisleadAboutTime(NodeId node, Duration ahead);
 
   Losses losses = Losses::kTolerable;
 

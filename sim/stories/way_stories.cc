@@ -33,16 +33,16 @@ Obstacle StallFilling(Story& s, ServerNumber target) {
   return s.Lose<SlotPull>([target](const Envelope& pull) { return NumberOf(pull.from) == target; });
 }
 
-MoveStatus AwaitEnd(Story& s) {
-  s.Await("the move to end", [&] { return s.LastMove().state != MoveState::kRunning; });
+OperationStatus AwaitEnd(Story& s) {
+  s.Await("the move to end", [&] { return s.LastMove().state != OperationState::kRunning; });
   return s.LastMove();
 }
 
-void ExpectArrival(Story& s, ServerNumber target, Way way) {
-  const MoveStatus move = AwaitEnd(s);
-  Expect(move.state == MoveState::kDone && move.way == way, "the move is {}, by {}",
+void ExpectArrival(Story& s, ServerNumber target, Way way, SlotRange slots = Story::kSlots) {
+  const OperationStatus move = AwaitEnd(s);
+  Expect(move.state == OperationState::kDone && move.way == way, "the move is {}, by {}",
          NameOf(move.state), NameOf(move.way));
-  for (const Tablet& tablet : MovingTablets(s)) {
+  for (const Tablet& tablet : s.cluster.map().Overlapping(slots)) {
     Expect(NumberOf(tablet.Owner()) == target && tablet.IsSettled(), "{}", Describe(tablet));
   }
 }
@@ -123,31 +123,6 @@ void AChangeOfWayCopiesNothingAgain(Story& s) {
   s.See("GET k", "old");
 }
 
-// The range is idle when the move chooses, and a new coordinator is in charge when it gets busy.
-void AWrongChoiceIsCorrected(Story& s) {
-  s.RunFor(1500ms);
-  const Tablet before = s.tablet();
-  const ServerNumber target = s.Outsider();
-  auto bulk = StallFilling(s, target);
-  auto slow_pulls = s.Hold<KeyReply>(10ms);
-  s.Scenario::Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(target)});
-  s.AwaitEpochAfter(before.epoch);
-  Expect(s.LastMove().way == Way::kOwnershipFirst, "an idle range did not pass ownership first");
-  s.faults.Crash(*s.cluster.ActiveCoordinator());
-  s.RunFor(1500ms);
-
-  const Instant began = s.world.now();
-  for (int key = 0; NumberOf(s.tablet().Owner()) == target; ++key) {
-    Expect(s.world.now() < began + 500ms, "the move has kept its way");
-    s.Begin(fmt::format("GET absent-{}", key));
-    s.RunFor(200us);
-  }
-  bulk.Lift();
-  const MoveStatus move = AwaitEnd(s);
-  Expect(move.way == Way::kThroughBackups && move.changes_of_way == 1 && move.p99.during >= 10ms,
-         "it ended by {}, with a p99 of {} us", NameOf(move.way), move.p99.during / 1us);
-}
-
 // Virtual time makes no shard busy, so the source's reports are made to say that it is.
 void ABusySourceSharesItsRangeAmongItsBackups(Story& s) {
   const Tablet before = s.tablet();
@@ -170,8 +145,8 @@ void ABusySourceSharesItsRangeAmongItsBackups(Story& s) {
 }
 
 void ExpectCancelled(Story& s) {
-  const MoveState state = AwaitEnd(s).state;
-  Expect(state == MoveState::kCancelled, "the move is {}", NameOf(state));
+  const OperationState state = AwaitEnd(s).state;
+  Expect(state == OperationState::kCancelled, "the move is {}", NameOf(state));
   Expect(s.tablet().IsSettled(), "it ended too soon: {}", Describe(s.tablet()));
 }
 
@@ -196,6 +171,82 @@ void ACancelledMoveTakesItsWritesBack(Story& s) {
       s.See("GET k", "new");
     }
   }
+}
+
+void AwaitPause(Story& s) {
+  s.Await("the pause", [&] { return s.LastMove().phase == Phase::kPaused; });
+}
+
+void OnlyTheSlotsOfOneWaveWaitForPulls(Story& s) {
+  s.See("SET k old", "+OK");
+  s.Ask({"SET", KeyIn(Story::kSlot - 1, "k"), "old"});
+  const NodeId source = s.tablet().Owner();
+  const ServerNumber target = s.Outsider();
+  auto bulk = StallFilling(s, target);
+  auto pulls = s.Lose<KeyPull>();
+  s.Move({.slots = {Story::kSlot - 1, Story::kSlot}, .to = NameOf(target), .waves = kWavesMax});
+  s.RunFor(500ms);
+  Expect(NumberOf(s.cluster.TabletOf(Story::kSlot - 1).Owner()) == target, "no wave has begun");
+  Expect(s.tablet().Owner() == source, "the second wave has not waited for the first");
+  s.See("GET k", "old");
+  pulls.Lift();
+  bulk.Lift();
+  ExpectArrival(s, target, Way::kOwnershipFirst, {Story::kSlot - 1, Story::kSlot});
+  s.See("GET k", "old");
+}
+
+void ACancelSendsArrivedWavesBack(Story& s) {
+  s.See("SET gone old", "+OK");
+  const Tablet before = s.tablet();
+  const ServerNumber target = s.Outsider();
+  s.Move({.slots = Story::kSlots, .to = NameOf(target), .waves = kWavesMax, .paused = true});
+  s.OrderWaves(1);
+  s.Await("the first wave", [&] { return NumberOf(s.tablet().Owner()) == target; });
+  AwaitPause(s);
+  s.See("DEL gone", ":1");
+  s.See("SET k new", "+OK");
+  s.faults.Crash(*s.cluster.ActiveCoordinator());
+  s.RunFor(kRecoveryBound);
+  Expect(s.LastMove().waves_done == 1, "the next coordinator has not kept the pause");
+
+  s.OrderCancel();
+  ExpectCancelled(s);
+  for (const Tablet& tablet : MovingTablets(s)) {
+    Expect(tablet.members == before.members, "not back: {}", Describe(tablet));
+  }
+  s.See("GET gone", Story::kNil);
+  s.See("GET k", "new");
+}
+
+void QueuedWavesStayWhenTheirTargetDies(Story& s) {
+  s.See("SET k old", "+OK");
+  const Tablet before = s.tablet();
+  const ServerNumber target = s.Outsider();
+  s.Move({.slots = Story::kSlots, .to = NameOf(target), .waves = 4, .paused = true});
+  s.faults.Crash(s.cluster.server(target));
+  Expect(AwaitEnd(s).state == OperationState::kOvertaken, "the move was not overtaken");
+  s.AwaitSettled();
+  for (const Tablet& tablet : MovingTablets(s)) {
+    Expect(tablet.members == before.members && !tablet.IsMoving(), "{}", Describe(tablet));
+  }
+  s.See("GET k", "old");
+}
+
+void ADrainDoesNotWaitForAPausedMove(Story& s) {
+  s.See(fmt::format("SET k {}", std::string(100'000, 'x')), "+OK");
+  const NodeId backup = s.tablet().members.back();
+  s.Move({.slots = Story::kSlots,
+          .to = NameOf(s.Outsider()),
+          .rate_max = 100,
+          .waves = kWavesMax,
+          .paused = true});
+  s.Order(
+      [&](Admin& admin) { admin.Drain(NameOf(NumberOf(backup)), /*force=*/false, [](auto) {}); });
+  s.Await("the drain", [&] {
+    return std::ranges::none_of(s.cluster.map().tablets(), [&](const Tablet& tablet) {
+      return Includes(tablet.members, backup) || Includes(tablet.donors, backup);
+    });
+  });
 }
 
 void AMoveIsCancelledBeforeItsHandover(Story& s) {
@@ -233,7 +284,10 @@ std::vector<Script> WayStories() {
   return {{"only-ownership-first-waits-for-pulls", OnlyOwnershipFirstWaitsForPulls},
           {"every-change-of-way-keeps-every-write", EveryChangeOfWayKeepsEveryWrite},
           {"a-change-of-way-copies-nothing-again", AChangeOfWayCopiesNothingAgain},
-          {"a-wrong-choice-is-corrected", AWrongChoiceIsCorrected},
+          {"only-the-slots-of-one-wave-wait-for-pulls", OnlyTheSlotsOfOneWaveWaitForPulls},
+          {"a-cancel-sends-arrived-waves-back", ACancelSendsArrivedWavesBack},
+          {"queued-waves-stay-when-their-target-dies", QueuedWavesStayWhenTheirTargetDies},
+          {"a-drain-does-not-wait-for-a-paused-move", ADrainDoesNotWaitForAPausedMove},
           {"a-busy-source-shares-its-range-among-its-backups",
            ABusySourceSharesItsRangeAmongItsBackups},
           {"a-cancelled-move-takes-its-writes-back", ACancelledMoveTakesItsWritesBack},

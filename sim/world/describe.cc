@@ -44,6 +44,10 @@ std::string Show(const T& value) {
     return std::to_string(static_cast<uint64_t>(value));
   } else if constexpr (codec::Text<T>) {
     return fmt::format("<{}B>", value.size());
+  } else if constexpr (codec::Optional<T>) {
+    return value ? Show(*value) : "-";
+  } else if constexpr (codec::Retired<T>) {
+    return "-";
   } else {
     std::vector<std::string> parts;
     if constexpr (codec::Struct<T>) {
@@ -70,6 +74,8 @@ std::string Describe(const Tablet& tablet) {
   std::string text =
       fmt::format("{} e{} {}", Show(tablet.slots), Show(tablet.epoch), Show(tablet.members));
   if (!tablet.started) text += " proposed after " + Show(tablet.history);
+  if (tablet.frozen) text += " frozen";
+  if (!tablet.voids.empty()) text += " voids " + Show(tablet.voids);
   if (!tablet.IsSettled()) {
     text += fmt::format(" filling {} donors {}", Show(tablet.filling), Show(tablet.donors));
   }

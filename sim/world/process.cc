@@ -1,6 +1,7 @@
 #include "sim/world/process.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "sim/world/describe.h"
 #include "sim/world/failure.h"
@@ -14,6 +15,14 @@ constexpr int64_t kDriftPpmMax = 10'000;
 constexpr WallMs kWallOrigin = 1'800'000'000'000;
 
 }  // namespace
+
+Instant EarliestTrueTimeOf(WallMs wall) {
+  return Instant((wall - kWallOrigin) * 1ms - 2 * kWallSkewMax);
+}
+
+WallMs TrueWallTime(const World& world) {
+  return kWallOrigin + (world.now().time_since_epoch() + kWallSkewMax) / 1ms;
+}
 
 Process::Process(World& world, Host host, std::string name)
     : world_(world),
@@ -32,6 +41,20 @@ WallMs Process::WallNow() const {
   return kWallOrigin + (world_.now().time_since_epoch() + kWallSkewMax + wall_skew_) / 1ms;
 }
 
+void Process::StepWallClock(Duration by) {
+  wall_skew_ += by;
+  world_.trace.Note("the wall clock of {} is {} ms ahead", name_, wall_skew_ / 1ms);
+}
+
+void Process::LeapClocks(Duration by) {
+  Pause();
+  origin_ += by;
+  StepWallClock(by);
+  Resume();
+}
+
+uint64_t Process::Ticks() const { return 3 * ((Now().time_since_epoch() + counter_ahead_) / 1ns); }
+
 Instant Process::TrueTimeOf(Instant deadline) const {
   const Instant now = Now();
   const Duration wait = std::clamp<Instant>(deadline, now, now + 10s) - now;
@@ -44,8 +67,21 @@ void Process::Pause() {
   state_ = State::kPaused;
 }
 
+void Process::Freeze(Counter counter) {
+  if (!running()) return;
+  Pause();
+  frozen_at_ = Now();
+  counter_ = counter;
+}
+
 void Process::Resume() {
   if (state_ != State::kPaused) return;
+  if (frozen_at_) {
+    const Duration missed = Now() - *std::exchange(frozen_at_, std::nullopt);
+    world_.trace.Note("the clock of {} has missed {} ms", name_, missed / 1ms);
+    origin_ -= missed - 1us;
+    if (counter_ == Counter::kRunsOn) counter_ahead_ += missed - 1us;
+  }
   world_.trace.Note("{} resumes", name_);
   state_ = State::kRunning;
   for (Loop* loop : loops_) {

@@ -15,6 +15,10 @@ class Loop;
 // Any two processes' wall clocks differ by at most twice this.
 inline constexpr Duration kWallSkewMax = 20ms;
 
+// Before this, no wall clock that was never set can have shown that time.
+Instant EarliestTrueTimeOf(WallMs wall);
+WallMs TrueWallTime(const World& world);
+
 // One start of a program, with clocks of its own. The object stays after a crash, so that events
 // which are still due can find it dead.
 class Process : public Clock {
@@ -23,11 +27,14 @@ class Process : public Clock {
 
   Instant Now() const override;
   WallMs WallNow() const override;
+  uint64_t Ticks() const override;
   // The true time at which Now() reaches `deadline`, or an earlier one if that is far off.
   Instant TrueTimeOf(Instant deadline) const;
 
   // As an operator or NTP would. The monotonic clock is not affected.
-  void StepWallClock(Duration by) { wall_skew_ += by; }
+  void StepWallClock(Duration by);
+  // Forwards, and the monotonic clock too, as when the counter beneath both has jumped.
+  void LeapClocks(Duration by);
 
   World& world() const { return world_; }
   Host host() const { return host_; }
@@ -37,6 +44,9 @@ class Process : public Clock {
 
   // None of these may be called inside the process's own turn.
   void Pause();
+  // A pause in which the monotonic clock stands still, as in a virtual machine.
+  enum class Counter : uint8_t { kRunsOn, kStandsStill };
+  void Freeze(Counter counter);
   void Resume();
   void Crash();
 
@@ -47,9 +57,13 @@ class Process : public Clock {
   World& world_;
   const Host host_;
   const std::string name_;
-  const Instant origin_;
+  Instant origin_;
   const int64_t drift_ppm_;
   Duration wall_skew_;
+  Duration counter_ahead_{};
+  // While it is frozen: what its clock showed at the start.
+  std::optional<Instant> frozen_at_;
+  Counter counter_ = Counter::kRunsOn;
   State state_ = State::kRunning;
   std::vector<Loop*> loops_;
 };
@@ -61,6 +75,7 @@ class Loop : public Receiver, public Outbox {
   Loop(Process& process, NodeId node);
 
   Process& process() const { return process_; }
+  NodeId node() const { return node_; }
 
   // Runs `input` in a turn of this loop, unless the process dies first.
   void Post(Task input);

@@ -15,7 +15,7 @@ enum class ServerId : uint64_t {};
 struct NodeId {
   ServerId server{};
   uint16_t shard = 0;
-  GIMBAL_FIELDS(server, shard)
+  GIMBAL_FIXED_FIELDS(server, shard)
 
   static NodeId Coordinator(uint16_t index) { return {ServerId{}, index}; }
   bool IsCoordinator() const { return server == ServerId{}; }
@@ -42,6 +42,7 @@ inline constexpr Epoch kEpochMax{(1U << (53 - kSequenceBits)) - 1};
 
 constexpr Epoch Next(Epoch epoch) { return Epoch{static_cast<uint32_t>(epoch) + 1}; }
 constexpr Version Next(Version version) { return Version{static_cast<uint64_t>(version) + 1}; }
+constexpr Version Previous(Version version) { return Version{static_cast<uint64_t>(version) - 1}; }
 constexpr Version StartOf(Epoch epoch) {
   return Version{static_cast<uint64_t>(epoch) << kSequenceBits};
 }

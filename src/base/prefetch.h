@@ -18,6 +18,18 @@ inline void PrefetchLines(const void* from, size_t lines) {
   asm volatile("");
 }
 
+// Takes the lines from other cores' caches, so that a write need not wait for that.
+inline void PrefetchToWrite(const void* from, size_t lines) {
+  for (size_t line = 0; line < lines; ++line) {
+    const char* at = static_cast<const char*>(from) + line * kCacheLineBytes;
+#if defined(__x86_64__)
+    asm volatile("prefetchw (%0)" : : "r"(at));
+#else
+    __builtin_prefetch(at, 1);
+#endif
+  }
+}
+
 template <typename T>
 void PrefetchObject(const T& object) {
   PrefetchLines(&object, (sizeof object + kCacheLineBytes - 1) / kCacheLineBytes);

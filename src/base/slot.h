@@ -13,7 +13,11 @@
 namespace gimbal {
 
 using Slot = uint16_t;
+#ifdef GIMBAL_FEW_SLOTS
+inline constexpr size_t kSlotCount = 128;
+#else
 inline constexpr size_t kSlotCount = 16384;
+#endif
 
 // Redis Cluster's mapping: CRC16 of the key, or of its {hash tag}.
 Slot SlotOfKey(std::string_view key);
@@ -25,7 +29,7 @@ const std::string& ShortKeyOf(Slot slot);
 struct SlotRange {
   Slot first = 0;
   Slot last = 0;
-  GIMBAL_FIELDS(first, last)
+  GIMBAL_FIXED_FIELDS(first, last)
 
   bool Valid() const { return first <= last && last < kSlotCount; }
   size_t Size() const { return size_t{last} - first + 1; }

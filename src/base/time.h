@@ -29,6 +29,12 @@ class Clock {
   // Keeps counting while the process or the machine is suspended: promises depend on that.
   virtual Instant Now() const = 0;
   virtual WallMs WallNow() const = 0;
+  // The processor's counter, at some steady rate. It may count through a pause that Now() misses.
+  virtual uint64_t Ticks() const { return 0; }
+  // For TIME alone.
+  virtual int64_t WallMicros() const { return WallNow() * 1000; }
+  // The processor time that the calling thread has used. In virtual time, work takes none.
+  virtual Duration ThreadTime() const { return {}; }
 };
 
 }  // namespace gimbal

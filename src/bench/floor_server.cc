@@ -19,14 +19,16 @@ namespace {
 std::string ClusterSlotsOf(const FloorServer& server) {
   std::string encoded;
   Reply reply(encoded, Protocol::kResp2);
-  reply.Array(server.threads);
-  for (size_t i = 0; i < server.threads; ++i) {
+  const auto hosts = server.hosts.empty() ? std::vector{server.first.host} : server.hosts;
+  const size_t nodes = hosts.size() * server.threads;
+  reply.Array(nodes);
+  for (size_t i = 0; i < nodes; ++i) {
     reply.Array(3);
-    reply.Integer(static_cast<int64_t>(i * kSlotCount / server.threads));
-    reply.Integer(static_cast<int64_t>((i + 1) * kSlotCount / server.threads - 1));
+    reply.Integer(static_cast<int64_t>(i * kSlotCount / nodes));
+    reply.Integer(static_cast<int64_t>((i + 1) * kSlotCount / nodes - 1));
     reply.Array(2);
-    reply.Bulk(server.first.host);
-    reply.Integer(static_cast<int64_t>(server.first.port + i));
+    reply.Bulk(hosts[i / server.threads]);
+    reply.Integer(static_cast<int64_t>(server.first.port + i % server.threads));
   }
   return encoded;
 }

@@ -2,6 +2,7 @@
 
 #include <absl/status/status.h>
 
+#include <string>
 #include <vector>
 
 #include "bench/workload/workload.h"
@@ -14,6 +15,8 @@ namespace gimbal::bench {
 // its key, so it forgets writes.
 struct FloorServer {
   Endpoint first;  // Each thread is a node, on the next port, with an equal part of the slots.
+  // If several machines serve as one cluster, the names by which clients reach them all.
+  std::vector<std::string> hosts;
   size_t threads = 1;
   std::vector<int> cpus;
   ValueSizes value_sizes;

@@ -16,6 +16,10 @@ std::string DescribeRequest(const Operation& op) {
   if (op.ttl_ms != 0) text += fmt::format(" PX {}", op.ttl_ms);
   if (op.once != 0) text += fmt::format(" ONCE {}", op.once);
   if (op.form == Form::kHash) text += " (as a hash)";
+  if (op.form == Form::kLargeHash) text += " (as a large hash)";
+  if (op.form == Form::kSortedSet) text += " (as a sorted set)";
+  if (op.form == Form::kList) text += " (as a list)";
+  if (op.form == Form::kSet) text += " (as a set)";
   if (op.form == Form::kTransaction) text += " (in MULTI)";
   if (op.form == Form::kWatched) text += " (after WATCH)";
   if (op.connection != 0) text += fmt::format(" (connection {}, #{})", op.connection, op.position);

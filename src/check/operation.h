@@ -34,6 +34,11 @@ enum class Form : uint8_t {
   kHash,         // A group is the fields of one hash, and a counter is one field.
   kTransaction,  // A group is two strings and a hash, used between MULTI and EXEC.
   kWatched,      // A write between MULTI and EXEC, after a WATCH and a read of its key.
+  kScript,       // The same strings as for kString, used by a Lua script one key at a time.
+  kLargeHash,    // A group is all the fields of a hash that takes several pages.
+  kSortedSet,    // A group is all the members of such a sorted set. The value decides their order.
+  kList,         // A group is all the elements of such a list, which a script pushes and trims.
+  kSet,          // The same for a set, whose members are a number and the value.
 };
 
 enum class Condition : uint8_t { kNone, kIfAbsent, kIfPresent, kIfVersion };
@@ -42,14 +47,14 @@ enum class Outcome : uint8_t {
   // The command ran.
   kOk,
   kNoEffect,  // CONFLICT, a failed NX or XX, or a deletion of nothing.
-  // It was not applied.
+  // The command was not applied.
   kMoved,
   kTryAgain,
   kClusterDown,
   kRefused,  // Any other documented refusal.
   kAborted,  // An EXEC, because of its WATCH.
   kNotSent,  // No connection could be made.
-  // It may be applied, at any later time.
+  // The command may be applied, at any later time.
   kUncertain,
   kNoReply,  // The connection broke, or the client gave up.
   // The reply is wrong in itself.

@@ -2,10 +2,9 @@ find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
 gimbal_layer(cli gimbal_bench gimbal_check gimbal_node gimbal_proxy gimbal_transfer
-             CLI11::CLI11 nlohmann_json::nlohmann_json)
+             systemd CLI11::CLI11 nlohmann_json::nlohmann_json)
 
 add_library(gimbal_main OBJECT gimbal_main.cc)
-target_compile_definitions(gimbal_main PRIVATE GIMBAL_VERSION="${PROJECT_VERSION}")
 target_link_libraries(gimbal_main PRIVATE gimbal_cli)
 
 # Nothing refers to a subcommand's file, which registers itself, so the linker must be told to keep it.

@@ -85,11 +85,16 @@ void AddCredentialFlags(CLI::App& app, Credentials& credentials) {
 // the passwords; turn it on wherever others can reach the client ports. The gain is not one that is
 // measured. See journal/who-may-connect.md.
 void AddUsersFlag(CLI::App& app, Credentials& credentials) {
-  AddFileFlag(app, "--users-file", "Lines of NAME read-only|read-write PASSWORD",
+  AddFileFlag(app, "--users-file",
+              "Lines of NAME read-only|read-write PASSWORD [+@scripting] [~PATTERN...]",
               [&credentials](const std::string& path) {
                 credentials.users = OrThrow("--users-file", ReadUsers(path));
                 credentials.files.users = path;
               });
+  // It keeps Lua out of the process, whatever the users' rights. It is off because most locks and
+  // rate limiters are scripts; turn it on if nobody needs them. See journal/scripts.md.
+  app.add_flag("--no-scripts", credentials.scripts_are_off, "Refuse Lua scripts from every client")
+      ->group("Credentials");
 }
 
 void AddLoginFlags(CLI::App& app, client::Login& login, const std::string& system) {

@@ -2,8 +2,8 @@
 // file in formats/ that bears the format's number. The layouts come from the types themselves; the
 // encodings that are made by hand are shown as bytes.
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <cxxabi.h>
 #include <fmt/format.h>
@@ -14,8 +14,9 @@
 #include <map>
 #include <sstream>
 
-#include "command/data/hash_value.h"
-#include "coordinator/decide/moves.h"
+#include "command/collection/encoding.h"
+#include "coordinator/decide/operation.h"
+#include "coordinator/ledger/schema.h"
 #include "disk/checked_frame.h"
 #include "disk/log_format.h"
 #include "io/peer/frame.h"
@@ -24,6 +25,9 @@
 
 namespace gimbal {
 namespace {
+
+constexpr std::string_view kFixedWord = "fixed ";
+constexpr std::string_view kRetiredWord = "retired";
 
 class Description {
  public:
@@ -62,11 +66,15 @@ class Description {
       const std::vector<std::string> names = absl::StrSplit(T::FieldNames(), ", ");
       std::vector<std::string> fields = Layouts(static_cast<decltype(T().Fields())*>(nullptr));
       for (size_t i = 0; i < fields.size(); ++i) {
-        const char* mark = i < codec::CountRequiredFields<T>() ? "" : "added ";
-        fields[i] = fmt::format("{}{} {}", mark, names.at(i), fields[i]);
+        if (fields[i] != kRetiredWord) fields[i] = fmt::format("{} {}", names.at(i), fields[i]);
       }
-      lines_[NameOf<T>()] = fmt::to_string(fmt::join(fields, ", "));
+      lines_[NameOf<T>()] =
+          fmt::format("{}{}", codec::FixedStruct<T> ? kFixedWord : "", fmt::join(fields, ", "));
       return NameOf<T>();
+    } else if constexpr (codec::Retired<T>) {
+      return std::string(kRetiredWord);
+    } else if constexpr (codec::Optional<T>) {
+      return Layout<typename T::value_type>() + "?";
     } else if constexpr (codec::Choice<T>) {
       return fmt::to_string(fmt::join(Layouts(static_cast<T*>(nullptr)), " | "));
     } else if constexpr (codec::Text<T>) {
@@ -86,7 +94,7 @@ class Description {
 
 std::string SampleRecords() {
   std::string hash;
-  HashValue::AppendField({"field", "value"}, hash);
+  collection::AppendPair({"field", "value"}, hash);
   std::string run;
   AppendRecord({{"string"}, "value", Next(StartOf(Epoch{3}))}, run);
   AppendRecord({{"hash"}, hash, Version{2}, ValueType::kHash, 1'700'000'000'000}, run);
@@ -94,12 +102,22 @@ std::string SampleRecords() {
   return run;
 }
 
+struct Sample {
+  uint32_t number = 0;
+  Duration time{};
+  std::vector<ServerId> numbers;
+  std::vector<SlotRange> ranges;
+  std::vector<std::string> texts;
+  GIMBAL_FIELDS(number, time, numbers, ranges, texts)
+};
+
 // What both kinds of format are made of.
 Description Basics() {
   Description description;
   description.AddBytes("sample: records", SampleRecords());
   std::string bytes;
-  Encode(Item(item::Closed{{ServerId{1}, ServerId{2}}, 3, {}, {{4, 5}}}), bytes);
+  Encode(std::variant<bool, Sample>(Sample{300, -2ms, {ServerId{1}, ServerId{2}}, {{4, 5}}, {"a"}}),
+         bytes);
   Encode(std::string("text"), bytes);
   description.AddBytes("sample: the codec", bytes);
   return description;
@@ -134,8 +152,9 @@ TEST(Formats, WhatPeersSendAndEtcdHoldsChangesOnlyWithItsNumber) {
   Description description = Basics();
   description.AddLayout<Message>("a message");
   description.AddLayout<Hello>("a connection's first frame");
+  description.AddLayout<coordination::StoredPrefix>("etcd: the start of a value");
   description.AddLayout<coordination::Head>("etcd: the head");
-  description.AddLayout<coordination::Moves::Record>("etcd: a move's note");
+  description.AddLayout<coordination::Operation>("etcd: an operation's note");
   const coordination::Keys keys;
   description.AddText("etcd: keys",
                       fmt::format("{} {} {}", keys.HeadKey(), keys.MapKey(1), keys.NoteKey("n")));
@@ -154,42 +173,34 @@ TEST(Formats, WhatPeersSendAndEtcdHoldsChangesOnlyWithItsNumber) {
   ExpectUnchanged(description, "wire", OwnFormat());
 }
 
-TEST(Formats, TheWireFormatOnlyAddsToTheOneBefore) {
-  std::map<std::string, std::string> before = RecordedLines("wire", OwnFormat() - 1);
-  std::map<std::string, std::string> now = RecordedLines("wire", OwnFormat());
-  ASSERT_EQ(before.erase("sample: a handshake's frames"), 1);  // It shows the number.
-  for (const auto& [name, line] : before) {
-    const std::string kept = absl::StrReplaceAll(line, {{"added ", ""}});
-    const std::string addition = name == "a message" ? " | " : ", added ";
-    EXPECT_TRUE(now[name] == kept || now[name].starts_with(kept + addition))
-        << name << " was\n  " << kept << "\nand is\n  " << now[name];
-  }
+// Whether programs that have those two lines understand each other.
+bool IsCompatible(const std::string& before, const std::string& now) {
+  if (before.starts_with(kFixedWord)) return now == before;
+  const std::vector<std::string> earlier = absl::StrSplit(before, absl::ByAnyChar(",|"));
+  const std::vector<std::string> later = absl::StrSplit(now, absl::ByAnyChar(",|"));
+  const auto stays = [](std::string was, std::string is) {
+    absl::StripAsciiWhitespace(&was);
+    absl::StripAsciiWhitespace(&is);
+    return is == was || is == kRetiredWord;
+  };
+  return later.size() >= earlier.size() &&
+         std::equal(earlier.begin(), earlier.end(), later.begin(), stays);
 }
 
-struct Extended {
-  uint32_t required = 0;
-  bool added = false;
-  GIMBAL_FIELDS(required, added)
-  static constexpr size_t kFieldsAdded = 1;
-};
+TEST(Formats, AWireFormatOnlyAddsToTheOneBeforeOrRetiresFields) {
+  EXPECT_TRUE(IsCompatible("a u8, b text", "retired, b text, c u64"));
+  EXPECT_TRUE(IsCompatible("Ping | Pong", "Ping | Pong | Seal"));
+  EXPECT_FALSE(IsCompatible("a u8, b text", "b text"));
+  EXPECT_FALSE(IsCompatible("a u8, b text", "a u8, b u64"));
+  EXPECT_FALSE(IsCompatible("fixed a u8", "fixed a u8, b text"));
 
-TEST(Formats, AValueMayLackTheFieldThatWasAddedAndNoOther) {
-  std::string bytes;
-  Encode(Extended{.required = 7, .added = true}, bytes);
-  const auto decode = [&]() -> std::optional<Extended> {
-    std::string_view in = bytes;
-    Extended value;
-    return Decode(in, value) ? std::optional(value) : std::nullopt;
-  };
-  EXPECT_TRUE(decode().value().added);
-
-  bytes.pop_back();
-  EXPECT_EQ(decode().value().required, 7);
-  EXPECT_FALSE(decode().value().added);
-
-  while (!bytes.empty()) {
-    bytes.pop_back();
-    EXPECT_FALSE(decode()) << bytes.size();
+  for (uint32_t format = kFirstTaggedFormat; format < OwnFormat(); ++format) {
+    std::map<std::string, std::string> before = RecordedLines("wire", format);
+    const std::map<std::string, std::string> now = RecordedLines("wire", format + 1);
+    ASSERT_EQ(before.erase("sample: a handshake's frames"), 1);  // It shows the number.
+    for (const auto& [name, line] : before) {
+      EXPECT_TRUE(!now.contains(name) || IsCompatible(line, now.at(name))) << name;
+    }
   }
 }
 
@@ -201,8 +212,9 @@ TEST(Formats, FilesChangeOnlyWithTheirNumber) {
   description.AddBytes("sample: a frame's head", FrameHead(FileKind::kLog, std::string(999, 'x')));
 
   std::ostringstream backup;
-  transfer::BackupWriter writer(backup);
-  writer.Add(SampleRecords());
+  transfer::BackupWriter writer(backup, "backup");
+  const std::string records = SampleRecords();
+  ASSERT_TRUE(writer.AddSlot(std::vector<std::string_view>{records}).ok());
   writer.Finish();
   description.AddBytes("sample: a backup", backup.str());
   ExpectUnchanged(description, "files", OwnFileFormat());

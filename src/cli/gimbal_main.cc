@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "base/version.h"
 #include "cli/subcommand.h"
 
 // jemalloc's settings. Left alone it gives pages back only in a thread that allocates: a shard pays
@@ -20,7 +21,7 @@ constexpr int kExitBadUsage = 2;
 
 int Main(int argc, char** argv) {
   CLI::App app("Gimbal: an in-memory key-value store that moves data while it serves.", "gimbal");
-  app.set_version_flag("--version", "gimbal " GIMBAL_VERSION);
+  app.set_version_flag("--version", "gimbal " + std::string(gimbal::ProgramVersion()));
   app.require_subcommand(0, 1);
   app.footer(
       "To try it:\n"

@@ -1,8 +1,10 @@
 #include "gimbal/client.h"
 
+#include <list>
 #include <utility>
 
 #include "client/command_kinds.h"
+#include "client/disk_waits.h"
 #include "client/net/reactor.h"
 #include "client/object_pool.h"
 #include "client/routing/router.h"
@@ -33,20 +35,46 @@ struct Gathering {
 }  // namespace
 
 struct Client::Parts {
-  explicit Parts(Options options) : router(reactor, std::move(options)) {}
+  Parts(Options options, Environment* given)
+      : router(given != nullptr ? *given : reactor.emplace(), std::move(options)) {}
 
   // Two processes that shared a connection would take each other's replies.
-  Reactor& OwnReactor() {
-    if (reactor.LeaveParent()) router.AfterFork();
-    return reactor;
+  void LeaveParent() {
+    if (reactor && reactor->LeaveParent()) router.AfterFork();
   }
 
-  Reactor reactor;
+  // Unless the caller has given an environment.
+  std::optional<Reactor> reactor;
   Router router;
   ObjectPool<Gathering> gatherings;
+  std::list<DiskWait> disk_waits;
 };
 
-Client::Client(Options options) : parts_(std::make_unique<Parts>(std::move(options))) {}
+struct Writes::Slots : WrittenSlots {};
+
+Writes::Writes() = default;
+Writes::~Writes() = default;
+
+void Writes::Add(const Result& result) {
+  for (const WritePlace& place : result.written) {
+    if (slots_ == nullptr) slots_ = std::make_unique<Slots>();
+    slots_->Add({place.slot,
+                 {place.tablet_first, place.tablet_last},
+                 Version{place.after},
+                 StartOf(Epoch{place.epoch}),
+                 Instant(place.sent_at)});
+  }
+}
+
+size_t Writes::MemoryBytes() const { return slots_ == nullptr ? 0 : slots_->MemoryBytes(); }
+
+Client::Client(Options options) : parts_(std::make_unique<Parts>(std::move(options), nullptr)) {}
+
+// A template, so that the public header adds no name to its users' programs.
+template <typename Simulated>
+Client::Client(Options options, Simulated& environment)
+    : parts_(std::make_unique<Parts>(std::move(options), &environment)) {}
+template Client::Client(Options, Environment&);
 
 Client::~Client() = default;
 
@@ -86,7 +114,7 @@ bool Client::MultiGet(std::span<const std::string_view> keys, Duration budget, M
 bool Client::Call(Words command, Callback done, Timeout timeout) {
   Router& router = parts_->router;
   Operation operation{
-      .verb = Verb::kAskShard, .key = FirstKeyOf(command), .timeout = timeout, .words = command};
+      .verb = Verb::kAskServer, .key = FirstKeyOf(command), .timeout = timeout, .words = command};
   switch (KindOf(command)) {
     case CommandKind::kRead:
       operation.verb = Verb::kRead;
@@ -109,12 +137,23 @@ bool Client::Call(Words command, Callback done, Timeout timeout) {
       return CountClustersKeys(router, timeout, std::move(done));
     case CommandKind::kFlush:
       return FlushCluster(router, timeout, nullptr, std::move(done));
+    case CommandKind::kWaitAof:
+      return WaitAof(router.writes(), command, nullptr, std::move(done));
   }
   return router.Submit(operation, std::move(done));
 }
 
 bool Client::Flush(TimeLeft time_left, Callback done) {
   return FlushCluster(parts_->router, std::nullopt, std::move(time_left), std::move(done));
+}
+
+bool Client::WaitAof(Writes& writes, Words command, TimeLeft time_left, Callback done) {
+  Router& router = parts_->router;
+  if (router.room() == 0) return false;
+  if (writes.slots_ == nullptr) writes.slots_ = std::make_unique<Writes::Slots>();
+  parts_->disk_waits.emplace_back(router, *writes.slots_, WaitAofArguments::Of(command),
+                                  std::move(time_left), std::move(done));
+  return true;
 }
 
 Transaction& Transaction::Watch(std::string_view key, std::string_view stamp) {
@@ -150,15 +189,26 @@ bool Client::Execute(const Transaction& transaction, Callback done, Timeout time
 }
 
 void Client::Poll(Duration wait) {
-  parts_->OwnReactor().Poll(wait);
+  parts_->LeaveParent();
+  parts_->router.environment().Poll(wait);
   parts_->router.StartBatch();
+  parts_->disk_waits.remove_if([](const DiskWait& wait) { return wait.IsFinished(); });
 }
 
-int Client::descriptor() const { return parts_->OwnReactor().descriptor(); }
-Duration Client::NextTimeout() const { return parts_->reactor.NextTimeout(); }
+int Client::descriptor() const {
+  parts_->LeaveParent();
+  return parts_->reactor ? parts_->reactor->descriptor() : -1;
+}
+Duration Client::NextTimeout() const { return parts_->router.environment().NextTimeout(); }
 bool Client::ready() const { return parts_->router.ready(); }
 const std::string& Client::last_trouble() const { return parts_->router.last_trouble(); }
-size_t Client::unfinished() const { return parts_->router.unfinished(); }
+size_t Client::unfinished() const {
+  return parts_->router.unfinished() + parts_->disk_waits.size();
+}
+int64_t Client::ClusterTime() const {
+  return parts_->router.time().At(parts_->router.environment().now());
+}
+Duration Client::time_missed() const { return parts_->router.time().missed(); }
 const Counters& Client::counters() const { return parts_->router.counters(); }
 
 }  // namespace gimbal::client

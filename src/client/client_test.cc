@@ -10,9 +10,10 @@
 #include <thread>
 
 #include "client/client_testing.h"
+#include "client/link/send_window.h"
 #include "client/net/reactor.h"
-#include "client/net/send_window.h"
 #include "client/routing/hedging.h"
+#include "client/routing/repeat_budget.h"
 
 namespace {
 
@@ -22,6 +23,7 @@ std::atomic<int> look_ups_begun = 0;
 }  // namespace
 
 // Stands in for libc's: "slow.test" is the loopback address, once a test lets DNS answer.
+// "several.test" has another one before that.
 extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* hints,
                            addrinfo** found) {
   if (std::string_view(host) == "slow.test" && (hints->ai_flags & AI_NUMERICHOST) == 0) {
@@ -34,6 +36,10 @@ extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* h
     host = "127.0.0.1";
   }
   const auto real = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
+  if (std::string_view(host) == "several.test" && (hints->ai_flags & AI_NUMERICHOST) == 0) {
+    real("127.0.0.2", port, hints, found);
+    return real("127.0.0.1", port, hints, &(*found)->ai_next);
+  }
   return real(host, port, hints, found);
 }
 
@@ -94,6 +100,18 @@ TEST_F(ClientTest, ACallerThatPollsSeldomStillConnectsByName) {
     shards_[0].Serve(map_);
   }
   EXPECT_GT(shards_[0].connections(), 0);
+}
+
+TEST_F(ClientTest, ASeedsNameStandsForAllOfItsAddresses) {
+  SetMembers({1});
+  const Options options{.seeds = {fmt::format("several.test:{}", shards_[0].port())},
+                        .timeout = 30s};
+  client_.emplace(options);
+  EXPECT_EQ(Get(), "1") << "past an address that refuses";
+
+  const FakeShard silent(INADDR_LOOPBACK + 1, shards_[0].port());
+  client_.emplace(options);
+  EXPECT_EQ(Get(), "1") << "past one that never answers";
 }
 
 TEST_F(ClientTest, ARedirectedReadGoesToAnOldBackupAndAWriteToTheNewOwner) {
@@ -192,16 +210,6 @@ TEST_F(ClientTest, AWriteThatWaitsHoldsUpNoRead) {
   EXPECT_EQ(Get(), "0");
 }
 
-TEST_F(ClientTest, AServerThatCannotMultiplexIsAskedAtItsShardsPorts) {
-  for (FakeShard& shard : shards_) shard.multiplexes = false;
-  SetMembers({1});
-  Connect();
-  shards_[1].script = {Redirect("MOVED", 1)};
-  EXPECT_EQ(Get(), "1");
-  EXPECT_EQ(Get(), "1");
-  EXPECT_EQ(shards_[1].connections(), 2);
-}
-
 TEST_F(ClientTest, AWriteKeepsItsNameThroughEveryKindOfRetry) {
   SetMembers({0, 1, 2});
   Connect();
@@ -216,9 +224,9 @@ TEST_F(ClientTest, AWriteKeepsItsNameThroughEveryKindOfRetry) {
 
   const auto& received = shards_[0].received;
   ASSERT_EQ(received.size(), 5);
-  EXPECT_THAT(received[0], MatchesRegex("SETV k v ONCE [0-9]+ 1"));
+  EXPECT_THAT(received[0], MatchesRegex("SETV k v ONCE [0-9]+ 1@[0-9]+"));
   EXPECT_EQ(std::ranges::count(received, received[0]), 4);
-  EXPECT_THAT(received[4], MatchesRegex("SETV k v IFVERSION 3 PX 50 ONCE [0-9]+ 2"));
+  EXPECT_THAT(received[4], MatchesRegex("SETV k v IFVERSION 3 PX 50 ONCE [0-9]+ 2@[0-9]+"));
 }
 
 TEST_F(ClientTest, ARepeatedWriteClaimsNoMoreThanWasKnownAtItsFirstAttempt) {
@@ -229,8 +237,9 @@ TEST_F(ClientTest, ARepeatedWriteClaimsNoMoreThanWasKnownAtItsFirstAttempt) {
   shards_[3].usual = ":91\r\n";
   EXPECT_EQ(Set().version, 91);
   EXPECT_EQ(Set().version, 91);
-  EXPECT_THAT(shards_[3].received, testing::ElementsAre(MatchesRegex(".* ONCE [0-9]+ 1 SINCE 50"),
-                                                        MatchesRegex(".* ONCE [0-9]+ 2 SINCE 90")));
+  EXPECT_THAT(shards_[3].received,
+              testing::ElementsAre(MatchesRegex(".* ONCE [0-9]+ 1@[0-9]+ SINCE 50"),
+                                   MatchesRegex(".* ONCE [0-9]+ 2@[0-9]+ SINCE 90")));
 }
 
 TEST_F(ClientTest, AWriteStuckAtAPausedOwnerGoesToItsSuccessor) {
@@ -317,7 +326,7 @@ TEST_F(ClientTest, AnyWriteIsRepeatedUnderTheSameName) {
   EXPECT_EQ(count, 42);
   const std::vector<std::string>& sent = shards_[0].received;
   ASSERT_THAT(sent, testing::SizeIs(3));
-  EXPECT_THAT(sent[0], MatchesRegex("ONCE [0-9]+ 1 0 HINCRBY h f -2"));
+  EXPECT_THAT(sent[0], MatchesRegex("ONCE [0-9]+ 1@[0-9]+ 0 HINCRBY h f -2"));
   EXPECT_THAT(sent, testing::Each(sent[0]));
 }
 
@@ -420,7 +429,7 @@ TEST(SendWindow, ClosesOnlyBehindSeveralRequestsInAQueue) {
 }
 
 TEST(Hedging, WaitsLongerOnlyWhenMostAnswersAreSlow) {
-  Hedging hedging(0.05);
+  Hedging hedging;
   for (int i = 0; i < 1000; ++i) hedging.NoteAnswer(i % 3 == 0 ? 8ms : 100us);
   EXPECT_LE(hedging.delay(), 3ms);
   for (int i = 0; i < 1000; ++i) hedging.NoteAnswer(8ms);
@@ -430,11 +439,13 @@ TEST(Hedging, WaitsLongerOnlyWhenMostAnswersAreSlow) {
 }
 
 TEST(Hedging, FindsThe99thPercentileAndKeepsToItsShare) {
-  Hedging hedging(0.05);
+  Hedging hedging;
+  RepeatBudget budget(0.05);
   int hedges = 0;
   for (int i = 0; i < 100'000; ++i) {
     hedging.NoteAnswer(i * 617 % 1000 * 2us);
-    hedges += hedging.TakeCredit();
+    budget.NoteTimely();
+    hedges += budget.TakeForHedge();
   }
   EXPECT_NEAR(hedging.delay() / 1us, 1980, 200);
   EXPECT_NEAR(hedges, 5000, 110);

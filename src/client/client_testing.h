@@ -32,7 +32,7 @@ class ClientTest : public testing::Test {
   }
 
   void SetMembers(std::vector<int> members, int filling = -1, int reached = 1) {
-    map_ = fmt::format("*3\r\n:{}\r\n*1\r\n*5\r\n:0\r\n:16383\r\n:1\r\n*{}\r\n", ++map_version_,
+    map_ = fmt::format("*4\r\n:{}\r\n*1\r\n*5\r\n:0\r\n:16383\r\n:1\r\n*{}\r\n", ++map_version_,
                        members.size());
     for (const int member : members) {
       map_ += fmt::format("*3\r\n$9\r\n127.0.0.1\r\n:{}\r\n:{:d}\r\n", shards_[member].port(),
@@ -40,8 +40,10 @@ class ClientTest : public testing::Test {
     }
     map_ += fmt::format(":{}\r\n*{}\r\n", reached, shards_.size());
     for (const FakeShard& shard : shards_) {
-      map_ += fmt::format("*3\r\n$9\r\n127.0.0.1\r\n:{}\r\n:1\r\n", shard.port());
+      map_ += fmt::format("*4\r\n$9\r\n127.0.0.1\r\n:{}\r\n:1\r\n${}\r\n{}\r\n", shard.port(),
+                          shard.zone.size(), shard.zone);
     }
+    map_ += ":0\r\n";
   }
 
   void SetStockOwner(int owner) {

@@ -102,7 +102,7 @@ TEST_F(ClustersTest, AClusterThatPutsOffTheMapIsNotLeftForASeeds) {
   EXPECT_EQ(client_->counters().cluster_changes, 0);
 }
 
-// Clients take a server's ports in turn, so one of two dials the second, where nobody listens.
+// Nobody listens at the second port.
 TEST_F(ClustersTest, ASeedIsAskedAtItsOwnPortAfterItHasLostThreads) {
   for (int clients = 0; clients < 2; ++clients) {
     Form(7, 10, {0}, /*threads=*/2);

@@ -3,41 +3,34 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
-#include <initializer_list>
 #include <unordered_map>
+
+#include "client/names.h"
 
 namespace gimbal::client {
 namespace {
 
-using Kinds = std::unordered_map<std::string_view, CommandKind>;
-
-// Longer than any name below.
-constexpr size_t kNameBytesMax = 16;
+struct CommandTraits {
+  CommandKind kind = CommandKind::kWrite;
+  // The places of words. A command that may name no key has their number at the second.
+  uint8_t first_key_at = 1;
+  uint8_t key_count_at = 0;
+  bool may_only_remove = false;
+};
 
 char Lower(char c) { return c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c; }
 
-bool Is(std::string_view word, std::string_view lower) {
-  return std::ranges::equal(word, lower, {}, Lower);
-}
-
-Kinds ListKinds() {
-  Kinds kinds;
-  const auto add = [&](CommandKind kind, std::initializer_list<std::string_view> names) {
-    for (const std::string_view name : names) kinds.emplace(name, kind);
+CommandTraits TraitsOf(std::string_view name) {
+  using enum CommandKind;
+  static const std::unordered_map<std::string_view, CommandTraits> traits = {
+#include "client/command_traits.inc"
   };
-  add(CommandKind::kRead, {"get", "mget", "strlen", "getrange", "getv", "slotdump"});
-  add(CommandKind::kRead, {"hget", "hmget", "hgetall", "hexists", "hlen", "hstrlen", "hscan"});
-  add(CommandKind::kRead, {"hkeys", "hvals", "exists", "touch", "type", "ttl", "pttl"});
-  add(CommandKind::kRead, {"expiretime", "pexpiretime", "slotcount"});
-  add(CommandKind::kReadAtOwner, {"stamp"});
-  add(CommandKind::kKeyless, {"ping", "echo", "select", "asking", "wait", "cluster", "info"});
-  add(CommandKind::kKeyless, {"role", "slowlog", "latency", "config", "command"});
-  add(CommandKind::kOfAConnection, {"multi", "exec", "discard", "watch", "unwatch", "hello"});
-  add(CommandKind::kOfAConnection, {"auth", "quit", "client", "readonly", "readwrite", "gimbal"});
-  add(CommandKind::kScan, {"scan"});
-  add(CommandKind::kCountKeys, {"dbsize"});
-  add(CommandKind::kFlush, {"flushall", "flushdb"});
-  return kinds;
+  // Longer than any of those names.
+  std::array<char, 32> lower{};
+  if (name.size() > lower.size()) return {};
+  std::ranges::transform(name, lower.begin(), Lower);
+  const auto found = traits.find({lower.data(), name.size()});
+  return found == traits.end() ? CommandTraits{} : found->second;
 }
 
 // A number that is malformed counts as 0.
@@ -61,8 +54,26 @@ CommandKind KindOfTransaction(Words words) {
   return std::min(kind, CommandKind::kWrite);
 }
 
-// Whether `test` holds for the command or, if that is a TRANSACT, for one that is in it.
-bool IsOrCarries(Words command, bool (*test)(Words)) {
+bool IsDeletion(Words command) { return !command.empty() && TraitsOf(command[0]).may_only_remove; }
+
+}  // namespace
+
+CommandKind KindOf(std::string_view name) { return TraitsOf(name).kind; }
+
+CommandKind KindOf(Words command) {
+  if (command.empty()) return CommandKind::kOfAConnection;
+  const CommandTraits traits = TraitsOf(command[0]);
+  const size_t count_at = traits.key_count_at;
+  if (count_at != 0 && count_at < command.size() && CountIn(command[count_at]) == 0)
+    return CommandKind::kKeyless;
+  return Is(command[0], "transact") ? KindOfTransaction(command) : traits.kind;
+}
+
+bool Is(std::string_view word, std::string_view lower) {
+  return std::ranges::equal(word, lower, {}, Lower);
+}
+
+bool IsOrCarries(Words command, const std::function<bool(Words)>& test) {
   if (command.size() < 3 || !Is(command[0], "transact")) return test(command);
   const size_t watches = std::min(CountIn(command[2]), command.size());
   for (size_t at = 3 + 2 * watches; at < command.size();) {
@@ -73,46 +84,15 @@ bool IsOrCarries(Words command, bool (*test)(Words)) {
   return false;
 }
 
-// Some of these delete only with a time that has passed, or with a hash's last field.
-bool IsDeletion(Words command) {
-  constexpr std::array kNames{"del",       "unlink", "getdel",  "delv",     "hdel",
-                              "slotflush", "expire", "pexpire", "expireat", "pexpireat"};
-  return !command.empty() &&
-         std::ranges::any_of(kNames, [&](std::string_view name) { return Is(command[0], name); });
-}
-
-}  // namespace
-
-CommandKind KindOf(std::string_view name) {
-  static const Kinds kinds = ListKinds();
-  if (name.size() > kNameBytesMax) return CommandKind::kWrite;
-  std::array<char, kNameBytesMax> lower{};
-  std::ranges::transform(name, lower.begin(), Lower);
-  const auto found = kinds.find({lower.data(), name.size()});
-  return found == kinds.end() ? CommandKind::kWrite : found->second;
-}
-
-CommandKind KindOf(Words command) {
-  if (command.empty()) return CommandKind::kOfAConnection;
-  return Is(command[0], "transact") ? KindOfTransaction(command) : KindOf(command[0]);
-}
-
-bool HasItsOwnName(Words command) {
-  if (command.empty()) return false;
-  const size_t options = Is(command[0], "setv") ? 3 : Is(command[0], "delv") ? 2 : 0;
-  if (options == 0) return Is(command[0], "once");
-  return std::ranges::any_of(command.subspan(std::min(options, command.size())),
-                             [](std::string_view word) { return Is(word, "once"); });
-}
-
-bool CarriesAName(Words command) { return IsOrCarries(command, HasItsOwnName); }
-
 bool MayNeedNoMemory(Words command) {
   return IsOrCarries(command, IsDeletion) || CarriesAName(command);
 }
 
 std::string_view FirstKeyOf(Words command) {
-  const size_t position = 1 + (!command.empty() && Is(command[0], "once") ? kWordsOfOnce : 0);
+  if (!command.empty() && Is(command[0], "once")) {
+    command = command.subspan(std::min(kWordsOfOnce, command.size()));
+  }
+  const size_t position = command.empty() ? 1 : TraitsOf(command[0]).first_key_at;
   return position < command.size() ? command[position] : std::string_view();
 }
 

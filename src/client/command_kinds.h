@@ -1,13 +1,13 @@
 #pragma once
 
 // What the library must know of a command to send it to the right place. The library links nothing
-// of the server, so this is apart from the command table, and a test compares the two.
+// of the server, so it has a generated extract of the command table.
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <string_view>
 
-#include "base/time.h"
 #include "gimbal/client.h"
 
 namespace gimbal::client {
@@ -17,12 +17,15 @@ enum class CommandKind : uint8_t {
   kReadAtOwner,
   // Also any command that the library has not heard of.
   kWrite,
+  // It goes to the owner of its first argument's slot, which is right for the cursor of
+  // CLUSTERSCAN.
   kKeyless,
   // It changes or describes a connection, and the library's connections are shared.
   kOfAConnection,
   kScan,
   kCountKeys,
   kFlush,
+  kWaitAof,
 };
 
 // In any case of letters.
@@ -35,17 +38,14 @@ CommandKind KindOf(Words command);
 // Before the words of the command that it carries.
 inline constexpr size_t kWordsOfOnce = 4;
 
-// Whether the command is a ONCE already, or a SETV or DELV with that option.
-bool HasItsOwnName(Words command);
+// Whether `test` holds for the command or, if that is a TRANSACT, for one that is in it.
+bool IsOrCarries(Words command, const std::function<bool(Words)>& test);
 
-// The same, or it is a TRANSACT with such a command in it.
-bool CarriesAName(Words command);
+// `lower` is in lower case, and the word in any.
+bool Is(std::string_view word, std::string_view lower);
 
 // Whether a full server may take it, if it need not keep the reply: it deletes, or may be a repeat.
 bool MayNeedNoMemory(Words command);
-
-// A caller who names a write may have sent it first 60 s ago, and servers remember it for 72 s.
-inline constexpr Duration kTimeoutOfARepeatMax = 8s;
 
 // The key that selects its slot. It is empty for a command that has too few words.
 std::string_view FirstKeyOf(Words command);

@@ -28,8 +28,13 @@ class FakeShard {
   // In `script`: no reply. Unless the connection is multiplexed, that holds up all behind it.
   static constexpr std::string_view kHold = "$999999\r\n";
 
-  FakeShard() : listener_(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0)) {
-    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  // In `received`: the client has expected its clock to show more than it does.
+  static constexpr std::string_view kClockIsBehind = "clock is behind";
+
+  FakeShard() : FakeShard(INADDR_LOOPBACK, 0) {}
+  FakeShard(in_addr_t host, uint16_t port)
+      : listener_(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0)) {
+    sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(host)}};
     socklen_t size = sizeof address;
     auto* generic = reinterpret_cast<sockaddr*>(&address);
     CHECK(bind(listener_, generic, size) == 0 && listen(listener_, 64) == 0);
@@ -41,6 +46,8 @@ class FakeShard {
 
   uint16_t port() const { return port_; }
   std::string address() const { return fmt::format("127.0.0.1:{}", port_); }
+
+  WallMs ClusterTime() const { return (Reactor::Now() + wall_ahead).time_since_epoch() / 1ms; }
 
   size_t connections() const {
     return std::ranges::count(connections_, false, &Connection::closed);
@@ -97,14 +104,15 @@ class FakeShard {
   std::string usual;
   bool paused = false;
   int cluster = 0;
+  std::string zone;
   // If not empty, it is given in place of the map that all the shards have.
   std::string own_map;
   size_t accepted = 0;
-  // If not, it is a server of an older release.
-  bool multiplexes = true;
-  // Its clock is this far ahead of the client's. Without one, it is of an older release.
+  // Its clock is this far ahead of the client's. Without one, it refuses to tell the time.
   std::optional<Duration> clock_ahead = 1000h;
   size_t clock_readings = 0;
+  // Of the cluster's time, against the client's monotonic clock.
+  Duration wall_ahead = 400'000h;
   // For each of `received`, the connection's deadline then, on the client's clock.
   std::vector<Instant> deadlines;
   // Data commands and ASKING, with spaces between the words.
@@ -124,8 +132,8 @@ class FakeShard {
 
   void Answer(Connection& connection, const RespValue& words, const std::string& map) {
     if (words.elements.back().text == "MULTIPLEX") {
-      connection.output += multiplexes ? "+OK\r\n" : "-ERR unknown subcommand\r\n";
-      if (multiplexes) connection.number = 0;
+      connection.output += "+OK\r\n";
+      connection.number = 0;
       return;
     }
     if (words.elements.size() == 3 && words.elements[1].text == "CLUSTER") {
@@ -134,8 +142,9 @@ class FakeShard {
           connection.refused ? "-WRONGCLUSTER\r\n" : fmt::format(":{}\r\n", cluster);
       return;
     }
-    const bool is_deadline = words.elements.size() > 1 && words.elements[1].text == "DEADLINE";
-    const std::string reply = is_deadline ? SetDeadline(connection, words) : ReplyTo(words, map);
+    const std::string_view second = words.elements.size() > 1 ? words.elements[1].text : "";
+    const bool is_of_clocks = second == "DEADLINE" || second == "CLOCK";
+    const std::string reply = is_of_clocks ? ReadClock(connection, words) : ReplyTo(words, map);
     deadlines.resize(received.size(), connection.deadline);
     if (!connection.number) {
       connection.output += reply;
@@ -144,14 +153,18 @@ class FakeShard {
     }
   }
 
-  std::string SetDeadline(Connection& connection, const RespValue& words) {
-    if (!clock_ahead) return "-ERR unknown subcommand\r\n";
+  std::string ReadClock(Connection& connection, const RespValue& words) {
+    if (!clock_ahead) return "-NOPERM\r\n";
     ++clock_readings;
-    if (words.elements.size() > 2) {
-      const int64_t ms = std::stoll(std::string(words.elements[2].text));
-      connection.deadline = Instant(ms * 1ms - *clock_ahead);
+    const Instant now = Reactor::Now();
+    const Instant given(std::stoll(std::string(words.elements[2].text)) * 1ms - *clock_ahead);
+    const int64_t ms = (now + *clock_ahead).time_since_epoch() / 1ms;
+    if (words.elements[1].text == "DEADLINE") {
+      connection.deadline = given;
+      return fmt::format(":{}\r\n", ms);
     }
-    return fmt::format(":{}\r\n", (Reactor::Now() + *clock_ahead).time_since_epoch() / 1ms);
+    if (given > now) received.emplace_back(kClockIsBehind);
+    return fmt::format("*2\r\n:{}\r\n:{}\r\n", ms, ClusterTime());
   }
 
   std::string ReplyTo(const RespValue& words, const std::string& map) {

@@ -12,7 +12,7 @@ class MapsTest : public ClientTest {
   // The map gets that many more bytes, in a field that the client passes over.
   void Pad(size_t bytes) {
     map_.replace(0, 2, "*5");
-    map_ += fmt::format(":0\r\n${}\r\n{}\r\n", bytes, std::string(bytes, 'x'));
+    map_ += fmt::format("${}\r\n{}\r\n", bytes, std::string(bytes, 'x'));
   }
 
   // It will not learn that shard 2 has taken over from shard 0, but shard 1 knows.
@@ -82,6 +82,18 @@ TEST_F(MapsTest, RequestsWithAShortTimeoutLeadToTheNextMap) {
     });
     EXPECT_LT(Reactor::Now() - began, 10s) << "by then it would load the map anyway";
   }
+}
+
+TEST_F(MapsTest, ReadsStayInTheClientsZoneWhileItsCopyAnswers) {
+  shards_[2].zone = "here";
+  SetMembers({0, 1, 2});
+  Connect({.timeout = 30s, .hedge_share = 0, .zone = "here"});
+  // Until the new connections have shown that they are quick.
+  RunUntil([&] { return Get() == "2" && Get() == "2" && Get() == "2"; });
+  shards_[0].script = {":7\r\n"};
+  EXPECT_EQ(Set().version, 7);
+  shards_[2].paused = true;
+  EXPECT_THAT(Get(), testing::MatchesRegex("[01]"));
 }
 
 TEST_F(MapsTest, AnyServerIsAskedAboutASlotThatHasNoMember) {

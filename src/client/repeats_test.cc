@@ -1,14 +1,14 @@
 // No attempt at a write may run as a new one.
 
-#include <gtest/gtest-spi.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <atomic>
 
+#include "base/once.h"
 #include "client/client_testing.h"
-#include "client/net/lost_time.h"
-#include "client/net/server_clock.h"
+#include "client/link/cluster_time.h"
+#include "client/link/server_clock.h"
 
 namespace {
 
@@ -55,118 +55,105 @@ TEST_F(ClientTest, AWriteOnAConnectionThatLosesEverythingIsRepeatedOnANewOne) {
   EXPECT_EQ(Set().version, 5);
 }
 
-TEST_F(ClientTest, ARepeatIsOutOfTimeIfTheClientsClockHasStoodStill) {
+WallMs DateIn(const std::string& command) {
+  return std::stoll(command.substr(command.find('@') + 1));
+}
+
+std::string Refusal(std::string_view why, WallMs date) {
+  return fmt::format("-{}{}\r\n", why, date);
+}
+
+TEST_F(ClientTest, ANameIsDatedByTheServersClocks) {
   SetMembers({0});
   shards_[0].usual = ":5\r\n";
   Connect();
+  const WallMs before = shards_[0].ClusterTime();
   Set();
-  *shards_[0].clock_ahead += 85s;
-  shards_[0].script = {std::string(FakeShard::kHangUp)};
-  const Instant began = Reactor::Now();
-  Set();
-  EXPECT_LT(shards_[0].deadlines.back(), began);
-
-  Set();
-  EXPECT_GT(shards_[0].deadlines.back(), began);
+  EXPECT_GE(DateIn(shards_[0].received.at(0)), before - once::kTimeErrorMax / 1ms);
+  EXPECT_LE(DateIn(shards_[0].received.at(0)), shards_[0].ClusterTime());
 }
 
-class LostReplyTest : public ClientTest {
+TEST_F(ClientTest, ANameGetsAnotherDateOnlyIfNoAttemptMayHaveRun) {
+  SetMembers({0});
+  shards_[0].usual = ":5\r\n";
+  Connect();
+  shards_[0].script = {Refusal(once::kTooOld, 77), Refusal(once::kTooNew, 88)};
+  EXPECT_EQ(Set().version, 5);
+  EXPECT_THAT(std::exchange(shards_[0].received, {}),
+              ElementsAre(testing::_, testing::EndsWith(" 1@77"), testing::EndsWith(" 1@88")));
+
+  for (const std::string_view why : {once::kTooOld, once::kTooNew}) {
+    shards_[0].script = {std::string(FakeShard::kHangUp), Refusal(why, 77)};
+    EXPECT_EQ(Set().outcome, Outcome::kUncertain);
+  }
+  // The caller may have made an attempt of its own.
+  shards_[0].script = {Refusal(once::kTooOld, 77)};
+  EXPECT_EQ(Await(client_->Call({"ONCE", "7", "1", "0", "INCR", "k"}, Keep())).outcome,
+            Outcome::kUncertain);
+  EXPECT_THAT(shards_[0].received, testing::SizeIs(5));
+}
+
+TEST_F(ClientTest, AServerWhoseClockHasStoodStillIsToldBeforeTheNextRead) {
+  SetMembers({0});
+  Connect();
+  Get();
+  *shards_[0].clock_ahead -= 1s;
+  seconds_suspended += 1;
+  Get();
+  seconds_suspended += 1;
+  Get();
+  EXPECT_THAT(shards_[0].received,
+              ElementsAre("GET k", FakeShard::kClockIsBehind, "GET k", "GET k"));
+}
+
+TEST(ClusterTime, CountsTheTimeThatTheClientHasMissed) {
+  const Instant start{1h};
+  ClusterTime time(/*own=*/5, start);
+  time.Note(1'000'000, start, start);
+  // This reply lay unread for ten seconds.
+  time.Note(1'001'000, start + 1s, start + 11s);
+  EXPECT_EQ(time.At(start + 11s), 1'011'000);
+  EXPECT_EQ(time.missed(), 0s);
+  time.Note(1'097'000, start + 12s, start + 12s);
+  EXPECT_EQ(time.missed(), 85s);
+  // The servers' clocks have been set back.
+  time.Note(13'000, start + 13s, start + 13s);
+  EXPECT_EQ(time.At(start + 14s), 14'000);
+  EXPECT_EQ(time.missed(), 85s);
+}
+
+// Shard 0 takes a write and dies, and the client is then frozen with its clock.
+class FrozenClientTest : public ClientTest {
  protected:
-  // The client reads the clocks of shards 0 to 2, since a write is passed from one to the next.
-  LostReplyTest() {
+  // The servers can tell that the repeat is old, whatever the client knows of the new owner.
+  void ExpectTheSameNameAt(int owner, std::initializer_list<std::string_view> command) {
     SetMembers({0, 1, 2});
     Connect();
-    for (FakeShard& shard : shards_) shard.usual = ":5\r\n";
-    for (const int from : {0, 1}) shards_[from].script = {Redirect("MOVED", from + 1)};
-    Set();
-  }
-
-  // Shard 0 takes a write and dies.
-  void LoseAReply() {
     shards_[0].script = {std::string(FakeShard::kHold)};
-    began_ = Reactor::Now();
-    ASSERT_TRUE(client_->Set("k", "v", Keep()));
+    ASSERT_TRUE(client_->Call(command, Keep()));
     RunUntil([&] { return shards_[0].script.empty(); });
     shards_[0].Kill();
-  }
-
-  void Freeze() {
-    for (FakeShard& shard : shards_) *shard.clock_ahead += 85s;
-  }
-
-  bool IsRepeatedInTimeAt(int owner) {
-    shards_[owner].received.clear();
-    shards_[owner].deadlines.clear();
+    for (FakeShard& shard : shards_) shard.wall_ahead += 85s;
+    shards_[owner].clock_ahead = 1h;
+    shards_[owner].DropConnections();
+    shards_[owner].script = {Refusal(once::kTooOld, shards_[owner].ClusterTime())};
     SetMembers({owner, 2});
-    Await(true);
-    return std::ranges::any_of(shards_[owner].deadlines, [&](Instant at) { return at > began_; });
+    EXPECT_EQ(Await(true).outcome, Outcome::kUncertain);
+    EXPECT_THAT(shards_[0].received, ElementsAre(testing::HasSubstr("@")));
+    std::erase(shards_[owner].received, FakeShard::kClockIsBehind);
+    EXPECT_EQ(shards_[owner].received, shards_[0].received);
+    EXPECT_GT(client_->time_missed(), 80s);
   }
-
-  Instant began_;
 };
 
-TEST_F(LostReplyTest, AFrozenClientRepeatsNothingAtANewServer) {
-  LoseAReply();
-  Freeze();
-  EXPECT_FALSE(IsRepeatedInTimeAt(3));
+TEST_F(FrozenClientTest, ARepeatAtANewServerKeepsItsDate) { ExpectTheSameNameAt(3, {"INCR", "k"}); }
+
+TEST_F(FrozenClientTest, ARepeatAtAServerThatHasRebootedKeepsItsDate) {
+  ExpectTheSameNameAt(1, {"INCR", "k"});
 }
 
-TEST_F(LostReplyTest, AFrozenClientRepeatsNothingAtAServerThatHasRebooted) {
-  LoseAReply();
-  Freeze();
-  shards_[1].clock_ahead = 1h;
-  shards_[1].DropConnections();
-  EXPECT_FALSE(IsRepeatedInTimeAt(1));
-}
-
-TEST_F(LostReplyTest, AnyOtherClientRepeatsAtANewServerAfterTwoCrashes) {
-  LoseAReply();
-  shards_[1].Kill();
-  EXPECT_TRUE(IsRepeatedInTimeAt(3));
-}
-
-TEST_F(LostReplyTest, TheClocksAreReadAgainWhileNothingIsWritten) {
-  for (FakeShard& shard : shards_) shard.clock_readings = 0;
-  seconds_suspended += 36'000;
-  RunUntil([&] { return shards_[1].clock_readings > 0 && shards_[2].clock_readings > 0; });
-}
-
-// A known issue, so this is expected to fail: the client has not been polled for hours.
-TEST_F(LostReplyTest, AFrozenClientWithoutWitnessesRepeatsNothingAtANewServer) {
-  seconds_suspended += 36'000;
-  LoseAReply();
-  // All that it knows reboot during the freeze, so no clock is seen to leap.
-  for (const int rebooted : {1, 2}) shards_[rebooted].clock_ahead = 1h;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(IsRepeatedInTimeAt(3)), "");
-}
-
-TEST(LostTime, NeedsAWitnessThatWasReadBeforeTheWriteAndAfterTheNewServer) {
-  using enum LostTime::Verdict;
-  const Instant start{1h};
-  LostTime lost;
-  const auto note = [&](uint32_t server, Duration shown, Duration at) {
-    lost.Note(server, shown / 1ms, start + at, start + at + 1ms);
-  };
-  for (const uint32_t server : {0, 0, 1}) note(server, 9h, 0s);
-  EXPECT_FALSE(lost.HasWitnesses(start + 1s));
-  note(2, 9h, 0s);
-  EXPECT_TRUE(lost.HasWitnesses(start + 1s));
-  EXPECT_FALSE(lost.HasWitnesses(start + 3min));
-
-  note(1, 9h + 2s, 2s);
-  note(3, 5h, 3s);
-  EXPECT_EQ(lost.Since(start + 1s, 1), kNone);
-  EXPECT_EQ(lost.Since(start + 1s, 3), kUnknown);
-  // One that has rebooted is no witness.
-  note(2, 10s, 4s);
-  EXPECT_EQ(lost.Since(start + 1s, 3), kUnknown);
-  note(1, 9h + 5s, 5s);
-  EXPECT_EQ(lost.Since(start + 1s, 3), kNone);
-  // Nor is one whose readings are so far apart that drift could hide a minute.
-  note(1, 10h + 1min, 1h);
-  EXPECT_EQ(lost.Since(start + 59min, 1), kUnknown);
-  note(1, 10h + 2min, 1h + 1s);
-  EXPECT_EQ(lost.Since(start + 59min, 1), kSome);
+TEST_F(FrozenClientTest, ARepeatUnderTheCallersNameKeepsItsDate) {
+  ExpectTheSameNameAt(3, {"ONCE", "7", "1", "0", "INCR", "k"});
 }
 
 TEST_F(ClientTest, AStampIsNotHeldToTheDeadlineOfAnEarlierWrite) {
@@ -181,9 +168,16 @@ TEST_F(ClientTest, AStampIsNotHeldToTheDeadlineOfAnEarlierWrite) {
   EXPECT_GT(shards_[0].deadlines.back(), began);
 }
 
-TEST_F(ClientTest, AnOlderServerGetsWritesWithoutADeadlineButNoneThatHasEnded) {
+TEST_F(ClientTest, NoWriteLeavesWithoutADeadline) {
   SetMembers({1});
   shards_[1].clock_ahead.reset();
+  Connect();
+  EXPECT_EQ(Set().error, "NOPERM");
+  EXPECT_THAT(shards_[1].received, testing::IsEmpty());
+}
+
+TEST_F(ClientTest, AWriteThatEndsWhileItWaitsForTheClockIsNeverSent) {
+  SetMembers({1});
   shards_[1].paused = true;
   shards_[1].usual = ":5\r\n";
   Connect();
@@ -203,10 +197,17 @@ TEST_F(ClientTest, ACallersOwnNameGetsNoSecondOneAndLittleTime) {
   Await(client_->Execute(Transaction().Add({"GET", "k"}).Add({"DELV", "k", "ONCE", "7", "4"}),
                          Keep()));
   EXPECT_THAT(shards_[0].deadlines, testing::Each(testing::Le(Reactor::Now() + 10s)));
+  EXPECT_LE(DateIn(shards_[0].received.at(0)),
+            shards_[0].ClusterTime() - once::kRepeatWindow / 1ms);
   Await(client_->Call({"SETV", "once", "once"}, Keep()));
+  Await(client_->Call({"ONCE", "7", "5@9", "0", "SETV", "k", "v", "ONCE", "7", "6"}, Keep()));
   EXPECT_THAT(shards_[0].received,
-              ElementsAre("ONCE 7 1 0 INCR k", "SETV k v NX ONCE 7 2", "delv k once 7 3",
-                          MatchesRegex("ONCE .* TRANSACT .*"), MatchesRegex("ONCE .* once once")));
+              ElementsAre(MatchesRegex("ONCE 7 1@[0-9]+ 0 INCR k"),
+                          MatchesRegex("SETV k v NX ONCE 7 2@[0-9]+"),
+                          MatchesRegex("delv k once 7 3@[0-9]+"),
+                          MatchesRegex("ONCE .* TRANSACT .* ONCE 7 4@[0-9]+"),
+                          MatchesRegex("ONCE .* once once"),
+                          MatchesRegex("ONCE 7 5@9 0 SETV k v ONCE 7 6@[0-9]+")));
 }
 
 TEST_F(ClientTest, ADeletionWhoseNameFindsNoRoomGoesWithoutIt) {
@@ -222,7 +223,7 @@ TEST_F(ClientTest, ADeletionWhoseNameFindsNoRoomGoesWithoutIt) {
   EXPECT_THAT(shards_[0].received,
               ElementsAre(MatchesRegex("ONCE .* DEL k"), "DEL k", "DEL k",
                           MatchesRegex("DELV k IFVERSION 3 ONCE .*"), "DELV k IFVERSION 3",
-                          MatchesRegex("ONCE .* INCR k"), "ONCE 7 1 0 DEL k"));
+                          MatchesRegex("ONCE .* INCR k"), MatchesRegex("ONCE 7 1@[0-9]+ 0 DEL k")));
 }
 
 TEST_F(ClientTest, AStepOfAFlushWhoseNameFindsNoRoomGoesWithoutIt) {
@@ -265,14 +266,6 @@ TEST_F(ClientTest, AWriteWithoutItsNameFollowsNoAttemptThatMayHaveBeenApplied) {
   shards_[0].Kill();
   EXPECT_EQ(Await(accepted).outcome, Outcome::kUncertain);
   EXPECT_THAT(shards_[1].received, testing::IsEmpty());
-}
-
-TEST_F(ClientTest, AServerThatLacksOnceGetsTheWriteWithoutIt) {
-  SetMembers({0});
-  Connect();
-  shards_[0].script = {"-ERR unknown command 'ONCE', with args beginning with: \r\n", ":1\r\n"};
-  EXPECT_EQ(Await(client_->Increment("n", 2, Keep())).outcome, Outcome::kOk);
-  EXPECT_THAT(shards_[0].received, ElementsAre(MatchesRegex("ONCE .*"), "INCRBY n 2"));
 }
 
 TEST_F(ClientTest, AForkedChildHasItsOwnNamesAndConnections) {

@@ -1,7 +1,8 @@
 // Any bytes from a server: as replies to requests, and as either kind of map.
 
 #include "base/check.h"
-#include "client/net/remote.h"
+#include "client/link/remote.h"
+#include "client/net/reactor.h"
 #include "client/request.h"
 #include "client/resp_reader.h"
 #include "client/routing/slot_routes.h"
@@ -22,8 +23,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace gimbal;
   std::string_view input(reinterpret_cast<const char*>(data), size);
   client::Reactor reactor;  // Never polled, so nothing connects.
-  client::Remotes remotes(reactor, {});
-  client::SlotRoutes routes;
+  client::Remotes remotes(reactor, {.multiplexes = size % 2 == 0});
+  client::SlotRoutes routes(remotes, "zone");
   NoOwner owner;
   client::Request request(reactor, owner);
   for (RespValue reply, part; !input.empty();) {
@@ -38,7 +39,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       request.verb = verb;
       request.Interpret(reply);
     }
-    if (routes.LoadGimbalMap(reply, remotes) || routes.LoadClusterSlots(reply, remotes)) {
+    if (routes.LoadGimbalMap(reply) || routes.LoadClusterSlots(reply)) {
       for (const Slot slot : {0, 1, 16383}) {
         for (const client::RouteMember& member : routes.Of(slot)) CHECK(member.remote != nullptr);
       }

@@ -2,7 +2,10 @@
 
 #include <charconv>
 
+#include "base/marks.h"
+#include "base/once.h"
 #include "client/command_kinds.h"
+#include "client/names.h"
 #include "client/resp_writer.h"
 
 namespace gimbal::client {
@@ -12,13 +15,22 @@ namespace {
 constexpr size_t kRequestBytesMax = size_t{8} << 20;
 constexpr size_t kWordsMax = size_t{64} << 10;
 
+void AppendName(const WriteName& name, std::string& out) {
+  constexpr size_t kDigitsMax = 20;
+  char word[2 * kDigitsMax + 1];
+  char* end = std::to_chars(word, word + kDigitsMax, name.sequence).ptr;
+  *end++ = once::kBornMark;
+  end = std::to_chars(end, end + kDigitsMax, name.born).ptr;
+  AppendArgument("ONCE", out);
+  AppendArgument(name.client, out);
+  AppendArgument({word, end}, out);
+}
+
 void EncodeWords(Words words, std::optional<WriteName> name, std::string& out) {
   AppendCommandHeader(words.size() + (name ? kWordsOfOnce : 0), out);
   if (name) {
-    AppendArgument("ONCE", out);
-    for (const uint64_t number : {name->client, name->sequence, name->since}) {
-      AppendArgument(number, out);
-    }
+    AppendName(*name, out);
+    AppendArgument(name->since, out);
   }
   for (const std::string_view word : words) AppendArgument(word, out);
 }
@@ -47,11 +59,7 @@ void EncodeWrite(const Operation& write, std::optional<WriteName> name, std::str
     AppendArgument("PX", out);
     AppendArgument(static_cast<uint64_t>(options.expiry->count()), out);
   }
-  if (name) {
-    AppendArgument("ONCE", out);
-    AppendArgument(name->client, out);
-    AppendArgument(name->sequence, out);
-  }
+  if (name) AppendName(*name, out);
   if (has_since) {
     AppendArgument("SINCE", out);
     AppendArgument(name->since, out);
@@ -103,9 +111,7 @@ bool Request::DropNameAfter(std::string_view error) {
   if (!progress.is_named || progress.maybe_applied || !awaited.empty() || verb == Verb::kSet) {
     return false;
   }
-  // Servers of format 2 may lack the command.
-  const bool is_unknown = error.starts_with("ERR unknown command 'ONCE'");
-  if (!is_unknown && !error.starts_with("OOM")) return false;
+  if (!error.starts_with("OOM")) return false;
   RespValue request;
   ReadResp(encoded, request);
   std::vector<std::string_view> all;
@@ -114,13 +120,36 @@ bool Request::DropNameAfter(std::string_view error) {
   if (all.size() <= kWordsOfOnce) return false;
   const Words words = verb == Verb::kDelete ? Words(all).first(all[2] == "IFVERSION" ? 4 : 2)
                                             : Words(all).subspan(kWordsOfOnce);
-  if (!is_unknown && !MayNeedNoMemory(words)) return false;
+  if (!MayNeedNoMemory(words)) return false;
   std::string unnamed;
   EncodeWords(words, std::nullopt, unnamed);
   encoded = std::move(unnamed);
   progress.is_named = false;
   progress.is_unrepeatable = true;
   return true;
+}
+
+bool Request::RedateAfter(std::string_view error) {
+  const std::optional<WallMs> date = DateOfferedIn(error);
+  const bool is_in_doubt = progress.maybe_applied || !awaited.empty();
+  if (!date || !progress.is_named || (is_in_doubt && !Planted("client.redates_in_doubt")))
+    return false;
+  Redate(*date, encoded);
+  return true;
+}
+
+Instant Request::NoteAttempt(Instant now, size_t bytes_ahead) {
+  if (Planted("client.attempts_never_expire")) return now + 1h;
+  if (!settles) return deadline + once::kLatenessMax;
+  const auto bytes = static_cast<int64_t>(bytes_ahead + encoded.size());
+  return progress.attempt_expires_at = now + once::kAttemptLifetime + bytes * once::kTimePerByte;
+}
+
+bool StillWanted(Request& request, Remote& answered, ObjectPool<Request>& pool) {
+  std::erase(request.awaited, &answered);
+  if (!request.progress.finished) return true;
+  if (request.awaited.empty()) pool.Release(request);
+  return false;
 }
 
 Result Request::Interpret(const RespValue& reply) const {

@@ -7,7 +7,8 @@
 #include <vector>
 
 #include "base/slot.h"
-#include "client/net/reactor.h"
+#include "client/environment.h"
+#include "client/object_pool.h"
 #include "client/resp_reader.h"
 #include "gimbal/client.h"
 
@@ -23,9 +24,16 @@ enum class Verb : uint8_t {
   // These four send an operation's words.
   kRead,
   kWrite,
-  kAskOwner,  // It changes nothing, but a backup cannot answer it.
-  kAskShard,  // The same for a command without keys, which needs a connection to that very shard.
+  kAskOwner,   // It changes nothing, but a backup cannot answer it.
+  kAskServer,  // The same for a command without keys, which a multiplexed connection refuses.
   kLoadMap,
+};
+
+// What keeps a write from being applied twice, unless the policy is stock.
+enum class Repeats : uint8_t {
+  kByName,      // It is sent under a ONCE name.
+  kNever,       // No attempt follows one that may have been applied.
+  kHarmlessly,  // Nothing: it may be applied again.
 };
 
 // What a caller asks for.
@@ -38,6 +46,7 @@ struct Operation {
   Words words;
   // If set, it is not sent, and this is its error.
   std::string_view refusal;
+  Repeats repeats = Repeats::kByName;
 };
 
 // Names a write to the servers, so that they apply it once however often it is sent.
@@ -46,6 +55,8 @@ struct WriteName {
   uint64_t sequence;
   // What the log had reached before the first attempt. It spares a filling owner a pull.
   uint64_t since;
+  // The cluster's time before the first attempt.
+  WallMs born;
 };
 
 // Returns whether it has used the name.
@@ -71,12 +82,8 @@ struct Request {
     ~Owner() = default;
   };
 
-  // A server runs no attempt at a write later than this after the request's deadline. It leaves
-  // room for what the client does not know of the server's clock.
-  static constexpr Duration kLatenessMax = 2s;
-
-  Request(Reactor& reactor, Owner& owner)
-      : owner(owner), alarm(reactor, [this] { this->owner.OnAlarm(*this); }) {}
+  Request(Environment& environment, Owner& owner)
+      : owner(owner), alarm(environment, [this] { this->owner.OnAlarm(*this); }) {}
 
   bool IsRead() const {
     return verb == Verb::kGet || verb == Verb::kGetVersioned || verb == Verb::kRead;
@@ -93,8 +100,15 @@ struct Request {
   // no attempt may have been applied, this takes the name out of `encoded`.
   bool DropNameAfter(std::string_view error);
 
+  // If the error refuses the date of the library's name, and there has been no other attempt that
+  // may run, this gives the name the date that the error offers.
+  bool RedateAfter(std::string_view error);
+
+  // For a write that is about to leave behind so many bytes. Returns when that attempt expires.
+  Instant NoteAttempt(Instant now, size_t bytes_ahead);
+
   Owner& owner;
-  Reactor::Alarm alarm;
+  Environment::Alarm alarm;
   std::string encoded;
   Client::Callback done;
   // Those that were asked and have not answered. The request is kept until they all have.
@@ -102,8 +116,9 @@ struct Request {
 
   Verb verb = Verb::kGet;
   Slot slot = 0;
-  // It must go on an ordinary connection to the shard itself, as a transaction must.
-  bool in_order = false;
+  // A write that is neither repeated nor ended while an unanswered attempt could still run. So it
+  // cannot undo anything that its caller does next, at the cost of seconds after each lost attempt.
+  bool settles = false;
   // See Options::large_apart.
   bool is_large = false;
   // Requests of one batch share a connection to each remote, and so its system calls.
@@ -115,20 +130,30 @@ struct Request {
     bool finished = false;
     bool maybe_applied = false;
     bool is_named = false;
-    // It has lost its name, so no attempt may follow one that may have been applied.
+    // It has no name, so no attempt may follow one that may have been applied.
     bool is_unrepeatable = false;
-    // LostTime::HasWitnesses() at its start.
-    bool has_witnesses = false;
-    // Reactor::Forks() at its start.
-    uint64_t forks = Reactor::Forks();
+    // A name of the caller's still lacks its date.
+    bool has_bare_name = false;
+    // Environment::forks() at its start.
+    uint64_t forks = 0;
+    // If it `settles`: no server runs its latest attempt after the first time, or any attempt that
+    // was lost after the second.
+    Instant attempt_expires_at;
+    Instant settled_at;
     int redirects = 0;
     int retries = 0;
     int times_late = 0;
     Remote* failed_at = nullptr;
+    // As of the first attempt that may have been applied.
+    WritePlace place;
     std::string_view refusal;
     // Its latest reason for a retry.
     std::string trouble;
   } progress;
 };
+
+// Notes that a remote has answered or broken. False if the request had ended already; it then goes
+// back to its pool once it awaits nobody.
+bool StillWanted(Request& request, Remote& answered, ObjectPool<Request>& pool);
 
 }  // namespace gimbal::client

@@ -107,6 +107,7 @@ class Flush : public std::enable_shared_from_this<Flush> {
 
   void OnEmptied(Slot slot, const Result& result) {
     --in_flight_;
+    written_.insert(written_.end(), result.written.begin(), result.written.end());
     if (result.outcome == Outcome::kRefused && result.error.starts_with("OOM")) {
       // A full server refuses to store the reply of a step that deletes nothing.
       next_slot_ = std::min(next_slot_, slot);
@@ -135,9 +136,10 @@ class Flush : public std::enable_shared_from_this<Flush> {
   }
 
   void Finish() {
-    if (!error_.empty()) return done_({.outcome = Outcome::kUncertain, .error = error_});
+    if (!error_.empty())
+      return done_({.outcome = Outcome::kUncertain, .error = error_, .written = written_});
     const Reply ok{.type = Reply::Type::kStatus, .text = "OK"};
-    done_({.outcome = Outcome::kOk, .value = ok.text, .reply = &ok});
+    done_({.outcome = Outcome::kOk, .value = ok.text, .reply = &ok, .written = written_});
   }
 
   Router& router_;
@@ -151,6 +153,7 @@ class Flush : public std::enable_shared_from_this<Flush> {
   // there is progress.
   bool deleted_any_ = false;
   std::string lacked_memory_;
+  std::vector<WritePlace> written_;
 };
 
 }  // namespace
@@ -160,7 +163,7 @@ bool ScanCluster(Router& router, Words command, Client::Timeout timeout, Client:
   words.insert(words.end(), command.begin(), command.end());
   const Slot slot = command.size() > 1 ? SlotOfCursor(command[1]) : 0;
   return router.Submit(
-      {.verb = Verb::kAskShard, .key = ShortKeyOf(slot), .timeout = timeout, .words = words},
+      {.verb = Verb::kAskServer, .key = ShortKeyOf(slot), .timeout = timeout, .words = words},
       std::move(done));
 }
 

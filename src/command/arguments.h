@@ -16,11 +16,14 @@ namespace gimbal {
 inline constexpr std::string_view kSyntaxError = "ERR syntax error";
 inline constexpr std::string_view kNotAnInteger = "ERR value is not an integer or out of range";
 inline constexpr std::string_view kValueTooLarge = "ERR value is too large: the limit is 1 MiB";
+inline constexpr std::string_view kWrongType =
+    "WRONGTYPE Operation against a key holding the wrong kind of value";
 inline constexpr std::string_view kCrossSlot =
     "CROSSSLOT Keys in request don't hash to the same slot";
 
 inline bool IsWord(std::string_view argument, std::string_view word) {
-  return absl::EqualsIgnoreCase({argument.data(), argument.size()}, {word.data(), word.size()});
+  return argument.size() == word.size() &&
+         absl::EqualsIgnoreCase({argument.data(), argument.size()}, {word.data(), word.size()});
 }
 
 // Accepts only the way that the number would be printed: no spaces, plus sign or leading zeros.

@@ -5,10 +5,11 @@
 #include <algorithm>
 
 #include "command/arguments.h"
+#include "command/confinement.h"
 #include "command/data/handlers.h"
 #include "command/multi/multi.h"
+#include "command/node/gimbal_map.h"
 #include "command/node/handlers.h"
-#include "command/node/map_replies.h"
 #include "command/table.h"
 #include "command/unsupported.h"
 #include "wire/log_messages.h"
@@ -52,42 +53,97 @@ const Command* Identify(Args args, Reply& reply) {
   return command;
 }
 
-std::optional<Slot> SlotOfKeys(KeyPositions keys, Args args, Reply& reply) {
+// Who has sent a request.
+struct Caller {
+  Rights rights = Rights::kReadWrite;
+  // Null if there are no users.
+  const User* user = nullptr;
+  bool scripts_are_off = false;
+  bool may_span_slots = false;
+
+  bool IsConfined() const { return user != nullptr && user->IsConfined(); }
+};
+
+// Sets the route's slot. Returns the error, if there is one.
+std::string_view CheckKeys(KeyPositions keys, Args args, bool may_span_slots, Route& route) {
   const size_t last = keys.LastOf(args);
-  std::optional<Slot> slot;
-  for (size_t i = keys.first; i <= last; i += keys.step) {
-    if (args[i].size() > kKeyBytesMax) {
-      reply.Error("ERR key is too large: the limit is 64 KiB");
-      return std::nullopt;
+  for (size_t i = keys.first; i <= last; i = keys.After(i)) {
+    if (args[i].size() > kKeyBytesMax) return "ERR key is too large: the limit is 64 KiB";
+    const Slot slot = SlotOfKey(args[i]);
+    if (!route.slot) {
+      route.slot = slot;
+    } else if (*route.slot != slot) {
+      if (!may_span_slots) return kCrossSlot;
+      route.must_be_split = true;
     }
-    const Slot next = SlotOfKey(args[i]);
-    if (slot && *slot != next) {
-      reply.Error(kCrossSlot);
-      return std::nullopt;
-    }
-    slot = next;
   }
-  return slot;
+  return {};
 }
 
-void ReplyForbidden(const Command& command, Rights rights, Reply& reply) {
-  if (rights == Rights::kNone) return reply.Error("NOAUTH Authentication required.");
+bool NamesAForeignKey(KeyPositions keys, Args args, const Caller& caller) {
+  if (!caller.IsConfined()) [[likely]] {
+    return false;
+  }
+  for (size_t i = keys.first; i <= keys.LastOf(args); i = keys.After(i)) {
+    if (!MayUseKey(*caller.user, args[i])) return true;
+  }
+  return false;
+}
+
+bool MayRun(const Command& command, const Caller& caller) {
+  if (caller.rights < command.needs) return false;
+  if (command.needs_right_to_scripts &&
+      (caller.scripts_are_off || (caller.user != nullptr && !caller.user->may_run_scripts))) {
+    return false;
+  }
+  return command.reach != Reach::kEverything || !caller.IsConfined();
+}
+
+void ReplyForbidden(const Command& command, const Caller& caller, Reply& reply) {
+  if (caller.rights == Rights::kNone) return reply.Error("NOAUTH Authentication required.");
+  if (command.needs_right_to_scripts && caller.scripts_are_off) {
+    return reply.Error("ERR scripts are turned off here, by --no-scripts");
+  }
   reply.Error(
       fmt::format("NOPERM this user has no permissions to run the '{}' command", command.name));
 }
 
 // Checks one request, but not those that it carries.
-Route CheckOne(Args args, Rights rights, Reply& reply) {
+Route CheckOne(Args args, const Caller& caller, Reply& reply) {
   const Command* command = Identify(args, reply);
   if (command == nullptr) return {};
-  if (rights < command->needs) {
-    ReplyForbidden(*command, rights, reply);
+  if (!MayRun(*command, caller)) {
+    ReplyForbidden(*command, caller, reply);
     return {};
   }
-  std::optional<Slot> slot;
-  if (command->keys.first != 0) {
-    slot = SlotOfKeys(command->keys, args, reply);
-    if (!slot) return {};
+  Route route{.command = command,
+              .writes = command->access == Access::kWrite,
+              .spans_slots = command->spans_slots,
+              .counted_as = command};
+  const KeyPositions keys = command->keys;
+  if (keys.count_at != 0) {
+    if (!CheckKeyCount(keys, args, reply)) return {};
+    if (command->on_node == nullptr && args[keys.count_at] == "0") {
+      reply.Error(
+          fmt::format("ERR at least 1 input key is needed for '{}' command", command->name));
+      return {};
+    }
+  }
+  // ONCE has the slot of the request that it carries.
+  if (keys.first != 0 && command->carries != Carries::kOneRequest) {
+    const bool may_span_slots = caller.may_span_slots && command->split != Split::kNever;
+    const bool is_foreign =
+        command->reach == Reach::kNamedKeys && NamesAForeignKey(keys, args, caller);
+    const std::string_view error =
+        is_foreign ? kForeignKey : CheckKeys(keys, args, may_span_slots, route);
+    if (!error.empty()) {
+      reply.Error(error);
+      return {};
+    }
+  }
+  if (route.must_be_split && (args.size() - keys.first) % keys.step != 0) {
+    ReplyWrongArity(command->name, reply);
+    return {};
   }
   for (const std::string_view argument : args) {
     if (argument.size() > kValueBytesMax) {
@@ -95,14 +151,14 @@ Route CheckOne(Args args, Rights rights, Reply& reply) {
       return {};
     }
   }
-  const bool writes = command->access == Access::kWrite;
-  if (!slot || command->on_slot == nullptr) return {.command = command, .writes = writes};
-  return {.command = command, .slot = *slot, .writes = writes, .spans_slots = command->spans_slots};
+  if (command->on_slot == nullptr) route.slot.reset();
+  if (route.slot) route.key_at = keys.first;
+  return route;
 }
 
-Route Check(Args args, Rights rights, Reply& reply, const Route* carrier = nullptr);
+Route Check(Args args, Caller caller, Reply& reply, const Route* carrier);
 
-Route CheckTransaction(Route route, Args args, Rights rights, Reply& reply) {
+Route CheckTransaction(Route route, Args args, const Caller& caller, Reply& reply) {
   const std::optional<TransactArguments> transact = TransactArguments::Of(args);
   if (!transact) {
     reply.Error(kSyntaxError);
@@ -111,15 +167,17 @@ Route CheckTransaction(Route route, Args args, Rights rights, Reply& reply) {
   if (!transact->watched.empty()) {
     // Stamps mean something only at the owner, against its whole log.
     route.writes = true;
-    const std::optional<Slot> slot = SlotOfKeys({0, -1, 2}, transact->watched, reply);
-    if (!slot) return {};
-    if (slot != route.slot) {
-      reply.Error(kCrossSlot);
+    constexpr KeyPositions kWatched{0, -1, 2};
+    const std::string_view error = NamesAForeignKey(kWatched, transact->watched, caller)
+                                       ? kForeignKey
+                                       : CheckKeys(kWatched, transact->watched, false, route);
+    if (!error.empty()) {
+      reply.Error(error);
       return {};
     }
   }
   for (const Args request : transact->requests) {
-    const Route carried = Check(request, rights, reply, &route);
+    const Route carried = Check(request, caller, reply, &route);
     if (carried.command == nullptr) return {};
     route.writes |= carried.writes;
   }
@@ -127,8 +185,9 @@ Route CheckTransaction(Route route, Args args, Rights rights, Reply& reply) {
 }
 
 // `carrier` is the request that this one is a part of, if any.
-Route Check(Args args, Rights rights, Reply& reply, const Route* carrier) {
-  const Route route = CheckOne(args, rights, reply);
+Route Check(Args args, Caller caller, Reply& reply, const Route* carrier) {
+  caller.may_span_slots &= carrier == nullptr;
+  Route route = CheckOne(args, caller, reply);
   if (route.command == nullptr) return {};
   if (carrier != nullptr) {
     if (!route.slot || route.command->carries >= carrier->command->carries ||
@@ -137,18 +196,22 @@ Route Check(Args args, Rights rights, Reply& reply, const Route* carrier) {
                               carrier->command->name));
       return {};
     }
-    if (route.slot != carrier->slot) {
+    if (carrier->slot && route.slot != carrier->slot) {
       reply.Error(kCrossSlot);
       return {};
     }
   }
-  if (route.command->carries == Carries::kNothing) [[likely]] {
+  if (route.command->carries <= Carries::kScript) [[likely]] {
     return route;
   }
   if (route.command->carries == Carries::kTransaction) {
-    return CheckTransaction(route, args, rights, reply);
+    return CheckTransaction(route, args, caller, reply);
   }
-  return Check(args.subspan(kOnceWords), rights, reply, &route).command ? route : Route{};
+  const Route carried = Check(args.subspan(kOnceWords), caller, reply, &route);
+  route.slot = carried.slot;
+  route.counted_as = carried.command;
+  route.key_at = kOnceWords + carried.key_at;
+  return route.slot ? route : Route{};
 }
 
 // Calls `run` with a metered reply. If the meter stops it, calls `undo` and discards what it
@@ -164,8 +227,8 @@ MeteredRun RunMetered(WorkMeter& meter, WorkBudget budget, const Reply& reply, R
     undo();
     own.Discard();
     if (exhausted.reply_too_large && budget.is_congested) {
-      ReplyTryAgain(own, "too many replies are unread");
-      return {meter.used()};
+      if (!budget.waits_for_room) ReplyTryAgain(own, "too many replies are unread");
+      return {meter.used(), budget.waits_for_room};
     }
     if (budget.small_only) {
       own.Error("LARGE the request needs more than this connection allows");
@@ -190,6 +253,36 @@ void ReplyTryAgain(Reply& reply, std::string_view why) {
   reply.Error(fmt::format("TRYAGAIN {} {}", kRetryHintMs, why));
 }
 
+bool CheckKeyCount(KeyPositions keys, Args args, Reply& reply) {
+  const std::optional<int64_t> count = IntegerArgument(args[keys.count_at], reply);
+  if (!count) return false;
+  if (*count >= 0 && *count < std::ssize(args) - keys.count_at) return true;
+  reply.Error(*count < 0 ? "ERR Number of keys can't be negative"
+                         : "ERR Number of keys can't be greater than number of args");
+  return false;
+}
+
+Route CheckScriptsRequest(Args args, Reply& reply) {
+  const Command* command = FindCommand(args[0]);
+  if (command == nullptr) {
+    reply.Error("ERR Unknown Redis command called from script");
+  } else if (command->in_multi != InMulti::kQueued || command->reads_whole_slot) {
+    reply.Error("ERR This Redis command is not allowed from script");
+  } else if (!command->Accepts(args.size())) {
+    reply.Error("ERR Wrong number of args calling Redis command from script");
+  } else {
+    return CheckOne(args, {}, reply);
+  }
+  return {};
+}
+
+void ReplyTime(WallMs now, const Clock& clock, Reply& reply) {
+  const int64_t micros = std::clamp<int64_t>(clock.WallMicros() - now * 1000, 0, 999);
+  reply.Array(2);
+  reply.Bulk(std::to_string(now / 1000));
+  reply.Bulk(std::to_string(now % 1000 * 1000 + micros));
+}
+
 std::string_view NameOf(const Command& command) { return command.name; }
 
 bool MayShareAKey(const Route& one, Args one_args, const Route& other, Args other_args) {
@@ -200,18 +293,28 @@ bool MayShareAKey(const Route& one, Args one_args, const Route& other, Args othe
   const KeyPositions others = other.command->keys;
   if (ones.first == 0 || others.first == 0) return true;
   size_t comparisons = 0;
-  for (size_t i = ones.first; i <= ones.LastOf(one_args); i += ones.step) {
-    for (size_t j = others.first; j <= others.LastOf(other_args); j += others.step) {
+  for (size_t i = ones.first; i <= ones.LastOf(one_args); i = ones.After(i)) {
+    for (size_t j = others.first; j <= others.LastOf(other_args); j = others.After(j)) {
       if (++comparisons > kComparisonsMax || one_args[i] == other_args[j]) return true;
     }
   }
   return false;
 }
 
-Commands::Commands(NodeView& node, Users users)
-    : node_(node), users_(std::move(users)), map_replies_(std::make_unique<MapReplies>(node)) {}
+Commands::Commands(NodeView& node, Users users, std::shared_ptr<SharedNodeState> shared)
+    : node_(node),
+      users_(std::move(users)),
+      gimbal_map_(std::make_unique<GimbalMapReplies>(node)),
+      shared_(std::move(shared)) {}
 
 Commands::~Commands() = default;
+
+const MapReplies& Commands::map_replies() {
+  if (map_replies_ == nullptr || map_replies_->IsOlderThan(node_.Map())) {
+    map_replies_ = shared_->map_replies.For(node_.Map(), node_.Server());
+  }
+  return *map_replies_;
+}
 
 void Commands::SetUsers(Users users) {
   users_ = std::move(users);
@@ -228,27 +331,39 @@ void Commands::CheckLogin(ClientState& client) const {
 Route Commands::Resolve(Args& args, ClientState& client, Reply& reply) {
   if (client.users_version != users_version_) [[unlikely]]
     CheckLogin(client);
-  Route route = Check(args, client.rights, reply);
+  const Caller caller{client.rights, client.user.get(), scripts_are_off_,
+                      client.may_span_slots && !client.multi.open};
+  Route route = Check(args, caller, reply, nullptr);
+  ++client.requests;
+  client.last_command = route.counted_as;
+  if (route.command != nullptr && route.command->carries != Carries::kNothing) {
+    route.command = script_resolver_.Resolve(*route.command, args, client.user.get(), reply);
+    if (route.command == nullptr) route = {};
+  }
   if (route.command == nullptr) {
     client.multi.refused |= client.multi.open;
   } else if (client.multi.open || route.command->in_multi == InMulti::kExecutes) {
     route = ResolveForTransaction(route, args, client, reply);
-  } else if (route.command->on_node == handlers::GimbalDeadline) {
+  } else if (route.command->on_node == handlers::GimbalDeadline ||
+             route.command->on_node == handlers::GimbalClock) {
     // It applies to the very next request, so it must be neither held nor turned away.
     WorkMeter meter;
-    NodeCall call{args,      node_,        users_, client, *map_replies_,
-                  slow_log_, sweep_guard_, meter,  reply};
-    handlers::GimbalDeadline(call);
+    NodeCall call{
+        args,  node_, users_, client, *gimbal_map_, shared_->slow_log, sweeps_, shared_->scripts,
+        meter, reply, *this};
+    route.command->on_node(call);
     return {};
   }
   route.deadline = client.writes_deadline;
+  route.clock_doubted_at = client.clock_doubted_at;
   return route;
 }
 
 Route Commands::ResolveForTransaction(const Route& route, Args& args, ClientState& client,
                                       Reply& reply) {
   const Command& command = *route.command;
-  switch (command.in_multi) {
+  const bool lacks_keys = command.in_multi == InMulti::kQueued && !route.slot;
+  switch (lacks_keys ? InMulti::kRefused : command.in_multi) {
     case InMulti::kRunsAtOnce:
       return route;
     case InMulti::kExecutes: {
@@ -298,9 +413,15 @@ MeteredRun Commands::RunOnNode(const Command& command, Args args, ClientState& c
   return RunMetered(
       meter, budget, Reply(out, client.protocol),
       [&](Reply metered) {
-        NodeCall call{args,      node_,        users_, client, *map_replies_,
-                      slow_log_, sweep_guard_, meter,  metered};
+        NodeCall call{args,         node_,
+                      users_,       client,
+                      *gimbal_map_, shared_->slow_log,
+                      sweeps_,      shared_->scripts,
+                      meter,        metered,
+                      *this};
         command.on_node(call);
+        client.hides_keys =
+            command.reach == Reach::kListedKeys && client.user && client.user->IsConfined();
       },
       [] {});
 }
@@ -309,11 +430,13 @@ std::vector<Slot> Commands::NextRound(ClientState& client, const Procedure::Roun
                                       std::string& out) {
   WorkMeter meter;
   std::vector<Slot> slots;
-  const Reply reply(out, client.protocol);
+  Reply reply(out, client.protocol);
   RunMetered(
       meter, {}, reply, [&](Reply metered) { slots = client.procedure->NextRound(last, metered); },
       [] {});
-  if (!reply.Written().empty()) client.procedure.reset();
+  if (reply.Written().empty()) return slots;
+  client.procedure.reset();
+  if (client.hides_keys) HideForeignKeys(*client.user, reply);
   return slots;
 }
 

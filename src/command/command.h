@@ -2,6 +2,8 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -9,39 +11,58 @@
 #include <vector>
 
 #include "base/slot.h"
+#include "base/written_slots.h"
 #include "command/multi/multi_state.h"
-#include "command/node/slow_log.h"
-#include "command/node/sweep_guard.h"
+#include "command/node/request_counts.h"
+#include "command/node/shared_state.h"
+#include "command/node/sweep_relay.h"
+#include "command/node/swept_slots.h"
 #include "command/procedure.h"
 #include "command/reply.h"
 #include "command/request_parser.h"
+#include "command/script/script_resolver.h"
 #include "command/users.h"
 #include "store/slot_store.h"
+#include "tablet/cluster_clock.h"
 #include "tablet/transaction.h"
 #include "wire/cluster_map.h"
+#include "wire/message.h"
 
 namespace gimbal {
 
-// A Redis node is a primary or a replica, and a shard is both. So clients know it as two nodes,
-// each with an address and an id. Commands on keys are the same at both, but the backup owns no
-// slots. See journal/one-node-two-roles.md.
-enum class Role : uint8_t { kPrimary, kBackup };
+// A row of the command table.
+struct Command;
 
 // What a connection has asked for.
 struct ClientState {
   uint64_t id = 0;
-  // Of the address that it dialled.
-  Role role = Role::kPrimary;
+  // The client's, as host:port.
+  std::string address;
+  Instant connected_at;
+  uint64_t requests = 0;
+  const Command* last_command = nullptr;
+  // Commands on keys are the same at every port, but only the primary's owns slots.
+  PortOffset port = kPrimaryPort;
   Protocol protocol = Protocol::kResp2;
   bool read_only = false;
   // It has said that it sends no reads to a member that is filling.
   bool skips_filling = false;
   // It has sent CLIENT CAPA LARGE-APART.
   bool keeps_large_apart = false;
+  // GIMBAL MAP sends it only what has changed.
+  bool takes_map_changes = false;
+  // It has sent CLIENT CAPA KEEPS-WATCH.
+  bool keeps_watch = false;
   // It has sent GIMBAL MULTIPLEX.
   bool multiplexed = false;
+  // It is the proxy's, which splits the commands that can be by slot.
+  bool may_span_slots = false;
+  // The reply of its procedure must be narrowed to the user's keys.
+  bool hides_keys = false;
   // From GIMBAL DEADLINE, for the writes that follow it.
   Instant writes_deadline = Instant::max();
+  // When the server's monotonic clock was last found behind, by this client or by the server.
+  Instant clock_doubted_at = Instant::min();
   Rights rights = Rights::kReadWrite;
   uint8_t wrong_passwords = 0;
   // Whom it has logged in as, if anyone, and which list of users that was last checked against.
@@ -49,18 +70,27 @@ struct ClientState {
   std::unique_ptr<const User> user;
   // Close once the replies so far are sent.
   bool quit = false;
+  // It has closed its connection, or the sending half.
+  bool input_ended = false;
+  WrittenSlots written;
   std::string name;
   std::string library_name;
   std::string library_version;
   MultiState multi;
-  SweepGuard::Known known_losses{};
   // Left by a command instead of a reply, for the shard to run and then reset.
   std::unique_ptr<Procedure> procedure;
 
   size_t MemoryBytes() const {
     return name.capacity() + library_name.capacity() + library_version.capacity() +
-           multi.MemoryBytes() + (procedure ? procedure->MemoryBytes() : 0);
+           multi.MemoryBytes() + written.MemoryBytes() + (procedure ? procedure->MemoryBytes() : 0);
   }
+};
+
+struct KeyCounts {
+  // The lookups of commands that only read.
+  uint64_t hits = 0;
+  uint64_t misses = 0;
+  uint64_t expired = 0;
 };
 
 struct NodeFacts {
@@ -75,7 +105,22 @@ struct NodeFacts {
   uint64_t stalls = 0;
   Duration longest_slice{};
   Duration uptime{};
+  KeyCounts key_counts;
 };
+
+// A place in the copies that a shard has of one slot. It is all zeros at both ends.
+struct SalvageCursor {
+  uint64_t copy = 0;
+  uint64_t position = 0;
+};
+
+struct SalvageStep {
+  std::string records;
+  SalvageCursor next;
+};
+
+class Commands;
+class DiskCounts;
 
 // What commands without keys may know of the shard that runs them.
 class NodeView {
@@ -85,12 +130,41 @@ class NodeView {
   virtual const ServerInfo& Server() const = 0;
   virtual const ClusterMap& Map() const = 0;
   virtual NodeFacts Facts() const = 0;
+  // Null at a proxy, which runs no procedures.
+  virtual DiskCounts* disk_counts() { return nullptr; }
   // The same for all the shards of a server.
   virtual Instant MonotonicNow() const = 0;
+  virtual const Clock& clock() const = 0;
+  // Nothing before other servers have been heard.
+  virtual std::optional<ClusterClock::Time> ClusterTime() const { return std::nullopt; }
+  // What TIME gives. Callers set deadlines by it.
+  WallMs BestTime() const {
+    const std::optional<ClusterClock::Time> time = ClusterTime();
+    return time ? time->latest : clock().WallNow();
+  }
   // A few records' part of the digest of this shard's complete copy as a member, if it has one.
   virtual std::optional<DigestPart> DigestOf(Slot slot, uint32_t hash_from) const = 0;
-  // A scan misses the slots that move during it, so the balancer is told to wait.
-  virtual void OnScan() = 0;
+  // See shard/salvage.h. Only a shard has anything.
+  virtual std::optional<SalvageStep> Salvage(Slot /*slot*/, Version /*after*/,
+                                             SalvageCursor /*cursor*/) const {
+    return std::nullopt;
+  }
+
+  // Has a shard of the same server run the task soon, unless that shard is not running.
+  virtual bool PostTo(uint16_t /*shard*/, std::function<void(Commands&)> /*task*/) { return false; }
+
+  // For sweeps. The defaults are those of a node that is alone.
+  virtual void OnSweep(Sweep /*sweep*/) {}
+  // Whether no node had a newer map at that time than this one has now. If that is not known, it
+  // begins to find out.
+  virtual bool HasEveryMapShownBy(Instant /*time*/) { return true; }
+  virtual void Send(NodeId /*to*/, const Message& /*message*/) {}
+};
+
+// What the sweeps at one node share.
+struct SweepServices {
+  SweptSlots slots;
+  SweepRelay relay;
 };
 
 void ReplyTryAgain(Reply& reply, std::string_view why);
@@ -98,11 +172,9 @@ void ReplyTryAgain(Reply& reply, std::string_view why);
 // Why a request that needs a whole slot has timed out. Tools know it, and go on waiting.
 inline constexpr std::string_view kSlotIsFilling = "a slot is still being copied to this node";
 
-// A row of the command table.
-struct Command;
 std::string_view NameOf(const Command& command);
 
-class MapReplies;
+class GimbalMapReplies;
 
 // What a shard must know to route a request.
 struct Route {
@@ -115,10 +187,18 @@ struct Route {
   bool watches = false;
   // It also reads the later slots of its tablet.
   bool spans_slots = false;
+  // Its keys are in several slots, and `slot` is the first one's. See ClientState::may_span_slots.
+  bool must_be_split = false;
   // For a step of a procedure, which writes no reply.
   Procedure* procedure = nullptr;
+  // The request is counted under this: the command itself, or the one that its ONCE carries.
+  const Command* counted_as = nullptr;
+  // Which argument is its first key, or 0.
+  uint8_t key_at = 0;
   // A write must not run after this.
   Instant deadline = Instant::max();
+  // A read must not rest on promises from before this.
+  Instant clock_doubted_at = Instant::min();
 };
 
 // Whether two requests for the same slot may read or write the same key. The answer is yes for a
@@ -128,41 +208,52 @@ bool MayShareAKey(const Route& one, Args one_args, const Route& other, Args othe
 inline constexpr std::string_view kTooMuchWork = "ERR the request would take too long: split it up";
 
 struct MeteredRun {
-  // An estimate.
+  // An estimate of the time that the run took.
   Duration work{};
-  // It needs more than the budget that it was given, which was less than kRequestWorkMax. It has
-  // written no reply and changed nothing, and can be run again.
+  // The command needs more than the budget that it was given, which was less than kRequestWorkMax.
+  // It has written no reply and changed nothing, and can be run again.
   bool stopped = false;
 };
 
-// Runs requests for one shard, and keeps what they share, such as the cached map replies.
+// One thread's connections, by their ids.
+struct ListedClient {
+  ClientState* state;
+  // Ends the connection at once, but destroys nothing before it returns.
+  std::function<void()> disconnect;
+};
+using ClientList = std::map<uint64_t, ListedClient>;
+
+// Runs requests for one shard, and keeps what they share.
 // It must outlive the ClientStates that it is given.
 class Commands {
  public:
-  explicit Commands(NodeView& node, Users users = {});
+  explicit Commands(NodeView& node, Users users = {},
+                    std::shared_ptr<SharedNodeState> shared = std::make_shared<SharedNodeState>());
   ~Commands();
 
-  // Those of a new connection.
+  // The rights of a new connection.
   Rights FirstRights() const { return users_.empty() ? Rights::kReadWrite : Rights::kNone; }
 
   // A connection whose user is no longer listed, with the same password and rights, gets NOAUTH for
   // its next request and is closed.
   void SetUsers(Users users);
 
+  void TurnScriptsOff() { scripts_are_off_ = true; }
+
   // Finds the command and checks the right to run it, its arity and its keys: their size, and that
-  // they share a slot. Inside MULTI it queues the request; for EXEC it replaces `args`, until the
-  // next call.
+  // they share a slot. Inside MULTI it queues the request. For EXEC, and for the EVALSHA of a known
+  // script, it replaces `args` until the next call.
   Route Resolve(Args& args, ClientState& client, Reply& reply);
 
   // Every command is run by one of the next three, under a WorkMeter. One that needs more than
   // kRequestWorkMax changes nothing, and its reply is an error.
 
-  // For a route with a slot. Writes exactly one reply, unless it is stopped.
+  // Runs a command that has a slot. It writes exactly one reply, unless it is stopped.
   static MeteredRun RunOnSlot(const Route& route, Args args, Transaction& transaction, Reply& reply,
                               WorkBudget budget = {});
 
-  // For a route without. Appends exactly one reply to `out`, or leaves a procedure, unless it is
-  // stopped.
+  // Runs a command that has no slot. It appends exactly one reply to `out` or leaves a procedure,
+  // unless it is stopped.
   MeteredRun RunOnNode(const Command& command, Args args, ClientState& client, std::string& out,
                        WorkBudget budget = {});
 
@@ -170,8 +261,16 @@ class Commands {
   static std::vector<Slot> NextRound(ClientState& client, const Procedure::RoundOutcome& last,
                                      std::string& out);
 
-  SlowLog& slow_log() { return slow_log_; }
-  SweepGuard& sweep_guard() { return sweep_guard_; }
+  RequestCounts& counts() { return counts_; }
+  const RequestCounts& counts() const { return counts_; }
+  ClientList& clients() { return clients_; }
+  NodeView& node() { return node_; }
+  SharedNodeState& shared() { return *shared_; }
+  SlowLog& slow_log() { return shared_->slow_log; }
+  // They last until the next call.
+  const MapReplies& map_replies();
+  SweepRelay& sweep_relay() { return sweeps_.relay; }
+  const SweepRelay& sweep_relay() const { return sweeps_.relay; }
 
  private:
   void CheckLogin(ClientState& client) const;
@@ -180,11 +279,16 @@ class Commands {
   NodeView& node_;
   Users users_;
   uint32_t users_version_ = 0;
-  SlowLog slow_log_;
-  SweepGuard sweep_guard_;
+  bool scripts_are_off_ = false;
+  RequestCounts counts_;
+  ClientList clients_;
+  SweepServices sweeps_{SweptSlots(node_), SweepRelay(node_)};
   std::vector<std::string> exec_request_;
   std::vector<std::string_view> exec_args_;
-  std::unique_ptr<MapReplies> map_replies_;
+  std::unique_ptr<GimbalMapReplies> gimbal_map_;
+  std::shared_ptr<SharedNodeState> shared_;
+  std::shared_ptr<const MapReplies> map_replies_;
+  ScriptResolver script_resolver_{shared_->scripts};
 };
 
 }  // namespace gimbal

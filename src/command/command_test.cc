@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "command/data/hash_value.h"
+#include "command/collection/encoding.h"
 #include "command/fake_node.h"
 #include "command/glob.h"
 #include "command/table.h"
@@ -37,8 +37,8 @@ TEST(Resolve, ExplainsEachRefusal) {
   FakeNode node;
   EXPECT_EQ(node("nope \"a\\r\\n\""),
             "-ERR unknown command 'nope', with args beginning with: 'a  ' \r\n");
-  EXPECT_EQ(node("zadd k 1 m"),
-            "-ERR unknown command 'zadd', unsupported: Gimbal has no sorted sets\r\n");
+  EXPECT_EQ(node("xadd k v"),
+            "-ERR unknown command 'xadd', unsupported: Gimbal has no streams\r\n");
   EXPECT_THAT(node("cluster meet"), StartsWith("-ERR unknown subcommand 'meet'"));
   EXPECT_EQ(node("cluster"), "-ERR wrong number of arguments for 'cluster' command\r\n");
   EXPECT_EQ(node("cluster keyslot"),
@@ -55,7 +55,8 @@ TEST(Limits, HoldToTheByte) {
   EXPECT_THAT(node.Run(Request{"get", key + "k"}), StartsWith("-ERR key is too large"));
   EXPECT_THAT(node.Run(Request{"set", key, value + "v"}), StartsWith("-ERR value is too large"));
   EXPECT_THAT(node.Run(Request{"append", key, "v"}), StartsWith("-ERR value is too large"));
-  EXPECT_THAT(node.Run(Request{"hset", "h", "f", value}), StartsWith("-ERR hash is too large"));
+  EXPECT_THAT(node.Run(Request{"hset", "h", "f", value}),
+              StartsWith("-ERR the element is too large"));
   Request mget(100, key);
   mget[0] = "mget";
   EXPECT_EQ(node.Run(mget), "-ERR the reply would exceed 16 MiB\r\n");
@@ -110,7 +111,7 @@ TEST(Limits, LeaveTimeForTheLargestOrdinaryRequests) {
 
   std::string hash;
   for (uint32_t i = 0; hash.size() + 5 <= kValueBytesMax; ++i) {
-    HashValue::AppendField({{reinterpret_cast<const char*>(&i), 3}, ""}, hash);
+    collection::AppendPair({{reinterpret_cast<const char*>(&i), 3}, ""}, hash);
   }
   std::string record;
   AppendRecord({{"h"}, hash, Version{1}, ValueType::kHash}, record);

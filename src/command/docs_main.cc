@@ -20,6 +20,7 @@ error texts included, except where this page says otherwise; a test compares the
 - A key may have 64 KiB, a value 1 MiB, a request 8 MiB in 65,536 arguments, and a reply 16 MiB, or 8 on a server that is nearly full.
 - A request whose work is estimated at over 30 ms gets an error and changes nothing. That allows an `MSET` or `MGET` of as many short
   keys as fit in a request, but not a `DEL` of more than about 55,000.
+- A hash, a set or a sorted set may have 10,000,000 elements. [collections.md](collections.md) has their limits and costs.
 - All the keys of a command must be in one slot. Give them the same `{hash tag}`.
 - A write is acknowledged once three servers have it, and every read is linearizable.
 - A full server refuses writes. It never evicts.
@@ -29,20 +30,21 @@ error texts included, except where this page says otherwise; a test compares the
 Every write to a key, by any command, gives it a higher version than it ever had, from 1 to 2^53.
 `IFVERSION n` writes only if the key still has version `n`; it never holds for an absent key.
 
-`ONCE client seq` takes two unsigned 64-bit integers, with `seq` rising for each `client`. A repeat
-of the request within 60 s returns the first outcome and changes nothing, across moves and crashes.
-`CONFLICT` is an outcome; the other errors are not.
+`ONCE client seq@born` names a request. `client` and `seq` are unsigned 64-bit integers, with `seq` rising for each `client`.
+`born` is the Unix time in milliseconds at the first attempt, and is the same in every repeat. A repeat
+within 60 s returns the first outcome and changes nothing, across moves and crashes. `CONFLICT` is an outcome; the other errors are not.
+
+A later repeat gets either that outcome or `UNCERTAIN`, and never runs again, however late it is. A request with no outcome also gets `UNCERTAIN` if `born` is over
+about 70 s behind the servers' `TIME`, and `ERR` if it is over 60 s ahead. Both errors end with a time that a *new* request may have.
+Without `@born`, a repeat that arrives over 60 s after the first attempt may run again.
 
 `SINCE v` may follow. It spares a server that is still filling the search for an earlier outcome.
 `v` must be what `GIMBAL MAP` gave as `reached` for the key's slot *before the first attempt*, and
 the same in every repeat; with a later one, a repeat may be applied again.
 
-The command `ONCE` does the same for any other write, as in `ONCE 7 1 0 INCR visits`, and with `TRANSACT` for a whole
-transaction. The reply is stored for 75 s on three servers, and counts against their memory. A server that has
-been paused, has received the slot lately, or has a wrong wall clock keeps it for longer, and never for less than 72 s.
-
-A repeat that is delayed on its way could arrive after that. To rule this out, read the server's clock with
-`GIMBAL DEADLINE`, and give the connection a deadline on it, as Gimbal's client, proxy and tools do.
+The command `ONCE` does the same for any other write, as in `ONCE 7 1@1800000000000 0 INCR visits`, and with `TRANSACT` for a whole
+transaction. The reply is stored for about 80 s on three servers, and counts against their memory. An owner that has
+been paused or has received the slot lately keeps it for longer.
 
 ## Errors
 

@@ -2,12 +2,18 @@
 
 // For tests and the fuzzer: a node with one connection, no peers, and a std::map for a store.
 
+#include <algorithm>
 #include <map>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/check.h"
+#include "command/collection/encoding.h"
+#include "command/collection/head.h"
+#include "command/collection/upkeep.h"
 #include "command/command.h"
+#include "command/data/handlers.h"
 #include "command/table.h"
 #include "tablet/slots/deletion_counts.h"
 
@@ -21,9 +27,13 @@ class FakeNode : public NodeView, private Transaction {
   ClusterMap map;
   ClientState client;
   WallMs now = 1'000'000;
+  // Only scripts read it. Unless a test supplies another, it stands still.
+  const Clock* script_clock = &stopped_clock_;
   // Calls to Transaction::Get(), and transactions that wrote.
   int reads = 0;
   int commits = 0;
+  // Of the values that the last transaction wrote.
+  size_t bytes_written = 0;
 
   // Returns the replies to all the whole requests in `input`.
   std::string Receive(std::string_view input) {
@@ -65,7 +75,50 @@ class FakeNode : public NodeView, private Transaction {
   // An inline command.
   std::string operator()(std::string_view line) { return Receive(std::string(line) + "\n"); }
 
+  // Does what a shard does in the background for collections, until there is nothing left to do.
+  void ReviewCollections() {
+    for (int commits_before = -1; std::exchange(commits_before, commits) != commits;) {
+      std::vector<CollectionId> ids;
+      for (const auto& [name, stored] : records_) {
+        if (const auto id = IdInKeyOf(PageNumber::kAnchor, stored.record.key)) ids.push_back(*id);
+      }
+      for (const CollectionId& id : ids) {
+        meter() = WorkMeter();
+        collection::Review(id, *this);
+        commits += undo_.empty() ? 0 : 1;
+        undo_.clear();
+      }
+    }
+    written_bytes_ = 0;
+  }
+
+  // Stores a hash of `fields` fields as one record, whatever its size, as older programs did.
+  void LoadFlatHash(std::string_view key, int fields) {
+    std::string value;
+    for (int i = 0; i < fields; ++i) collection::AppendPair({std::to_string(i), "7"}, value);
+    std::string run;
+    AppendRecord({{key}, value, Version{1}, ValueType::kHash}, run);
+    CHECK(Run(std::vector<std::string_view>{"slotload", key, "replace", run}) == ":1\r\n");
+  }
+
+  // The keys of the records of collections' pages, in order.
+  std::vector<std::string> PageKeys() const {
+    std::vector<std::string> keys;
+    for (const auto& [name, stored] : records_) {
+      if (name.first == KeySpace::kPage && !stored.record.ExpiredAt(now))
+        keys.push_back(name.second);
+    }
+    return keys;
+  }
+  std::optional<Record> FindStored(const Key& key) { return DoGet(key, {}); }
+  void LosePage(const std::string& key) { records_.erase({KeySpace::kPage, key}); }
+
  private:
+  struct StoppedClock final : Clock {
+    Instant Now() const override { return {}; }
+    WallMs WallNow() const override { return 1'000'250; }
+  } stopped_clock_;
+
   struct Stored {
     std::string value;
     Record record;
@@ -76,12 +129,28 @@ class FakeNode : public NodeView, private Transaction {
     slot_ = *route.slot;
     Commands::RunOnSlot(route, args, *this, reply);
     if (!undo_.empty()) {
-      CHECK(route.writes &&
-            (!reply.Written().starts_with('-') || reply.Written().starts_with("-CONFLICT")));
+      // A read of a hash writes only if it meets a field that has expired.
+      CHECK(route.writes || HasFieldDeadlines());
+      CHECK(!reply.Written().starts_with('-') || reply.Written().starts_with("-CONFLICT") ||
+            IsScript(args));
       ++commits;
     }
     undo_.clear();
-    written_bytes_ = 0;
+    bytes_written = std::exchange(written_bytes_, 0);
+  }
+
+  static bool IsScript(Args args) {
+    const Carries carries = FindCommand(args[0])->carries;
+    return carries == Carries::kOneRequest ? IsScript(args.subspan(kOnceWords))
+                                           : carries == Carries::kScript;
+  }
+
+  bool HasFieldDeadlines() const {
+    return std::ranges::any_of(undo_, [](const auto& write) {
+      const auto head =
+          write.second ? collection::HeadOf(write.second.mapped().record) : std::nullopt;
+      return head && head->has_field_deadlines;
+    });
   }
 
   NodeId Self() const override { return {server.id, 0}; }
@@ -89,7 +158,6 @@ class FakeNode : public NodeView, private Transaction {
   const ClusterMap& Map() const override { return map; }
   NodeFacts Facts() const override { return {.keys = records_.size()}; }
   Instant MonotonicNow() const override { return Instant(now * 1ms); }
-  void OnScan() override {}
   std::optional<DigestPart> DigestOf(Slot slot, uint32_t /*hash_from*/) const override {
     return slot % 2 == 0 ? std::optional(DigestPart{slot}) : std::nullopt;
   }
@@ -126,9 +194,18 @@ class FakeNode : public NodeView, private Transaction {
   KeyCount CountKeysToEndOfTablet(Counted /*counted*/) override {
     return {records_.size(), kAllSlots.last};
   }
+  DiskCount CountDisks(Slot last_slot, Version /*after*/, Version version) override {
+    return {version, last_slot, 0};
+  }
+  size_t CountKeysOfSlot() override {
+    return std::ranges::count_if(records_, [&](const auto& entry) {
+      return entry.first.first == KeySpace::kUser && SlotOfKey(entry.first.second) == slot_;
+    });
+  }
   uint32_t ScanPositionOf(const Key& key) const override { return IndexHashOf({}, key); }
 
-  void DoPut(const Key& key, ValueType type, std::string_view value, WallMs expires_at) override {
+  void DoPut(const Key& key, ValueType type, std::string_view value, WallMs expires_at,
+             Growth /*growth*/) override {
     CHECK(key.bytes.size() <= kKeyBytesMax && value.size() <= kValueBytesMax);
     DoDelete(key);
     auto& [name, stored] = *records_.try_emplace({key.space, std::string(key.bytes)}).first;
@@ -145,8 +222,11 @@ class FakeNode : public NodeView, private Transaction {
 
   size_t WrittenBytes() const override { return written_bytes_; }
 
-  void DiscardWrites() override {
-    for (; !undo_.empty(); undo_.pop_back()) {
+  void DiscardWrites() override { RollBackTo(0); }
+  size_t Savepoint() const override { return undo_.size(); }
+
+  void RollBackTo(size_t savepoint) override {
+    for (; undo_.size() > savepoint; undo_.pop_back()) {
       records_.erase(undo_.back().first);
       records_.insert(std::move(undo_.back().second));
     }
@@ -154,6 +234,7 @@ class FakeNode : public NodeView, private Transaction {
 
   Version WriteVersion() const override { return Version{static_cast<uint64_t>(commits) + 1}; }
   WallMs Now() const override { return now; }
+  const Clock& clock() const override { return *script_clock; }
 
   Records records_;
   DeletionCounts deletions_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,13 @@ class Procedure {
   // The slots of the next round, each at most once; or none, having written the reply. With neither
   // it is called again, after other connections have had their turn if that is due.
   virtual std::vector<Slot> NextRound(const RoundOutcome& last, Reply& reply) = 0;
+
+  // Asked when a round had neither slots nor a reply. If it returns true, the next round need not
+  // come until it has called `wake`, which it must do in time to reply.
+  virtual bool Sleep(const std::function<void()>& /*wake*/) { return false; }
+
+  // The client has said how long it may take, so that is not held against its later requests.
+  virtual bool HasItsOwnTimeout() const { return false; }
 
   // May be run again before its round ends, and then only the last run counts.
   virtual void RunStep(Slot slot, Transaction& transaction) = 0;

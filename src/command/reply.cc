@@ -38,6 +38,12 @@ void Reply::Bulk(std::string_view bytes) {
   out_.push_back('\n');
 }
 
+void Reply::Double(std::string_view digits) {
+  if (!Resp3()) return Bulk(digits);
+  Charge(digits.size());
+  out_.append(",").append(digits).append("\r\n");
+}
+
 void Reply::Text(std::string_view text) {
   if (!Resp3()) return Bulk(text);
   constexpr std::string_view kFormat = "txt:";

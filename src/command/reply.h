@@ -23,16 +23,18 @@ class Reply {
   // `text` begins with the error's code: "MOVED 3 host:port".
   void Error(std::string_view text);
   void Integer(int64_t value);
+  // `digits` are those of a floating-point number. It is a bulk string in RESP2.
+  void Double(std::string_view digits);
   void Bulk(std::string_view bytes);
   // Lines for people to read; a bulk string in RESP2.
   void Text(std::string_view text);
   void Nil();
   void NilArray();
-  // The elements follow.
+  // These begin an aggregate, whose elements the caller then appends.
   void Array(size_t elements);
   void Set(size_t elements);
   void Map(size_t pairs);
-  // Already encoded.
+  // Appends bytes that are already encoded.
   void Raw(std::string_view resp) {
     Charge(resp.size());
     out_.append(resp);
@@ -44,7 +46,7 @@ class Reply {
   void Discard() { out_.resize(start_); }
   // A reply that begins at the present end of the same output.
   Reply Continued(WorkMeter* meter) const { return {out_, protocol_, meter}; }
-  // The same, with the same meter, in RESP2.
+  // Like Continued(), with the same meter and in RESP2.
   Reply ContinuedInResp2() const { return {out_, Protocol::kResp2, meter_}; }
 
  private:

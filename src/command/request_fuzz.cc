@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "command/fake_node.h"
+#include "command/script/processor_clock_testing.h"
 
 namespace gimbal {
 namespace {
@@ -38,7 +39,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const Requests requests = ParseInPieces(input, size + 1);
   CHECK(requests == ParseInPieces(input, 1 + size % 7));
 
+  const ProcessorClock clock;
   FakeNode node;
+  node.script_clock = &clock;
   for (const std::vector<std::string>& request : requests) {
     const std::vector<std::string_view> args(request.begin(), request.end());
     CHECK(args.empty() || node.Run(args).ends_with("\r\n"));

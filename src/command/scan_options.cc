@@ -14,9 +14,16 @@ constexpr size_t kScanKeysMax = 1000;
 }  // namespace
 
 std::string_view ParseScanOptions(Args words, ScanOptions& options) {
-  if (words.size() % 2 != 0) return kSyntaxError;
   for (size_t i = 0; i < words.size(); i += 2) {
-    if (IsWord(words[i], "match")) {
+    if (IsWord(words[i], "novalues")) {
+      options.no_values = true;
+      --i;
+    } else if (IsWord(words[i], "noscores")) {
+      options.no_scores = true;
+      --i;
+    } else if (i + 1 == words.size()) {
+      return kSyntaxError;
+    } else if (IsWord(words[i], "match")) {
       if (words[i + 1].size() > kPatternBytesMax) return kPatternTooLong;
       options.pattern = words[i + 1];
     } else if (IsWord(words[i], "type")) {

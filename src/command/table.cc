@@ -1,83 +1,16 @@
 #include "command/table.h"
 
+#include "command/collection_rows.h"
 #include "command/data/handlers.h"
 #include "command/multi/multi.h"
 #include "command/node/handlers.h"
+#include "command/script/scripts.h"
+#include "command/table_rows.h"
 
 namespace gimbal {
 namespace {
 
-namespace h = handlers;
-
-constexpr KeyPositions kOneKey{1, 1, 1};
-constexpr KeyPositions kTwoKeys{1, 2, 1};
-constexpr KeyPositions kAllKeys{1, -1, 1};
-constexpr KeyPositions kKeysAndValues{1, -1, 2};
-
-// `usage` is the name, then a space and the arguments if there are any.
-constexpr Command Row(std::string_view usage, int arity, std::string_view summary,
-                      std::string_view difference) {
-  const size_t space = std::min(usage.find(' '), usage.size());
-  return {.name = usage.substr(0, space),
-          .syntax = usage.substr(space),
-          .arity = arity,
-          .summary = summary,
-          .difference = difference};
-}
-
-template <Access access>
-constexpr Command OnSlot(std::string_view usage, int arity, KeyPositions keys, SlotHandler* handler,
-                         std::string_view summary, std::string_view difference) {
-  Command command = Row(usage, arity, summary, difference);
-  command.access = access;
-  command.needs = access == Access::kWrite ? Rights::kReadWrite : Rights::kRead;
-  command.in_multi = InMulti::kQueued;
-  command.keys = keys;
-  command.on_slot = handler;
-  return command;
-}
-
-constexpr Command Read(std::string_view usage, int arity, KeyPositions keys, SlotHandler* handler,
-                       std::string_view summary, std::string_view difference = {}) {
-  return OnSlot<Access::kRead>(usage, arity, keys, handler, summary, difference);
-}
-
-constexpr Command Write(std::string_view usage, int arity, KeyPositions keys, SlotHandler* handler,
-                        std::string_view summary, std::string_view difference = {}) {
-  return OnSlot<Access::kWrite>(usage, arity, keys, handler, summary, difference);
-}
-
-constexpr Command Node(std::string_view usage, int arity, NodeHandler* handler,
-                       std::string_view summary, std::string_view difference = {}) {
-  Command command = Row(usage, arity, summary, difference);
-  command.on_node = handler;
-  return command;
-}
-
-constexpr Command Family(std::string_view name, std::string_view summary) {
-  return Row(name, -2, summary, {});
-}
-
-constexpr Command After(InMulti in_multi, Command command) {
-  command.in_multi = in_multi;
-  return command;
-}
-
-constexpr Command Needing(Rights rights, Command command) {
-  command.needs = rights;
-  return command;
-}
-
-// For clients to route by, though the command does not simply run on their slot.
-constexpr Command WithKeys(KeyPositions keys, Command command) {
-  command.keys = keys;
-  return command;
-}
-
-constexpr Command OnWholeSlot(Command command) {
-  command.reads_whole_slot = true;
-  return command;
-}
+using namespace rows;
 
 constexpr Command Sweeping(Command command) {
   command.sweeps = true;
@@ -86,25 +19,24 @@ constexpr Command Sweeping(Command command) {
 
 constexpr Command SpanningSlots(Command command) {
   command.spans_slots = true;
-  return Sweeping(command);
+  return Reaching(Reach::kNoKey, Sweeping(command));
 }
 
-constexpr Command Carrying(Carries carries, Command command) {
-  command.carries = carries;
-  return After(InMulti::kRefused, OnWholeSlot(command));
+constexpr Command ForScripts(Command command) {
+  command.needs_right_to_scripts = true;
+  return command;
 }
 
-// A read that only the owner can answer. It is routed as a write is.
-constexpr Command AtOwner(Command command) {
-  command.access = Access::kWrite;
-  return After(InMulti::kRefused, command);
+// It runs on the node if it names no key.
+constexpr Command Script(NodeHandler* without_keys, Command command) {
+  command.on_node = without_keys;
+  return After(InMulti::kQueued, Carrying(Carries::kScript, ForScripts(command)));
 }
-
-constexpr std::string_view kOwn = "Gimbal's own.";
 
 constexpr Command kStrings[] = {
     Read("get key", 2, kOneKey, h::Get, "Returns the value."),
-    Read("mget key...", -2, kAllKeys, h::MGet, "Returns several values as of one moment."),
+    Splittable(Split::kOneForEachKey, Read("mget key...", -2, kAllKeys, h::MGet,
+                                           "Returns several values as of one moment.")),
     Read("strlen key", 2, kOneKey, h::Strlen, "Returns the value's length."),
     Read("getrange key first last", 4, kOneKey, h::GetRange, "Returns a part of the value."),
     Write("set key value [NX|XX|IFEQ old] [GET] [EX s|PX ms|EXAT s|PXAT ms|KEEPTTL]", -3, kOneKey,
@@ -112,11 +44,12 @@ constexpr Command kStrings[] = {
     Write("setex key seconds value", 4, kOneKey, h::SetEx, "Sets a value that expires."),
     Write("psetex key ms value", 4, kOneKey, h::PSetEx, "Sets a value that expires."),
     Write("setnx key value", 3, kOneKey, h::MSetNx, "Sets the value if the key is absent."),
-    Write("mset key value...", -3, kKeysAndValues, h::MSet, "Sets several values atomically."),
+    Splittable(Split::kAllOk, Write("mset key value...", -3, kKeysAndValues, h::MSet,
+                                    "Sets several values atomically.")),
     Write("msetnx key value...", -3, kKeysAndValues, h::MSetNx,
           "Sets several values if all the keys are absent."),
     Write("getset key value", 3, kOneKey, h::GetSet, "Sets the value and returns the old one."),
-    Write("getdel key", 2, kOneKey, h::GetDel, "Returns the value and deletes the key."),
+    Removal("getdel key", 2, kOneKey, h::GetDel, "Returns the value and deletes the key."),
     Write("getex key [EX s|PX ms|EXAT s|PXAT ms|PERSIST]", -2, kOneKey, h::GetEx,
           "Returns the value and changes its expiry."),
     Write("append key value", 3, kOneKey, h::Append, "Adds to the end of the value.",
@@ -132,15 +65,16 @@ constexpr Command kStrings[] = {
 
 constexpr Command kVersions[] = {
     Read("getv key", 2, kOneKey, h::GetV, "Returns the value and its version, or nil.", kOwn),
-    Write("setv key value [IFVERSION n|NX] [PX ms] [ONCE client seq [SINCE v]]", -3, kOneKey,
+    Write("setv key value [IFVERSION n|NX] [PX ms] [ONCE client seq[@born] [SINCE v]]", -3, kOneKey,
           h::SetV, "Sets the value and returns its version.", kOwn),
-    Write("delv key [IFVERSION n] [ONCE client seq [SINCE v]]", -2, kOneKey, h::DelV,
-          "Deletes the key and returns the deletion's version, or 0 if it was absent.", kOwn),
+    Removal("delv key [IFVERSION n] [ONCE client seq[@born] [SINCE v]]", -2, kOneKey, h::DelV,
+            "Deletes the key and returns the deletion's version, or 0 if it was absent.", kOwn),
     Carrying(Carries::kOneRequest,
-             Write("once client seq since command key [argument...]", -6,
+             Write("once client seq[@born] since command key [argument...]", -6,
                    {kOnceWords + 1, kOnceWords + 1, 1}, h::Once,
                    "Runs any command on keys, or a TRANSACT. A repeat within 60 s gets the first "
-                   "reply and changes nothing; of the errors, only CONFLICT is kept in this way. "
+                   "reply and changes nothing; of the errors, only CONFLICT and those that came "
+                   "with a write are kept in this way. "
                    "`since` is as for SETV, or 0. The reply is in RESP2 on any connection.",
                    kOwn)),
 };
@@ -149,8 +83,14 @@ constexpr Command kSlots[] = {
     Sweeping(
         Read("slotdump key cursor", 3, kOneKey, h::SlotDump,
              "Returns the next cursor and some encoded records of the key's slot; cursor 0 is both "
-             "ends.",
+             "ends. It fails at a large collection.",
              kOwn)),
+    Sweeping(Read(
+        "slotsnapshot key reader step version", 5, kOneKey, h::SlotSnapshot,
+        "Reads the key's slot at its owner as of one version, in steps from 0. `reader` is any "
+        "number, and `version` that of the first reply. Returns MORE or LAST, the version, the "
+        "position, and encoded records and pages; or GONE, NOROOM or FILLING, to begin again.",
+        kOwn)),
     OnWholeSlot(Write(
         "slotload key REPLACE|NX|NEWER records...", -4, kOneKey, h::SlotLoad,
         "Stores such records in the key's slot, with a new version, and counts them. They may be "
@@ -158,54 +98,54 @@ constexpr Command kSlots[] = {
         "version.",
         kOwn)),
     Sweeping(
-        Write("slotflush key cursor", 3, kOneKey, h::SlotFlush,
-              "Deletes some records of the key's slot. Returns the next cursor, their number and "
-              "their bytes.",
-              kOwn)),
+        Removal("slotflush key cursor", 3, kOneKey, h::SlotFlush,
+                "Deletes some records of the key's slot. Returns the next cursor, their number and "
+                "their bytes.",
+                kOwn)),
     SpanningSlots(Read("slotcount key", 2, kOneKey, h::SlotCount,
                        "Counts the keys from the key's slot to the end of its tablet, as "
                        "DBSIZE would. Returns that number and the last of those slots.",
                        kOwn)),
-};
-
-constexpr Command kHashes[] = {
-    Read("hget key field", 3, kOneKey, h::HGet, "Returns a field's value."),
-    Read("hmget key field...", -3, kOneKey, h::HMGet, "Returns several fields' values."),
-    Read("hgetall key", 2, kOneKey, h::HGetAll, "Returns every field and value."),
-    Read("hexists key field", 3, kOneKey, h::HExists, "Says whether a field exists."),
-    Read("hlen key", 2, kOneKey, h::HLen, "Counts the fields."),
-    Read("hstrlen key field", 3, kOneKey, h::HStrlen, "Returns the length of a field's value."),
-    Read("hscan key cursor [MATCH pattern] [COUNT n]", -3, kOneKey, h::HScan,
-         "Returns the fields that match, with their values.",
-         "All at once, as Redis does for a small hash. Patterns are limited as for SCAN."),
-    Read("hkeys key", 2, kOneKey, h::HKeys, "Returns every field's name."),
-    Read("hvals key", 2, kOneKey, h::HVals, "Returns every field's value."),
-    Write("hset key field value...", -4, kOneKey, h::HSet, "Sets fields and counts the new ones.",
-          "A hash is one record of at most 1 MiB, and every change rewrites it."),
-    Write("hmset key field value...", -4, kOneKey, h::HMSet, "Sets fields."),
-    Write("hsetnx key field value", 4, kOneKey, h::HSetNx, "Sets a field if it is absent."),
-    Write("hdel key field...", -3, kOneKey, h::HDel, "Deletes fields, and the key with the last."),
-    Write("hincrby key field n", 4, kOneKey, h::HIncrBy, "Adds an integer to a field."),
-    Write("hincrbyfloat key field x", 4, kOneKey, h::HIncrByFloat,
-          "Adds a floating-point number to a field."),
+    Reaching(Reach::kNoKey,
+             AtOwner(Read(
+                 "slotsync key last after version", 5, kOneKey, h::SlotSync,
+                 "The client library's part of WAITAOF. It hurries the disks that hold the slots "
+                 "from the key's to `last`, or to the end of its tablet, and does not wait. "
+                 "Returns a version to ask about next time (at first give 0); the last of those "
+                 "slots; how many disks have their writes from `after` to that version; "
+                 "whether this server has a disk; the epoch of the slots' last recovery; and for "
+                 "how many microseconds the server has known of that.",
+                 kOwn))),
 };
 
 constexpr Command kKeys[] = {
-    Read("exists key...", -2, kAllKeys, h::Exists, "Counts the keys that exist."),
-    Read("touch key...", -2, kAllKeys, h::Exists, "The same as EXISTS, since nothing is evicted."),
-    Read("type key", 2, kOneKey, h::Type, "Returns string, hash or none."),
-    Write("del key...", -2, kAllKeys, h::Del, "Deletes keys and counts them."),
-    Write("unlink key...", -2, kAllKeys, h::Del, "The same as DEL."),
+    Splittable(Split::kSum,
+               Read("exists key...", -2, kAllKeys, h::Exists, "Counts the keys that exist.")),
+    Splittable(Split::kSum, Read("touch key...", -2, kAllKeys, h::Exists,
+                                 "The same as EXISTS, since nothing is evicted.")),
+    Read("type key", 2, kOneKey, h::Type, "Returns string, hash, set, zset, list or none."),
+    Splittable(Split::kSum,
+               Removal("del key...", -2, kAllKeys, h::Del, "Deletes keys and counts them.")),
+    Splittable(Split::kSum, Removal("unlink key...", -2, kAllKeys, h::Del, "The same as DEL.")),
     Write("rename key new", 3, kTwoKeys, h::Rename,
           "Gives the value and its expiry to another key."),
     Write("renamenx key new", 3, kTwoKeys, h::RenameNx, "The same, if that key is absent."),
-    Write("expire key seconds [NX|XX|GT|LT]", -3, kOneKey, h::Expire, "Sets the time to live."),
-    Write("pexpire key ms [NX|XX|GT|LT]", -3, kOneKey, h::PExpire, "Sets the time to live."),
-    Write("expireat key seconds [NX|XX|GT|LT]", -3, kOneKey, h::ExpireAt,
-          "Sets the Unix time of expiry."),
-    Write("pexpireat key ms [NX|XX|GT|LT]", -3, kOneKey, h::PExpireAt,
-          "Sets the Unix time of expiry."),
+    Write("copy key new [DB 0] [REPLACE]", -3, kTwoKeys, h::Copy,
+          "Copies the value and its expiry to another key."),
+    Removal("expire key seconds [NX|XX|GT|LT]", -3, kOneKey, h::Expire, "Sets the time to live."),
+    Removal("pexpire key ms [NX|XX|GT|LT]", -3, kOneKey, h::PExpire, "Sets the time to live."),
+    Removal("expireat key seconds [NX|XX|GT|LT]", -3, kOneKey, h::ExpireAt,
+            "Sets the Unix time of expiry."),
+    Removal("pexpireat key ms [NX|XX|GT|LT]", -3, kOneKey, h::PExpireAt,
+            "Sets the Unix time of expiry."),
     Write("persist key", 2, kOneKey, h::Persist, "Removes the expiry."),
+    Read("memory USAGE key [SAMPLES n]", -3, {2, 2, 1}, h::MemoryUsage,
+         "Estimates the bytes that one copy of the key takes.", "No other subcommand."),
+    AtOwner(Read(
+        "object FREQ key", 3, {2, 2, 1}, h::ObjectFreq,
+        "Estimates how many requests the key's owner has had for it in the last 10 to 20 s.",
+        "No other subcommand. The number is not logarithmic. It comes from one request in 32, by "
+        "its first key.")),
     Read("ttl key", 2, kOneKey, h::Ttl, "Returns the seconds left to live."),
     Read("pttl key", 2, kOneKey, h::PTtl, "Returns the milliseconds left to live."),
     Read("expiretime key", 2, kOneKey, h::ExpireTime, "Returns the Unix time of expiry."),
@@ -214,26 +154,31 @@ constexpr Command kKeys[] = {
 
 constexpr Command kTransactions[] = {
     After(InMulti::kRunsAtOnce,
-          Node("multi", 1, h::Multi, "Starts queuing commands.",
-               "Of the commands without keys, only PING, ECHO, SELECT and UNWATCH may be queued.")),
+          OfAConnection(Node(
+              "multi", 1, h::Multi, "Starts queuing commands.",
+              "Of the commands without keys, only PING, ECHO, SELECT and UNWATCH may be queued."))),
     After(InMulti::kExecutes,
-          OnSlot<Access::kNone>(
+          OfAConnection(OnSlot<Access::kNone>(
               "exec", 1, {}, h::Exec,
               "Runs the queued commands atomically, with one version for all their writes.",
               "All keys, watched ones too, must be in one slot. Sends and writes at most 8 MiB. "
               "One whose work is estimated at over 30 ms, such as seven passes over a hash of "
               "90,000 fields, gets an error and has no effect. MOVED and OOM come here, not as "
               "commands are queued; after WATCH, nil comes instead of MOVED, TRYAGAIN and "
-              "CLUSTERDOWN.")),
+              "CLUSTERDOWN."))),
     After(InMulti::kRunsAtOnce,
-          Node("discard", 1, h::Discard, "Forgets the queued commands and the watches.",
-               "Also succeeds once after an EXEC that got an error from its slot, such as MOVED.")),
+          OfAConnection(Node(
+              "discard", 1, h::Discard, "Forgets the queued commands and the watches.",
+              "Also succeeds once after an EXEC that got an error from its slot, such as MOVED."))),
     After(InMulti::kRunsAtOnce,
           WithKeys(kAllKeys,
-                   Node("watch key...", -2, h::Watch, "Makes EXEC fail if a key is written first.",
-                        "Watching an absent key also fails if its tablet changes members, or "
-                        "rarely if another key is deleted."))),
-    After(InMulti::kAnsweredAhead, Node("unwatch", 1, h::Unwatch, "Forgets the watches.")),
+                   OfAConnection(Node(
+                       "watch key...", -2, h::Watch, "Makes EXEC fail if a key is written first.",
+                       "Watching an absent key also fails if its tablet changes members, or "
+                       "rarely if another key is deleted. A server refuses it from ioredis and "
+                       "GLIDE, which lose it in a move.")))),
+    After(InMulti::kAnsweredAhead,
+          OfAConnection(Node("unwatch", 1, h::Unwatch, "Forgets the watches."))),
     AtOwner(Read("stamp key...", -2, kAllKeys, h::Stamp,
                  "Returns a stamp for each key, with which TRANSACT can watch it.", kOwn)),
     Carrying(Carries::kTransaction,
@@ -244,47 +189,110 @@ constexpr Command kTransactions[] = {
                   kOwn)),
 };
 
+constexpr KeyPositions kScriptsKeys{.first = 3, .step = 1, .count_at = 2};
+
+constexpr Command kScripts[] = {
+    Script(h::EvalWithoutKeys,
+           Write("eval script numkeys [key...] [argument...]", -3, kScriptsKeys, h::Eval,
+                 "Runs a Lua script atomically, on the slot of its keys.",
+                 "A script that raises an error changes nothing. See [scripts](scripts.md).")),
+    Script(h::EvalShaWithoutKeys,
+           Write("evalsha sha numkeys [key...] [argument...]", -3, kScriptsKeys, h::EvalSha,
+                 "Runs a script that this node has been sent before.")),
+    Script(h::EvalWithoutKeys,
+           Read("eval_ro script numkeys [key...] [argument...]", -3, kScriptsKeys, h::EvalReadOnly,
+                "Runs a script that only reads. A backup can do so too.")),
+    Script(h::EvalShaWithoutKeys, Read("evalsha_ro sha numkeys [key...] [argument...]", -3,
+                                       kScriptsKeys, h::EvalSha, "The same by its SHA-1.")),
+    OfAConnection(Family("script", "Manages this node's scripts.")),
+    ForScripts(Node("script|load script", 3, h::ScriptLoad,
+                    "Keeps a script, and returns its SHA-1.",
+                    "Beyond 1 MiB of scripts, the least recently used are forgotten.")),
+    ForScripts(
+        Node("script|exists sha...", -3, h::ScriptExists, "Says which of the scripts it has.")),
+    Needing(Rights::kReadWrite, ForScripts(Node("script|flush [SYNC|ASYNC]", -2, h::ScriptFlush,
+                                                "Forgets every script."))),
+    ForScripts(Node("script|kill", 2, h::ScriptKill, "Returns NOTBUSY.",
+                    "Never needed: a script is stopped after 30 ms.")),
+};
+
 constexpr Command kConnection[] = {
-    Needing(Rights::kNone, Node("hello [2|3 [AUTH user password] [SETNAME name]]", -1, h::Hello,
-                                "Chooses the protocol and describes the server.")),
-    Needing(Rights::kNone, Node("auth [user] password", -2, h::Auth, "Authenticates.",
-                                "Users come from --users-file, and are read-only or read-write.")),
+    Needing(Rights::kNone,
+            OfAConnection(Node("hello [2|3 [AUTH user password] [SETNAME name]]", -1, h::Hello,
+                               "Chooses the protocol and describes the server."))),
+    Needing(Rights::kNone,
+            OfAConnection(Node("auth [user] password", -2, h::Auth, "Authenticates.",
+                               "Users come from --users-file, and are read-only or read-write."))),
     After(InMulti::kAnsweredAhead,
           Node("ping [message]", -1, h::Ping, "Returns PONG, or the message.")),
     After(InMulti::kAnsweredAhead, Node("echo message", 2, h::Echo, "Returns the message.")),
     After(InMulti::kAnsweredAhead, Node("select 0", 2, h::Select, "Accepts the only database.")),
+    After(
+        InMulti::kRunsAtOnce,
+        Needing(Rights::kNone, OfAConnection(Node("quit", -1, h::Quit, "Closes the connection.")))),
     After(InMulti::kRunsAtOnce,
-          Needing(Rights::kNone, Node("quit", -1, h::Quit, "Closes the connection."))),
-    Family("client", "Describes this connection."),
+          Needing(Rights::kNone, OfAConnection(Node("reset", 1, h::Reset,
+                                                    "Logs out, ends any transaction, and undoes "
+                                                    "HELLO, READONLY and CLIENT SETNAME.")))),
+    OfAConnection(Family("client", "Describes and ends connections.")),
     Node("client|id", 2, h::ClientId, "Returns the connection's number."),
     Node("client|getname", 2, h::ClientGetName, "Returns the connection's name."),
     Node("client|setname name", 3, h::ClientSetName, "Names the connection."),
     Node("client|setinfo LIB-NAME|LIB-VER text", 4, h::ClientSetInfo, "Names the client library."),
     Node("client|capa word [word ...]", -3, h::ClientCapa, "Says what the client can do.",
          "SKIP-FILLING: the client reads from complete members during a move. "
-         "LARGE-APART: it sends large requests on another multiplexed connection."),
+         "LARGE-APART: it sends large requests on another multiplexed connection. "
+         "MAP-CHANGES: see GIMBAL MAP. "
+         "KEEPS-WATCH: it sends EXEC on the connection of its WATCH."),
     Node("client|info", 2, h::ClientInfo, "Describes the connection.", "Has fewer fields."),
+    Reaching(Reach::kEverything,
+             Node("client|list [TYPE NORMAL|ID id...]", -2, h::ListClients,
+                  "Describes the connections to all of this server's ports.", "Has fewer fields.")),
+    Needing(
+        Rights::kReadWrite,
+        Node("client|kill address [ID id] [ADDR address] [USER name] [TYPE NORMAL] [SKIPME YES|NO]",
+             -3, h::ClientKill,
+             "Ends the connection from that address or, with options in its place, those that fit "
+             "them all.",
+             "No LADDR or MAXAGE.")),
 };
 
 constexpr Command kCluster[] = {
-    Node("readonly", 1, h::ReadOnly, "Lets backups answer this connection's reads.",
-         "Those reads are linearizable, never stale."),
-    Node("readwrite", 1, h::ReadWrite, "Undoes READONLY."),
+    OfAConnection(Node("readonly", 1, h::ReadOnly, "Lets backups answer this connection's reads.",
+                       "Those reads are linearizable, never stale.")),
+    OfAConnection(Node("readwrite", 1, h::ReadWrite, "Undoes READONLY.")),
     Node("asking", 1, h::Ok, "Does nothing.", "Gimbal never sends ASK: ownership moves first."),
     Node("wait replicas ms", 3, h::Wait, "Returns 2.",
          "Never needed: a write is acknowledged only when both backups have it."),
+    Routed(
+        Routing::kWaitAof,
+        Node(
+            "waitaof numlocal numreplicas ms", 4, h::WaitAof,
+            "Waits until the connection's writes are synced on that many disks, and hurries those. "
+            "Returns how many have them, as a local and a replicas' count; with 0 ms it has no "
+            "timeout.",
+            "Any server's disk may stand for the local one. The reply is UNCERTAIN if a recovery "
+            "came "
+            "after a write, which may then be lost.")),
     Family("cluster", "Describes the cluster."),
-    Node("cluster|slots", 2, h::ClusterSlots, "Lists each tablet with its owner and backups.",
-         "A replica backs up ranges of several primaries."),
-    Node("cluster|shards", 2, h::ClusterShards, "The same in Redis 7's form.",
-         "One entry for each tablet."),
-    Node("cluster|nodes", 2, h::ClusterNodes, "Lists the live primaries and the slots they own.",
-         "Lists no replicas but the one that is asked: this form gives each only one primary."),
+    Node("cluster|slots", 2, h::ClusterSlots,
+         "Lists ranges of slots, with their primaries and replicas.",
+         "A server is one primary. Its replicas are [the servers that back up most of its "
+         "slots](clients.md#primaries-and-replicas)."),
+    Node("cluster|shards", 2, h::ClusterShards, "The same in Redis 7's form."),
+    Node("cluster|nodes", 2, h::ClusterNodes, "The same as lines of text.",
+         "A server that is down is left out."),
     Node("cluster|info", 2, h::ClusterInfo, "Summarises the cluster.",
          "The state stays `ok` while any slot can serve; `cluster_slots_fail` counts the others."),
     Node("cluster|myid", 2, h::ClusterMyId, "Returns this node's id.", "It changes at each start."),
     Node("cluster|keyslot key", 3, h::ClusterKeySlot, "Returns the key's slot."),
-    Family("gimbal", "Serves Gimbal's own client and tests."),
+    Reaching(Reach::kNoKey,
+             Node("cluster|countkeysinslot slot", 3, h::ClusterCountKeysInSlot,
+                  "Counts the slot's keys.", "A node that does not own it answers MOVED, not 0.")),
+    Reaching(Reach::kEverything,
+             Node("cluster|getkeysinslot slot count", 4, h::ClusterGetKeysInSlot,
+                  "Lists some of the slot's keys.", "Likewise. It lists at most 4 MiB.")),
+    OfAConnection(Family("gimbal", "Serves Gimbal's own client and tests.")),
     Node("gimbal|cluster [tag]", -2, h::GimbalCluster,
          "Returns a number that tells this cluster from others, or 0 from a server that has no map "
          "yet. If `tag` is given and is not this cluster's, it answers WRONGCLUSTER, runs nothing "
@@ -297,28 +305,46 @@ constexpr Command kCluster[] = {
          "`reached` is a version that the log has come to, or 0 while the tablet changes hands. "
          "The last list has the live servers, and `tag` is as from GIMBAL CLUSTER. If the version "
          "is `known`, it returns only [version]. A server sends about 4 MB of maps a second to "
-         "those who give another `known`, and TRYAGAIN beyond that.",
+         "those who give another `known`, and TRYAGAIN beyond that. "
+         "After CLIENT CAPA MAP-CHANGES, a server's zone follows its shards, and a fifth element "
+         "is a version: unless that is 0, "
+         "the reply has only the tablets that have changed since then, and no servers if none has.",
          kOwn),
     Node("gimbal|multiplex", 2, h::GimbalMultiplex,
          "Lets the connection reach every shard of the server. Later requests have no order, and "
          "each reply follows an integer: the number of its request, counted from 0. Only commands "
-         "on keys (not WATCH), PING, GIMBAL MAP and GIMBAL DEADLINE are allowed after it.",
+         "on keys (not WATCH), PING, GIMBAL MAP, CLOCK and DEADLINE are allowed after it.",
          kOwn),
     Node("gimbal|deadline [ms]", -2, h::GimbalDeadline,
          "Returns the server's monotonic clock in milliseconds. With `ms`, the connection's later "
          "writes to keys run only until that clock passes it, and get UNCERTAIN afterwards.",
          kOwn),
-    Node("gimbal|scan cursor [MATCH pattern] [COUNT n] [TYPE type]", -3, h::GimbalScan,
-         "As SCAN, but it passes over no slot, so one cursor covers the whole cluster, also during "
-         "moves. Send it to the owner of slot (cursor - 1) / 2^32, or of slot 0 at the start; "
-         "another node replies MOVED.",
+    Node("gimbal|clock [ms]", -2, h::GimbalClock,
+         "Returns the server's monotonic clock and the cluster's wall time, in milliseconds; the "
+         "latter is 0 until the server has heard its peers. If the monotonic clock has not reached "
+         "`ms`, it may have stood still, so the connection's next reads wait for new leases.",
          kOwn),
+    Reaching(
+        Reach::kListedKeys,
+        Node("gimbal|scan cursor [MATCH pattern] [COUNT n] [TYPE type]", -3, h::GimbalScan,
+             "As SCAN, but it passes over no slot, so one cursor covers the whole cluster, also "
+             "during "
+             "moves. Send it to the owner of slot (cursor - 1) / 2^32, or of slot 0 at the start; "
+             "another node replies MOVED.",
+             kOwn)),
     Needing(Rights::kReadWrite,
             Node("gimbal|digest first last", 4, h::GimbalDigest,
                  "Returns a digest of each slot's records, or nil without a "
                  "complete copy. It reads a few at a time, so it may take long, and is exact only "
                  "for a slot that is not written meanwhile.",
                  kOwn)),
+    Needing(
+        Rights::kReadWrite,
+        Node("gimbal|salvage slot version cursor", 5, h::GimbalSalvage,
+             "For `gimbal accept-loss`: returns the next cursor, and some encoded records above "
+             "that version, from any copy that this shard has of the slot. Cursor 0 is both "
+             "ends. Only a port for peers is sure to lead to its shard.",
+             kOwn)),
 };
 
 constexpr Command kServer[] = {
@@ -327,30 +353,59 @@ constexpr Command kServer[] = {
          "repair, db0 can be a second behind."),
     Node("role", 1, h::ShowRole, "Says whether this address is a primary's or a replica's.",
          "Lists no replicas and no offsets. A replica names its own shard as its primary."),
-    Node("dbsize", 1, h::DbSize, "Counts the keys in the slots that this node owns.",
-         "While a move or a repair fills one of them it waits, and may end with TRYAGAIN. A "
-         "replica owns none, and after READONLY refuses."),
-    Node("scan cursor [MATCH pattern] [COUNT n] [TYPE type]", -2, h::Scan,
-         "Lists the keys in the slots that this node owns. Waits for a slot that is filling, and "
-         "misses nothing in it.",
-         "COUNT stops at 1,000 and a pattern at 1 KiB; one that needs more than 10 million steps "
-         "of backtracking in a slot is refused. It fails with ERR if a slot that the client may "
-         "miss has left the node: "
-         "then scan every primary again. The balancer's routine steps wait. A replica "
-         "owns none, and after READONLY refuses."),
-    Needing(Rights::kReadWrite,
+    Node("time", 1, h::Time,
+         "Returns the Unix time in seconds, and the microseconds since, by the median of the "
+         "servers' clocks.",
+         "Counts whole milliseconds at a server whose own clock is wrong."),
+    Routed(Routing::kCountKeys,
+           Node("dbsize", 1, h::DbSize, "Counts the keys in the slots that this node owns.",
+                "While a move or a repair fills one of them it waits, and may end with TRYAGAIN. A "
+                "replica owns none, and after READONLY refuses.")),
+    Reaching(
+        Reach::kListedKeys,
+        Routed(
+            Routing::kScan,
+            Node("scan cursor [MATCH pattern] [COUNT n] [TYPE type]", -2, h::Scan,
+                 "Lists the keys in the slots that this node owns. Waits for a slot that is "
+                 "filling, "
+                 "and "
+                 "misses nothing in it.",
+                 "COUNT stops at 1,000 and a pattern at 1 KiB; one that needs more than 10 million "
+                 "steps "
+                 "of backtracking in a slot is refused. It also lists slots that have lately left "
+                 "the "
+                 "node, if a scan of every primary could otherwise miss them. A replica owns none, "
+                 "and "
+                 "after READONLY refuses."))),
+    Reaching(
+        Reach::kListedKeys,
+        WithKeys(
+            kOneKey,
+            Node("clusterscan cursor [MATCH pattern] [COUNT n] [TYPE type] [SLOT slot]", -2,
+                 h::ClusterScan,
+                 "Lists the keys of the whole cluster, or of one slot, as in Valkey 9.1. Clients "
+                 "route the cursor like a key. Through moves and failovers it misses no key, and "
+                 "lists none twice.",
+                 "Any node takes the cursor 0. It has the limits of SCAN."))),
+    Needing(
+        Rights::kReadWrite,
+        Routed(
+            Routing::kFlush,
             Node("flushall [SYNC|ASYNC]", -1, h::FlushAll,
                  "Deletes the keys in the slots that this node owns.",
-                 "Not atomic: it deletes a few thousand at a time, for at most 1.4 s. If keys are "
-                 "left then, or a move or a fault ends it, the reply is UNCERTAIN: repeat it until "
-                 "every primary says OK in the same round, or run `gimbal flush`.")),
+                 "It also empties slots that have lately left the node, if a flush of every "
+                 "primary could otherwise miss them. Not atomic: it deletes a few thousand keys at "
+                 "a time, for at most 1.4 s. If keys are left then, the reply is UNCERTAIN: repeat "
+                 "it until every primary says OK in the same round, or run `gimbal flush`."))),
     Needing(Rights::kReadWrite,
-            Node("flushdb [SYNC|ASYNC]", -1, h::FlushAll, "The same as FLUSHALL.")),
+            Routed(Routing::kFlush,
+                   Node("flushdb [SYNC|ASYNC]", -1, h::FlushAll, "The same as FLUSHALL."))),
     Family("slowlog", "Shows slow requests."),
-    Node("slowlog|get [count]", -2, h::SlowLogGet,
-         "Lists the latest requests that waited 10 ms or more.",
-         "Measures waiting for commits, pulls and handovers, not running. Gives the slot instead "
-         "of the arguments, and no address."),
+    Reaching(Reach::kEverything,
+             Node("slowlog|get [count]", -2, h::SlowLogGet,
+                  "Lists the latest requests that waited 10 ms or more.",
+                  "Measures waiting for commits, pulls and handovers, not running. Of the "
+                  "arguments it gives the first key, and its slot.")),
     Node("slowlog|len", 2, h::SlowLogLen, "Counts them, up to 128."),
     Needing(Rights::kReadWrite, Node("slowlog|reset", 2, h::SlowLogReset, "Forgets them.")),
     Family("latency", "Shows latency spikes."),
@@ -360,7 +415,7 @@ constexpr Command kServer[] = {
     Node("config|get pattern...", -3, h::ConfigGet, "Returns settings.",
          "Only the few that tools ask for. The patterns may have 1 KiB in all."),
     Node("command", -1, h::CommandInfo, "Describes every command.",
-         "No tips or key specifications, and only the read and write flags."),
+         "No key specifications, and fewer flags and tips."),
     Node("command|info [name...]", -2, h::CommandInfo, "Describes commands."),
     Node("command|count", 2, h::CommandCount, "Counts the commands."),
     Node("command|list", 2, h::CommandList, "Names the commands.",
@@ -374,9 +429,16 @@ constexpr CommandGroup kGroups[] = {
     {"string", "Strings", kStrings},
     {"version", "Versioned commands", kVersions},
     {"hash", "Hashes", kHashes},
+    {"hash", "Expiry of fields", kFieldExpiry},
+    {"set", "Sets", kSets},
+    {"sorted-set", "Sorted sets", kSortedSets},
+    {"list", "Lists", kLists},
+    {"bitmap", "Bits", kBits},
+    {"hyperloglog", "HyperLogLog", kHyperLogLogs},
     {"generic", "Keys", kKeys},
     {"slot", "Whole slots, for backup and restore", kSlots},
     {"transactions", "Transactions", kTransactions},
+    {"scripting", "Scripts", kScripts},
     {"connection", "Connections", kConnection},
     {"cluster", "The cluster", kCluster},
     {"server", "The server", kServer},

@@ -13,7 +13,11 @@ struct User {
   std::string name;
   Rights rights = Rights::kNone;
   std::string password;
+  bool may_run_scripts = false;
+  // It may use only keys that match one of these. With none, it may use any.
+  std::vector<std::string> key_patterns;
 
+  bool IsConfined() const { return !key_patterns.empty(); }
   bool operator==(const User&) const = default;
 };
 

@@ -14,9 +14,21 @@ std::string_view NameOf(TabletState state) {
   return kNames.at(static_cast<size_t>(state));
 }
 
-std::string_view NameOf(MoveState state) {
+std::string_view NameOf(OperationState state) {
   constexpr std::array kNames = {"running", "done", "overtaken", "cancelled"};
   return kNames.at(static_cast<size_t>(state));
+}
+
+std::string_view NameOf(Cause cause) {
+  constexpr std::array kNames = {"none",      "balancer", "move",    "drain",
+                                 "departure", "repair",   "recovery"};
+  return kNames.at(static_cast<size_t>(cause));
+}
+
+std::string_view NameOf(Phase phase) {
+  constexpr std::array kNames = {"waiting", "copying",   "handing-over", "pausing",
+                                 "paused",  "releasing", "ended"};
+  return kNames.at(static_cast<size_t>(phase));
 }
 
 std::string_view NameOf(Way way) {

@@ -7,11 +7,13 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <string>
 #include <string_view>
 #include <tuple>
 #include <vector>
 
+#include <optional>
 #include "base/fields.h"
 #include "base/latency_counts.h"
 #include "base/slot.h"
@@ -50,8 +52,10 @@ struct ServerStatus {
   bool silent = false;
   // It reports, but cannot be reached at the address that it announces.
   bool unreachable = false;
-  // It still has the map from before a rebuild, as one of format 3 does until it is restarted.
+  // It still has the map from before a rebuild.
   bool lacks_rebuilt_map = false;
+  // By its first shard.
+  uint16_t coordinators_reached = 0;
   // Every copy held.
   uint64_t records = 0;
   uint64_t memory_used = 0;
@@ -60,6 +64,8 @@ struct ServerStatus {
   // Tablets of which it is a member or a donor. A drain is over when this is 0.
   uint32_t copies = 0;
   ServerDisk disk;
+  // Of its wall clock, against the median of its peers'; negative if it is behind.
+  WallMs clock_ahead = 0;
 };
 
 enum class TabletState : uint8_t { kOk, kMoving, kRepairing, kUnavailable };
@@ -82,6 +88,9 @@ struct TabletStatus {
   std::vector<std::string> lacking_memory;
   std::vector<std::string> donors;
   TabletState state = TabletState::kOk;
+  std::optional<OperationId> operation;
+  // It waits for its wave.
+  bool queued = false;
   bool started = false;
   // How far it is from three complete copies on live servers. A move's donors make up for fillers.
   uint32_t copies_missing = 0;
@@ -110,8 +119,6 @@ struct ClusterStatus {
   bool balancer_on = false;
   // How many more servers could be lost, with the memory left to make their copies again.
   uint32_t repairable_crashes = 0;
-  // A recovery has lately kept writes of these slots, and lost earlier ones.
-  std::vector<SlotRange> torn_slots;
   // By name.
   std::vector<ServerStatus> servers;
   std::vector<TabletStatus> tablets;
@@ -119,7 +126,7 @@ struct ClusterStatus {
 
 // Who owns a range while its target fills. See docs/moves.md.
 enum class Way : uint8_t {
-  // Only in a request: the move chooses, and corrects its choice.
+  // Only in a request: the move chooses.
   kAuto,
   // The source.
   kCopyFirst,
@@ -129,25 +136,24 @@ enum class Way : uint8_t {
   kThroughBackups,
 };
 
+inline constexpr uint32_t kWavesMax = 256;
+
 struct MoveRequest {
   SlotRange slots;
   // A server's name.
   std::string to;
   bool new_backups = false;
   Way way = Way::kAuto;
-  // Bulk bytes a second for the whole move; 0 leaves it to the flow controller.
+  // Bulk bytes a second for the whole move; 0 leaves it to the shards' spare time.
   uint64_t rate_max = 0;
-
-  // The stored form calls `way` by the name of the flag that format 2 has in the same byte.
-  auto Fields() { return std::tie(slots, to, new_backups, way, rate_max); }
-  auto Fields() const { return std::tie(slots, to, new_backups, way, rate_max); }
-  static constexpr const char* FieldNames() {
-    return "slots, to, new_backups, copy_first, rate_max";
-  }
+  // If it is not given: one for a named way, and otherwise as many as the range's size calls for.
+  std::optional<uint32_t> waves;
+  // It begins no wave until it is resumed.
+  bool paused = false;
+  GIMBAL_FIELDS(slots, to, new_backups, way, rate_max, waves, paused)
 };
 
-// kCancelled is stored as kOvertaken, because format 2 does not know it.
-enum class MoveState : uint8_t { kRunning, kDone, kOvertaken, kCancelled };
+enum class OperationState : uint8_t { kRunning, kDone, kOvertaken, kCancelled };
 
 // The p99 of a range's requests inside the servers; zero where there were none.
 struct MoveLatency {
@@ -157,13 +163,35 @@ struct MoveLatency {
   GIMBAL_FIELDS(before, during, after)
 };
 
-struct MoveStatus {
-  MoveId id{};
+enum class Phase : uint8_t {
+  // For its next wave or step.
+  kWaiting,
+  kCopying,
+  // Its copies are complete, and have yet to be saved or to get their final owner.
+  kHandingOver,
+  // It is paused once the waves that have begun have arrived.
+  kPausing,
+  kPaused,
+  // The donors are giving their memory back.
+  kReleasing,
+  kEnded,
+};
+
+struct OperationStatus {
+  OperationId id{};
+  Cause cause = Cause::kOperator;
+  std::string reason;
+  // Of an operator's move. A step of the balancer has its slots and its target here too.
   MoveRequest request;
-  MoveState state = MoveState::kRunning;
+  OperationState state = OperationState::kRunning;
+  Phase phase = Phase::kWaiting;
   // For kOvertaken and kCancelled, what happened. For kDone it is empty, unless a later move took
   // over or a donor was too busy to free its memory in time.
   std::string why;
+  // Those that have not arrived.
+  uint32_t tablets = 0;
+  uint32_t waves = 0;
+  uint32_t waves_done = 0;
   // The target owns the whole range, and serves it.
   bool handed_over = false;
   // Summed over the members that filled.
@@ -173,9 +201,7 @@ struct MoveStatus {
   // The longest of the tablets' pauses.
   Duration handover{};
   Duration elapsed{};
-  GIMBAL_FIELDS(id, request, state, why, handed_over, filled, bytes_total, handover, elapsed)
-
-  // The rest is stored with the move's Course. The way is the last one taken.
+  // The last one taken.
   Way way = Way::kOwnershipFirst;
   std::string why_this_way;
   uint32_t changes_of_way = 0;
@@ -192,6 +218,65 @@ struct PlannedMove {
   std::vector<std::string> to;
   uint64_t bytes = 0;
   std::string reason;
+};
+
+// The state from which some slots go on after a loss.
+struct Cut {
+  SlotRange slots;
+  // The furthest that an unbroken chain of copies reaches.
+  Version version{};
+  // That is an entry which was not known to have committed.
+  bool is_pending = false;
+  // Otherwise no chain begins at 0, and the slots go on empty.
+  bool has_copy = false;
+  // The newest epoch in the chain.
+  Epoch installed{};
+  // When the slots were in that state; 0 if a running server has it, or none.
+  WallMs saved_at = 0;
+  // Who has the chain, furthest first.
+  Nodes sources;
+  // Who has records above the cut, and a version that none of those is after.
+  Nodes fragments;
+  Version last_write{};
+  // The newest copies are from disks that were closed in that epoch, and have had no start since.
+  bool was_closed = false;
+  // Some copy begins after a write that the chain does not reach.
+  bool has_gap = false;
+
+  // The rest says how much is lost. A running server has the last epoch that may have served:
+  bool is_intact = false;
+  // The slots were written beyond the cut some seconds before they were lost.
+  bool is_behind = false;
+  // The last time as of which a coordinator knows how far they were written; 0 if there is none.
+  WallMs noted_at = 0;
+  // They have every write that was acknowledged before then; 0 if that is unknown.
+  WallMs whole_as_of = 0;
+
+  bool operator==(const Cut&) const = default;
+};
+
+struct RecoveryRequest {
+  SlotRange slots = kAllSlots;
+  // Otherwise it is refused unless the disks have everything, as of just before a crash.
+  bool accept_loss = false;
+  bool dry_run = false;
+  // RecoveryPlan::fragments, once those have been saved.
+  uint64_t salvaged = 0;
+
+  // It takes the servers that are not heard for given up, and changes nothing.
+  bool IsTrialOfALoss() const { return accept_loss && dry_run; }
+};
+
+struct RecoveryPlan {
+  // Of the tablets.
+  std::vector<SlotRange> slots;
+  std::vector<Cut> cuts;
+  // Stands for the records above the cuts; 0 if there are none.
+  uint64_t fragments = 0;
+  // Those that a salvage must ask.
+  std::map<ServerId, ServerInfo> servers;
+  // Otherwise nothing has changed: it was a dry run, or the fragments must be saved first.
+  bool is_recorded = false;
 };
 
 // A decision or an observation, for logs and the dashboard.
@@ -215,8 +300,10 @@ struct LatencySecond {
 // The words that operators see.
 std::string_view NameOf(ServerState state);
 std::string_view NameOf(TabletState state);
-std::string_view NameOf(MoveState state);
+std::string_view NameOf(OperationState state);
 std::string_view NameOf(Way way);
+std::string_view NameOf(Cause cause);
+std::string_view NameOf(Phase phase);
 
 // A refusal changes nothing, and its message is meant for the operator. Only kUnavailable is worth
 // repeating, here or at another coordinator: the request came too early, or the coordinator was
@@ -236,15 +323,19 @@ class Admin {
   // while there are fewer than `servers`. Changes nothing if there are tablets.
   virtual void Init(size_t servers, Done done) = 0;
 
-  virtual void StartMove(const MoveRequest& request, Reply<MoveId> reply) = 0;
-  // Sends the slots that have not arrived back to their members. Follow it by MoveProgress().
-  virtual void CancelMove(MoveId id, Done done) = 0;
+  virtual void StartMove(const MoveRequest& request, Reply<OperationId> reply) = 0;
+  // Sends the slots back to their members. Follow it by MoveProgress().
+  virtual void CancelMove(OperationId id, Done done) = 0;
   // Makes a running move take that way from now on.
-  virtual void SetWay(MoveId id, Way way, Done done) = 0;
-  // A move outlives its coordinator: ask the next one. kNotFound once it is long over.
-  virtual absl::StatusOr<MoveStatus> MoveProgress(MoveId id) const = 0;
+  virtual void SetWay(OperationId id, Way way, Done done) = 0;
+  // Lets it begin only so many more waves: 0 pauses it, and nothing resumes it.
+  virtual void AllowWaves(OperationId id, std::optional<uint32_t> waves, Done done) = 0;
+  // An operation outlives its coordinator: ask the next one. kNotFound once it is long over.
+  virtual absl::StatusOr<OperationStatus> MoveProgress(OperationId id) const = 0;
   // Operators' moves, running and recent.
-  virtual std::vector<MoveStatus> Moves() const = 0;
+  virtual std::vector<OperationStatus> Moves() const = 0;
+  // Of every cause.
+  virtual std::vector<OperationStatus> Operations(bool with_ended) const = 0;
 
   // Follow it by ServerStatus::copies. Without `force` it makes no copies share a machine. With
   // it, a server that is down is given up too.
@@ -256,11 +347,9 @@ class Admin {
   virtual void Rebalance(bool dry_run, Reply<std::vector<PlannedMove>> reply) = 0;
   virtual void SetBalancer(bool on, Done done) = 0;
 
-  // Lets the unavailable tablets among `slots` go on with whatever has survived. Gives their
-  // ranges.
-  virtual void AcceptLoss(SlotRange slots, Reply<std::vector<SlotRange>> reply) = 0;
-  // The same for all slots, but only if the servers' disks have them, as of just before a crash.
-  virtual void Recover(Reply<std::vector<SlotRange>> reply) = 0;
+  // Lets the unavailable tablets among the request's slots go on with what has survived. It answers
+  // after a survey of the servers, within a few seconds.
+  virtual void Recover(const RecoveryRequest& request, Reply<RecoveryPlan> reply) = 0;
 
   // Has every server save its state and exit. Follow it by ServerDisk::closed.
   virtual void ShutDown(bool force, Done done) = 0;

@@ -55,9 +55,6 @@ class Coordinator::Parts {
     if (report.leaving && term->ledger().Confirmed()) {
       outbox.Send(from, MapUpdate{map().cluster(), report.map_version, report.map_version});
     }
-    // Shards allow for ten minutes by themselves, so short scans need cause no traffic.
-    const Duration scanned_for = senses.reports.ScannedFor().value_or(Duration{});
-    if (scanned_for >= 30s) outbox.Send(from, ScansGoOn{scanned_for});
     const bool news = !report.replicas.empty() || !report.silent.empty() || report.leaving ||
                       !map().IsLive(from.server) || !map().DescendsFrom(report.map_version);
     if (news) Hurry();
@@ -66,7 +63,12 @@ class Coordinator::Parts {
   void OnMapCheck(NodeId from, const MapCheck& check) {
     if (!term || !term->amnesia().empty() || IsStray(from.server)) return;
     const Duration age = senses.real_clock.Now() - term->ledger().confirmed_at();
-    outbox.Send(from, MapChecked{check.sent_at, map().version(), age});
+    outbox.Send(from, MapChecked{check.sent_at, map().version(), age, map().IsLive(from.server)});
+  }
+
+  void OnLoad(NodeId from, const LoadReport& report) {
+    senses.load.Take(from, report, map());
+    if (term) term->commit_notes().Take(from, report);
   }
 
   void OnLatency(NodeId from, const LatencyReport& report) {
@@ -166,19 +168,31 @@ void Coordinator::OnMessage(NodeId from, const Message& message) {
   if (const auto* report = std::get_if<Report>(&message)) {
     parts_->OnReport(from, *report);
   } else if (const auto* load = std::get_if<LoadReport>(&message)) {
-    if (!parts_->IsStray(from.server)) parts_->senses.load.Take(from, *load, map());
+    if (!parts_->IsStray(from.server)) parts_->OnLoad(from, *load);
   } else if (const auto* latency = std::get_if<LatencyReport>(&message)) {
     if (!parts_->IsStray(from.server)) parts_->OnLatency(from, *latency);
   } else if (const auto* links = std::get_if<LinkReport>(&message)) {
     if (!parts_->IsStray(from.server)) parts_->senses.detector.Take(from, *links);
+  } else if (const auto* spans = std::get_if<SpanReply>(&message)) {
+    if (parts_->term) parts_->term->survey().Take(from, *spans);
+    parts_->Hurry();
   } else if (const auto* check = std::get_if<MapCheck>(&message)) {
     parts_->OnMapCheck(from, *check);
+  } else if (const auto* death = std::get_if<DeathNotice>(&message)) {
+    parts_->senses.reports.NoteDeath(death->server);
+    parts_->outbox.Send(from, *death);
+    parts_->Hurry();
   }
 }
 
 void Coordinator::OnHangUp(NodeId from) {
   parts_->senses.clock.Advance();
   parts_->senses.reports.NoteHangUp(from);
+}
+
+void Coordinator::OnOlderPeer() {
+  parts_->senses.clock.Advance();
+  parts_->election.NoteOlderPeer();
 }
 
 void Coordinator::OnDialled(ServerId id, bool reached) {

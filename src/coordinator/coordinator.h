@@ -51,6 +51,8 @@ class Coordinator {
   void OnMessage(NodeId from, const Message& message);
   // The other end has closed the connection, as happens when its process ends. It need not be told.
   void OnHangUp(NodeId from);
+  // A server has been refused because its format is too old.
+  void OnOlderPeer();
   // It has dialled the address that the server announces, and got through or not.
   void OnDialled(ServerId id, bool reached);
   void EndTurn();

@@ -70,6 +70,8 @@ class MetaStore {
     Read(prefix, std::move(done));
   }
   virtual void Commit(const MetaTxn& txn, TxnDone done) = 0;
+  // The store's own words, if the last call failed for a reason that a repeat will not mend.
+  virtual std::string LastRefusal() const { return ""; }
 };
 
 }  // namespace gimbal

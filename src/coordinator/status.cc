@@ -5,7 +5,8 @@
 
 #include "coordinator/decide/holders.h"
 #include "coordinator/decide/memory_account.h"
-#include "coordinator/decide/recovery.h"
+#include "coordinator/decide/recovery_checks.h"
+#include "coordinator/decide/survey.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -90,8 +91,8 @@ TabletState StateOf(const Context& context, const Tablet& tablet) {
   if (missing > 0 || one_is_in_doubt || context.detector.AnyBroken(tablet.members)) {
     return TabletState::kRepairing;
   }
+  if (tablet.IsMoving()) return TabletState::kMoving;
   if (tablet.IsSettled()) return TabletState::kOk;
-  if (tablet.move != MoveId{}) return TabletState::kMoving;
   // A split, a merge or a renewal, which changes no member.
   const bool same_members = tablet.filling.empty() && tablet.donors.empty();
   return same_members && tablet.settled != Epoch{} ? TabletState::kMoving : TabletState::kRepairing;
@@ -111,7 +112,7 @@ uint32_t CopiesMissing(const Context& context, const Tablet& tablet) {
     return runs(member) && !Includes(tablet.filling, member);
   });
   const size_t missing = kCopies - std::min(complete, kCopies);
-  if (tablet.move == MoveId{}) return missing;
+  if (!tablet.IsMoving()) return missing;
   // A move's donors make up for its fillers. But the target of an earlier move may be among them,
   // and the map does not say which are complete, so the loss of any counts.
   const size_t needed = kCopies - std::min(tablet.members.size() - tablet.filling.size(), kCopies);
@@ -161,7 +162,12 @@ ServerStatus DescribeServer(const Context& context, const ServerInfo& info) {
       heard->map_version > 0 && heard->cluster == context.map().former_cluster();
   status.limping = context.detector.IsLimping(info.id);
   status.memory_used = heard->memory_used;
-  for (const Reports::Shard& shard : heard->shards) status.records += shard.report.records;
+  status.coordinators_reached = heard->shards.front().report.coordinators_reached;
+  for (const Reports::Shard& shard : heard->shards) {
+    status.records += shard.report.records;
+    // A shard that has heard no peer says 0.
+    if (shard.report.clock_ahead != 0) status.clock_ahead = shard.report.clock_ahead;
+  }
   return status;
 }
 
@@ -175,20 +181,22 @@ TabletStatus DescribeTablet(const Context& context, const Tablet& tablet) {
       .filling = context.Names(tablet.filling),
       .donors = context.Names(tablet.donors),
       .state = StateOf(context, tablet),
+      .queued = tablet.IsQueued(),
       .started = tablet.started,
       .copies_missing = CopiesMissing(context, tablet),
       .progress = Progress(context, tablet),
       .traffic = usage.traffic,
       .records = usage.records,
       .key_value_bytes = usage.key_value_bytes};
+  if (tablet.cause != Cause::kNone) status.operation = tablet.operation;
   for (const NodeId filler : context.Live(tablet.filling)) {
     if (context.reports.LacksMemory(filler, tablet)) {
       status.lacking_memory.push_back(context.Server(filler.server).name);
     }
   }
   if (status.state != TabletState::kUnavailable) return status;
-  status.all_on_disks = IsAllOnDisks(context, tablet);
-  for (const Holder& holder : BelievedHoldersOf(context, tablet)) {
+  status.all_on_disks = CheckDisksSuffice(context, tablet, MeasuredCutsOf(context, tablet)).ok();
+  for (const Holder& holder : HoldersOf(context, tablet.slots)) {
     status.disks.push_back(
         {context.Server(holder.node.server).name, holder.holding, holder.saved_at});
   }
@@ -219,22 +227,6 @@ size_t CountUnavailable(const Context& context) {
   });
 }
 
-std::vector<SlotRange> TornSlots(const Context& context) {
-  std::vector<SlotRange> told;
-  for (const auto& [id, server] : context.reports.servers()) {
-    for (const Reports::Shard& shard : server.shards) {
-      told.insert(told.end(), shard.report.torn.begin(), shard.report.torn.end());
-    }
-  }
-  std::ranges::sort(told, {}, &SlotRange::first);
-  std::vector<SlotRange> torn;
-  for (const SlotRange slots : told) {
-    if (torn.empty() || torn.back().last + 1 < slots.first) torn.push_back(slots);
-    torn.back().last = std::max(torn.back().last, slots.last);
-  }
-  return torn;
-}
-
 ClusterStatus DescribeCluster(const Context& context) {
   const ClusterMap& map = context.map();
   // One that has just started has only the map's word for it, which a power cut leaves as it was.
@@ -245,7 +237,6 @@ ClusterStatus DescribeCluster(const Context& context) {
                        .map_version = map.version(),
                        .balancer_on = map.balancer_on()};
   status.repairable_crashes = MemoryAccount(context).RepairableCrashes();
-  status.torn_slots = TornSlots(context);
 
   std::map<std::string, ServerStatus> servers;
   for (const auto& [id, info] : map.servers()) {

@@ -9,7 +9,5 @@ ClusterStatus DescribeCluster(const Context& context);
 
 size_t CountSharingAMachine(const Context& context);
 size_t CountUnavailable(const Context& context);
-// Those that any shard reports, in order.
-std::vector<SlotRange> TornSlots(const Context& context);
 
 }  // namespace gimbal::coordination

@@ -7,10 +7,11 @@
 
 #include "coordinator/decide/layout.h"
 #include "coordinator/decide/memory_account.h"
-#include "coordinator/decide/recovery.h"
 #include "coordinator/decide/restarts.h"
 #include "coordinator/decide/settling.h"
+#include "coordinator/decide/third_machine.h"
 #include "coordinator/decide/upkeep.h"
+#include "coordinator/move/progress.h"
 #include "coordinator/status.h"
 #include "coordinator/watch/amnesia.h"
 
@@ -31,12 +32,14 @@ Term::Term(const CoordinatorConfig& config, Senses& senses, Outbox& outbox, Meta
               [this](const MapUpdate& update) { publisher_.Publish(update); }),
       publisher_(senses.clock, outbox, ledger_.map(), recorded.updates),
       draft_(senses.clock, recorded.map, DrawNonZero(config.seed + recorded.head.term)),
-      context_{senses.clock,     senses.reports, senses.detector, senses.load,
-               senses.latencies, draft_,         senses.events},
+      context_{senses.clock, senses.reports, senses.detector, senses.load,    senses.latencies,
+               draft_,       senses.events,  &survey_,        &commit_notes_, &operations_},
+      operations_(context_, recorded.notes),
+      commit_notes_(context_, recorded.notes),
       roster_(context_, recorded.notes),
-      moves_(context_, recorded.notes),
-      repair_(context_, moves_, absentees_),
-      balancer_(context_, roster_, moves_) {
+      repair_(context_, absentees_),
+      balancer_(context_, roster_, moves_),
+      coverage_(context_, recorded.notes) {
   senses.detector.SetNewcomers(Roster::NewcomersIn(recorded.notes));
   ReviewAmnesia();
   if (!amnesia_.empty()) return;
@@ -53,28 +56,32 @@ void Term::Decide() {
   if (!amnesia_.empty()) return;
 
   roster_.Review();
-  SeatHeirs(context_, moves_);
+  SeatHeirs(context_);
+  recovery_.Review(unavailable_ > 0);
   std::set<Slot> held_back = moves_.HeldBack();
   held_back.merge(balancer_.HandoversThatWait());
-  RecordProgress(context_, moves_, held_back);
+  RecordProgress(context_, held_back);
   ReleaseLoadedCopies(context_);
   if (!roster_.IsRegrouping()) repair_.Review();
   absentees_.Review();
   repair_.ReplaceStragglers(roster_.forced());
   repair_.ReplaceLeavers();
   repair_.ReplaceLimpers();
-  repair_.UncapMovesFromLeavers();
   repair_.EndRound();
-  moves_.Review(ledger_.map().version());
+  orders_.Review();
+  moves_.Review(ledger_.map().version(), balancer_.HandoversThatWait());
   balancer_.Review();
+  NoteFullThirdMachines(context_, roster_);
+  coverage_.Review();
 
   if (context_.clock.Now() < next_upkeep_) return;
   next_upkeep_ = context_.clock.Now() + kUpkeepInterval;
-  RenewWornTablets(context_, moves_);
+  operations_.ForgetTheOld();
+  RenewWornTablets(context_);
   MergeTablets(context_);
+  commit_notes_.Review();
   NoteUnavailable();
   NoteSharedMachines();
-  NoteTornSlots();
   RepeatStopAnyway();
   TellFillersTheOutlook();
 }
@@ -83,7 +90,7 @@ void Term::Decide() {
 // repair would not end even then.
 void Term::TellFillersTheOutlook() {
   std::set<NodeId> waiting;
-  for (const Tablet& tablet : context_.map().tablets()) {
+  for (const Tablet& tablet : draft_.Unsettled()) {
     for (const NodeId filler : tablet.filling) {
       if (context_.reports.LacksMemory(filler, tablet)) waiting.insert(filler);
     }
@@ -113,19 +120,6 @@ void Term::NoteSharedMachines() {
   context_.events.Add("repair", "{} tablets have two copies on one host", count);
 }
 
-void Term::NoteTornSlots() {
-  const std::vector<SlotRange> before = std::exchange(torn_, TornSlots(context_));
-  std::string list;
-  for (const SlotRange slots : torn_) {
-    if (std::ranges::binary_search(before, slots)) continue;
-    list += fmt::format("{}{}-{}", list.empty() ? "" : ",", slots.first, slots.last);
-  }
-  if (list.empty()) return;
-  context_.events.Add(
-      "loss", "slots {} have lost writes and kept later ones, so may hold half of a transaction",
-      list);
-}
-
 void Term::NoteUnavailable() {
   const size_t count = CountUnavailable(context_);
   if (std::exchange(unavailable_, count) == count) return;
@@ -149,7 +143,8 @@ void Term::ReviewAmnesia() {
 void Term::Record(size_t heard) {
   ledger_.Advance();
   if (!ledger_.Idle()) return;
-  moves_.WriteNotes();
+  operations_.WriteNotes();
+  coverage_.NoteLosses();
   const bool has_batch = draft_.HasBatch() && amnesia_.empty();
   if (!has_batch && !ledger_.BeatDue()) return;
   // When most servers take nothing from this coordinator, a standby may do better.
@@ -163,7 +158,8 @@ void Term::Resign() {
 }
 
 void Term::Abandon() {
-  moves_.AbandonWaiting();
+  orders_.AbandonWaiting();
+  recovery_.Abandon();
   while (draft_.HasBatch()) Ledger::Abandon(draft_.TakeBatch());
 }
 
@@ -186,16 +182,49 @@ void Term::Init(size_t servers, Done done) {
   ConfirmWhenRecorded(InitTablets(context_, servers, config_.tablets_per_shard), std::move(done));
 }
 
-void Term::StartMove(const MoveRequest& request, Reply<MoveId> reply) {
-  moves_.Start(request, std::move(reply));
+void Term::StartMove(const MoveRequest& request, Reply<OperationId> reply) {
+  orders_.StartMove(request, std::move(reply));
 }
 
-void Term::CancelMove(MoveId id, Done done) {
-  ConfirmWhenRecorded(moves_.Cancel(id), std::move(done));
+void Term::CancelMove(OperationId id, Done done) {
+  // The server must be willing again before its slots can go back to it.
+  const Operation* drain = operations_.Find(id);
+  if (drain != nullptr && drain->server &&
+      drain == operations_.FindStanding(Cause::kDrain, drain->server) &&
+      context_.map().IsLive(*drain->server) && !context_.IsLeaving(*drain->server)) {
+    balancer_.CancelDrain(context_.Server(*drain->server).name).IgnoreError();
+  }
+  ConfirmWhenRecorded(orders_.Cancel(id), std::move(done));
 }
 
-void Term::SetWay(MoveId id, Way way, Done done) {
-  ConfirmWhenRecorded(moves_.SetWay(id, way), std::move(done));
+void Term::SetWay(OperationId id, Way way, Done done) {
+  ConfirmWhenRecorded(orders_.SetWay(id, way), std::move(done));
+}
+
+void Term::AllowWaves(OperationId id, std::optional<uint32_t> waves, Done done) {
+  ConfirmWhenRecorded(orders_.AllowWaves(id, waves), std::move(done));
+}
+
+absl::StatusOr<OperationStatus> Term::MoveProgress(OperationId id) const {
+  const auto found = operations_.all().find(id);
+  if (found == operations_.all().end()) return absl::NotFoundError("there is no such move");
+  return DescribeOperation(context_, found->second);
+}
+
+std::vector<OperationStatus> Term::Moves() const {
+  std::vector<OperationStatus> moves;
+  for (const auto& [id, one] : operations_.all()) {
+    if (one.cause == Cause::kOperator) moves.push_back(DescribeOperation(context_, one));
+  }
+  return moves;
+}
+
+std::vector<OperationStatus> Term::Operations(bool with_ended) const {
+  std::vector<OperationStatus> shown;
+  for (const auto& [id, one] : operations_.all()) {
+    if (with_ended || one.stage != Stage::kEnded) shown.push_back(DescribeOperation(context_, one));
+  }
+  return shown;
 }
 
 void Term::Drain(const std::string& server, bool force, Done done) {
@@ -215,14 +244,15 @@ void Term::SetBalancer(bool on, Done done) {
   draft_.WhenRecorded(std::move(done));
 }
 
-void Term::AcceptLoss(SlotRange slots, Reply<std::vector<SlotRange>> reply) {
-  const absl::Status given_up = roster_.GiveUpTheMissing(slots);
-  if (!given_up.ok()) return reply(given_up);
-  ReplyWhenRecorded(repair_.AcceptLoss(slots), std::move(reply));
-}
-
-void Term::Recover(Reply<std::vector<SlotRange>> reply) {
-  ReplyWhenRecorded(RecoverFromDisks(context_, repair_), std::move(reply));
+void Term::Recover(const RecoveryRequest& request, Reply<RecoveryPlan> reply) {
+  if (request.accept_loss && !request.dry_run) {
+    absl::Status given_up = roster_.GiveUpTheMissing(request.slots);
+    for (const Tablet& tablet : context_.map().Overlapping(request.slots)) {
+      given_up.Update(roster_.fencing().Check(tablet));
+    }
+    if (!given_up.ok()) return reply(given_up);
+  }
+  recovery_.Start(request, std::move(reply));
 }
 
 void Term::ShutDown(bool force, Done done) {

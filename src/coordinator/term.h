@@ -7,13 +7,16 @@
 #include "coordinator/balance/balancer.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/decide/absentees.h"
+#include "coordinator/decide/commit_notes.h"
 #include "coordinator/decide/context.h"
-#include "coordinator/decide/moves.h"
+#include "coordinator/decide/coverage_keeper.h"
+#include "coordinator/decide/recovery.h"
 #include "coordinator/decide/repair.h"
 #include "coordinator/decide/roster.h"
 #include "coordinator/ledger/draft.h"
 #include "coordinator/ledger/ledger.h"
 #include "coordinator/ledger/publisher.h"
+#include "coordinator/move/orders.h"
 #include "coordinator/watch/senses.h"
 
 namespace gimbal::coordination {
@@ -27,7 +30,9 @@ class Term : public Admin {
 
   const Ledger& ledger() const { return ledger_; }
   const ClusterMap& draft_map() const { return draft_.map(); }
+  CommitNotes& commit_notes() { return commit_notes_; }
   Publisher& publisher() { return publisher_; }
+  Survey& survey() { return survey_; }
 
   // The term began from a coordinator's memory, and the store has none of it.
   void WriteBack(const Notes& stale) { draft_.RecordAgain(ledger_.notes(), stale); }
@@ -47,17 +52,18 @@ class Term : public Admin {
 
   ClusterStatus Status() const override;
   void Init(size_t servers, Done done) override;
-  void StartMove(const MoveRequest& request, Reply<MoveId> reply) override;
-  void CancelMove(MoveId id, Done done) override;
-  void SetWay(MoveId id, Way way, Done done) override;
-  absl::StatusOr<MoveStatus> MoveProgress(MoveId id) const override { return moves_.Progress(id); }
-  std::vector<MoveStatus> Moves() const override { return moves_.All(); }
+  void StartMove(const MoveRequest& request, Reply<OperationId> reply) override;
+  void CancelMove(OperationId id, Done done) override;
+  void SetWay(OperationId id, Way way, Done done) override;
+  void AllowWaves(OperationId id, std::optional<uint32_t> waves, Done done) override;
+  absl::StatusOr<OperationStatus> MoveProgress(OperationId id) const override;
+  std::vector<OperationStatus> Moves() const override;
+  std::vector<OperationStatus> Operations(bool with_ended) const override;
   void Drain(const std::string& server, bool force, Done done) override;
   void CancelDrain(const std::string& server, Done done) override;
   void Rebalance(bool dry_run, Reply<std::vector<PlannedMove>> reply) override;
   void SetBalancer(bool on, Done done) override;
-  void AcceptLoss(SlotRange slots, Reply<std::vector<SlotRange>> reply) override;
-  void Recover(Reply<std::vector<SlotRange>> reply) override;
+  void Recover(const RecoveryRequest& request, Reply<RecoveryPlan> reply) override;
   void ShutDown(bool force, Done done) override;
 
  private:
@@ -66,7 +72,6 @@ class Term : public Admin {
   void RepeatStopAnyway();
   void TellFillersTheOutlook();
   void NoteSharedMachines();
-  void NoteTornSlots();
 
   void ConfirmWhenRecorded(const absl::Status& status, Done done);
   template <typename T>
@@ -78,17 +83,22 @@ class Term : public Admin {
   Publisher publisher_;
   Draft draft_;
   const Context context_;
+  coordination::Operations operations_;
+  Survey survey_{context_, outbox_};
+  CommitNotes commit_notes_;
   Roster roster_;
-  coordination::Moves moves_;
+  coordination::Moves moves_{context_};
+  Orders orders_{context_, moves_};
   Absentees absentees_{context_};
   Repair repair_;
+  Recovery recovery_{context_, survey_, commit_notes_, repair_};
   Balancer balancer_;
+  CoverageKeeper coverage_;
 
   std::string amnesia_;
   bool amnesia_is_certain_ = false;
   size_t unavailable_ = 0;
   bool shares_machines_ = false;
-  std::vector<SlotRange> torn_;
   Instant next_upkeep_;
   // It is not recorded: after a takeover these servers stay until they have saved, or the operator
   // insists again.

@@ -42,6 +42,16 @@ std::string Sign(std::string_view secret, std::string_view text) {
   return signature;
 }
 
+std::string Sha1InHex(std::string_view text) {
+  std::array<unsigned char, SHA_DIGEST_LENGTH> digest{};
+  CHECK(SHA1(BytesOf(text), text.size(), digest.data()) != nullptr);
+  std::string hex;
+  for (const unsigned char byte : digest) {
+    for (const int digit : {byte / 16, byte % 16}) hex += "0123456789abcdef"[digit];
+  }
+  return hex;
+}
+
 std::string RandomBytes(size_t count) {
   std::string bytes(count, '\0');
   CHECK(RAND_bytes(RoomIn(bytes), static_cast<int>(count)) == 1);

@@ -2,12 +2,15 @@
 
 #include <arpa/inet.h>
 #include <openssl/err.h>
+#include <openssl/rand.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
 #include <array>
+#include <cstdlib>
 #include <mutex>
 #include <system_error>
+#include <utility>
 
 namespace gimbal {
 namespace {
@@ -145,10 +148,6 @@ std::string Load(SSL_CTX* context, const TlsFiles& files) {
 
 }  // namespace
 
-bool ExpectHost(SSL_CTX* context, const std::string& host) {
-  return DemandName(SSL_CTX_get0_param(context), host);
-}
-
 TlsSession::TlsSession(SSL* ssl) : ssl_(ssl, SSL_free) {
   BIO* bio = ssl == nullptr ? nullptr : BIO_new(PipeMethod());
   if (bio == nullptr) {
@@ -228,9 +227,20 @@ bool TlsSession::Encrypt(std::string& plain, std::string& wire) {
 std::string TlsSession::Binding() const {
   constexpr std::string_view kLabel = "EXPORTER-Channel-Binding";  // RFC 9266.
   std::string binding(32, '\0');
-  SSL_export_keying_material(ssl_.get(), reinterpret_cast<unsigned char*>(binding.data()),
-                             binding.size(), kLabel.data(), kLabel.size(), nullptr, 0, 0);
+  auto* bytes = reinterpret_cast<unsigned char*>(binding.data());
+  if (SSL_export_keying_material(ssl_.get(), bytes, binding.size(), kLabel.data(), kLabel.size(),
+                                 nullptr, 0, 0) != 1 &&
+      RAND_bytes(bytes, static_cast<int>(binding.size())) != 1) {
+    std::abort();
+  }
   return binding;
+}
+
+std::string TlsSession::CloseNotify() {
+  if (!Established()) return "";
+  SSL_shutdown(ssl_.get());
+  ERR_clear_error();
+  return std::exchange(pipe_->outgoing, {});
 }
 
 struct TlsContext::Shared {
@@ -243,8 +253,18 @@ struct TlsContext::Shared {
   std::shared_ptr<SSL_CTX> context;
 };
 
+TlsContext TlsContext::ForDialling(const TlsFiles& files) {
+  TlsContext context(files, /*enabled=*/true);
+  if (files.ca.empty() && context.shared_ != nullptr) {
+    SSL_CTX_set_default_verify_paths(context.shared_->context.get());
+  }
+  return context;
+}
+
 TlsContext::TlsContext(const TlsFiles& files)
-    : enabled_(!files.ca.empty() || !files.certificate.empty()) {
+    : TlsContext(files, !files.ca.empty() || !files.certificate.empty()) {}
+
+TlsContext::TlsContext(const TlsFiles& files, bool enabled) : enabled_(enabled) {
   if (!enabled_) return;
   SSL_CTX* context = SSL_CTX_new(TLS_method());
   shared_ = std::make_shared<Shared>();

@@ -9,7 +9,6 @@
 #include <string>
 #include <string_view>
 
-struct ssl_ctx_st;
 struct ssl_st;
 
 namespace gimbal {
@@ -20,10 +19,6 @@ struct TlsFiles {
   std::string certificate;
   std::string key;
 };
-
-// For a library that makes its own connections from `context`: a certificate then fails its
-// verification unless it names `host`, as in TlsContext::Dial().
-[[nodiscard]] bool ExpectHost(ssl_ctx_st* context, const std::string& host);
 
 // One end of one connection.
 class TlsSession {
@@ -44,9 +39,12 @@ class TlsSession {
   // is then cleared.
   [[nodiscard]] bool Encrypt(std::string& plain, std::string& wire);
 
+  // What tells the other end that nothing has been cut off. Send it last.
+  std::string CloseNotify();
+
   bool Established() const;
   bool HasHandshakeOutput() const { return !pipe_->outgoing.empty(); }
-  // The same at both ends only if nobody is in between. Requires Established().
+  // The same at both ends only if nobody is in between. Random unless it is Established().
   std::string Binding() const;
   // Why it is over; empty if the other end closed it in good order.
   const std::string& error() const { return error_; }
@@ -75,6 +73,8 @@ class TlsContext {
   TlsContext() = default;
   // No TLS if no file is named. If one cannot be used, error() says why and every session fails.
   explicit TlsContext(const TlsFiles& files);
+  // Always with TLS. If no CA is named, the system's authorities are trusted.
+  static TlsContext ForDialling(const TlsFiles& files);
 
   bool enabled() const { return enabled_; }
   const std::string& error() const { return error_; }
@@ -89,6 +89,8 @@ class TlsContext {
 
  private:
   struct Shared;
+
+  TlsContext(const TlsFiles& files, bool enabled);
 
   // Null if the files could not be used.
   ssl_st* NewSsl() const;

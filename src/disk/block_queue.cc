@@ -26,9 +26,16 @@ BlockQueue::Progress BlockQueue::progress() const {
   return progress_;
 }
 
+void BlockQueue::Hurry() {
+  const std::lock_guard lock(mutex_);
+  is_hurried_ = !blocks_.empty();
+  if (is_hurried_) enough_queued_.notify_one();
+}
+
 void BlockQueue::Await(Duration patience) {
   std::unique_lock lock(mutex_);
-  enough_queued_.wait_for(lock, patience, [&] { return blocks_.size() >= kBlocksWorthASync; });
+  enough_queued_.wait_for(lock, patience,
+                          [&] { return is_hurried_ || blocks_.size() >= kBlocksWorthASync; });
 }
 
 std::vector<LogBlock> BlockQueue::Take() {
@@ -39,6 +46,7 @@ std::vector<LogBlock> BlockQueue::Take() {
     surplus = std::move(spare_buffers_.back());
     spare_buffers_.pop_back();
   }
+  is_hurried_ = false;
   return std::exchange(blocks_, {});
 }
 

@@ -38,8 +38,10 @@ class BlockQueue {
   // Returns an empty buffer for the next block: if it can, one whose pages are there already.
   std::string Push(LogBlock block);
   Progress progress() const;
+  // Somebody is waiting for what has been pushed.
+  void Hurry();
 
-  // Waits until enough is queued to be worth a sync, but no longer than `patience`.
+  // Waits until enough is queued to be worth a sync, or for Hurry(), but no longer than `patience`.
   void Await(Duration patience);
   std::vector<LogBlock> Take();
   void Finish(std::vector<LogBlock> blocks, Progress progress);
@@ -50,6 +52,7 @@ class BlockQueue {
   std::vector<LogBlock> blocks_;
   std::vector<std::string> spare_buffers_;
   Progress progress_;
+  bool is_hurried_ = false;
 };
 
 }  // namespace gimbal

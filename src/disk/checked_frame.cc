@@ -23,7 +23,7 @@ struct Head {
   uint32_t format = 0;
   uint32_t size = 0;
   uint64_t checksum = 0;
-  GIMBAL_FIELDS(kind, format, size, checksum)
+  GIMBAL_FIXED_FIELDS(kind, format, size, checksum)
 };
 
 uint64_t Checksum(uint32_t format, std::string_view payload) {
@@ -32,10 +32,9 @@ uint64_t Checksum(uint32_t format, std::string_view payload) {
 
 }  // namespace
 
-std::string FrameHead(FileKind kind, std::string_view payload) {
+std::string FrameHead(FileKind kind, std::string_view payload, uint32_t format) {
   std::string head;
-  Encode(Head{kind, OwnFileFormat(), static_cast<uint32_t>(payload.size()),
-              Checksum(OwnFileFormat(), payload)},
+  Encode(Head{kind, format, static_cast<uint32_t>(payload.size()), Checksum(format, payload)},
          head);
   return head;
 }

@@ -10,6 +10,8 @@
 #include <string>
 #include <string_view>
 
+#include "wire/format.h"
+
 namespace gimbal {
 
 // "GMLG" and "GMBK", as they appear in a file.
@@ -19,7 +21,7 @@ inline constexpr size_t kFrameHeadBytes = 20;
 inline constexpr size_t kFramePayloadMax = 256 * 1024 * 1024;
 
 // What goes in front of the payload.
-std::string FrameHead(FileKind kind, std::string_view payload);
+std::string FrameHead(FileKind kind, std::string_view payload, uint32_t format = OwnFileFormat());
 
 struct CheckedFrame {
   enum class Verdict { kSound, kCutShort, kCorrupt, kOtherFormat };

@@ -10,8 +10,9 @@
 #include "base/bytes.h"
 #include "base/marks.h"
 #include "disk/checked_frame.h"
+#include "disk/format1.h"
+#include "disk/horizons.h"
 #include "disk/replay.h"
-#include "wire/codec.h"
 
 namespace gimbal {
 namespace {
@@ -26,33 +27,45 @@ bool IsOverLimit(const MemoryPool& pool) {
   return pool.Used() + pool.Overhead() > pool.Budget() + slack;
 }
 
-// A member holds a ONCE record for at least this long.
-constexpr WallMs kOutcomesHeldMs = 72'000;
+// Decodes the blocks of one stream, in order, whatever their format.
+class BlockReader {
+ public:
+  // The result lasts until the next call.
+  const DecodedBlock& Read(const CheckedFrame& frame) {
+    is_format1_ = frame.format == 1;
+    if (is_format1_) {
+      format1_.DecodeBlock(frame.payload, block_);
+    } else {
+      DecodeBlock(frame.payload, block_);
+    }
+    return block_;
+  }
+
+  // It is said once: not if a later program has written to the stream.
+  std::set<Slot> TornInFormat1() const { return is_format1_ ? format1_.torn() : std::set<Slot>(); }
+
+ private:
+  bool is_format1_ = false;
+  Format1Decoder format1_;
+  DecodedBlock block_;
+};
 
 struct EndOfStream {
   // The time of the last sound block, which the last file may lack; or else the end of time.
   WallMs at = std::numeric_limits<WallMs>::max();
-  // The latest note of kOldThrough in that block's run. Older programs write none.
-  std::optional<item::Closed> note;
-  uint64_t run = 0;
 };
 
 EndOfStream ReadEndOfStream(Folder& folder, std::span<const std::string> files) {
   EndOfStream end;
+  BlockReader reader;
   const auto last_two = files.last(std::min<size_t>(files.size(), 2));
   folder.ReadEach(last_two, [&](const std::string& /*name*/, const auto& bytes) {
     for (std::string_view rest = bytes.value_or(""); !rest.empty();) {
       const CheckedFrame frame = CheckFrame(FileKind::kLog, rest);
-      std::string_view payload = frame.payload;
-      BlockHead head;
-      if (frame.verdict != CheckedFrame::Verdict::kSound || !Decode(payload, head)) return;
-      end.at = std::max<WallMs>(head.written_at, 0);
-      if (std::exchange(end.run, head.run) != head.run) end.note.reset();
-      Item first;
-      auto* closed = Decode(payload, first) ? std::get_if<item::Closed>(&first) : nullptr;
-      if (closed != nullptr && closed->copies == item::Closed::kOldThrough) {
-        end.note = std::move(*closed);
-      }
+      if (frame.verdict != CheckedFrame::Verdict::kSound) return;
+      const DecodedBlock& block = reader.Read(frame);
+      if (block.verdict == DecodedBlock::Verdict::kNoHead) return;
+      end.at = std::max<WallMs>(block.head.written_at, 0);
       rest.remove_prefix(frame.size);
     }
   });
@@ -61,8 +74,8 @@ EndOfStream ReadEndOfStream(Folder& folder, std::span<const std::string> files) 
 
 class Loader {
  public:
-  Loader(Folder& folder, const StreamOwner& owner, Store& store, WallMs now)
-      : folder_(folder), owner_(owner), store_(store), replay_(store, now) {}
+  Loader(Folder& folder, const StreamOwner& owner, Store& store)
+      : folder_(folder), owner_(owner), store_(store), replay_(store) {}
 
   Loaded Run();
   Replay& replay() { return replay_; }
@@ -74,7 +87,7 @@ class Loader {
 
   // These return what is wrong with the file, if anything.
   std::string LoadFile(std::string_view bytes);
-  std::string LoadBlock(std::string_view payload);
+  std::string LoadBlock(const CheckedFrame& frame);
 
   void Gap() {
     replay_.Gap();
@@ -84,11 +97,12 @@ class Loader {
   Folder& folder_;
   const StreamOwner& owner_;
   Store& store_;
+  BlockReader reader_;
   Replay replay_;
   Loaded loaded_;
   uint64_t stream_ = 0;
-  // Blocks that were written since then are near the end of the stream.
-  WallMs near_the_end_from_ = 0;
+  WallMs ended_at_ = 0;
+  WallMs keeps_deletions_from_ = 0;
   // Of the latest file, from its first damaged frame to its end.
   size_t unread_bytes_ = 0;
 };
@@ -126,9 +140,8 @@ Loaded Loader::Run() {
   if (!GoesOn()) return {.refusal = loaded_.refusal};
 
   const EndOfStream end = ReadEndOfStream(folder_, ours);
-  if (end.note) replay_.SetOldThrough(OldThroughIn(*end.note));
-  replay_.SetEnd(end.at);
-  near_the_end_from_ = end.at - kOutcomesHeldMs;
+  ended_at_ = end.at;
+  keeps_deletions_from_ = end.at - kHorizonAge / 1ms;
   folder_.ReadEach(ours, [&](const std::string& name, const auto& bytes) {
     if (!GoesOn()) return;
     if (!bytes.ok()) {
@@ -146,9 +159,12 @@ Loaded Loader::Run() {
   loaded_.end.position = std::max(loaded_.end.position, past_all) + unread_bytes_;
   loaded_.end.written_at = replay_.SavedAt();
   loaded_.heir_of = replay_.HeirOf();
-  if (!loaded_.heir_of.empty()) loaded_.expected_slots = replay_.ExpectedSlots();
-  loaded_.old_through = replay_.TakeOldThrough();
-  loaded_.torn = replay_.torn();
+  if (const std::set<Slot> torn = reader_.TornInFormat1(); !torn.empty()) {
+    loaded_.complaints.push_back(
+        fmt::format("a recovery by an earlier version may have left half a transaction in {} "
+                    "slots, from slot {} to slot {}",
+                    torn.size(), *torn.begin(), *torn.rbegin()));
+  }
   loaded_.copies = replay_.TakeCopies();
   return std::move(loaded_);
 }
@@ -159,7 +175,7 @@ std::string Loader::LoadFile(std::string_view bytes) {
   for (std::string_view rest = bytes; !rest.empty() && GoesOn();) {
     const CheckedFrame frame = CheckFrame(FileKind::kLog, rest);
     const bool sound = frame.verdict == CheckedFrame::Verdict::kSound;
-    const std::string wrong(sound ? LoadBlock(frame.payload) : Describe(frame));
+    const std::string wrong(sound ? LoadBlock(frame) : Describe(frame));
     if (first_wrong.empty() && !wrong.empty()) {
       first_wrong = fmt::format("{} at byte {}", wrong, bytes.size() - rest.size());
     }
@@ -175,10 +191,17 @@ std::string Loader::LoadFile(std::string_view bytes) {
   return first_wrong;
 }
 
-std::string Loader::LoadBlock(std::string_view payload) {
-  BlockHead head;
-  std::string_view items = payload;
-  const bool is_of_stream = Decode(items, head) && head.stream == stream_;
+std::string Loader::LoadBlock(const CheckedFrame& frame) {
+  using enum DecodedBlock::Verdict;
+  const DecodedBlock& block = reader_.Read(frame);
+  const BlockHead& head = block.head;
+  const bool is_of_stream = block.verdict != kNoHead && head.stream == stream_;
+  if (is_of_stream && block.verdict == kUnknownItem) {
+    loaded_.refusal = fmt::format(
+        "{} has data that only a later version of Gimbal can read: start the server with that",
+        folder_.PathOf(""));
+    return "";
+  }
   if (is_of_stream && head.owner != owner_) {
     // The files or their folder have been renamed.
     loaded_.refusal =
@@ -191,31 +214,35 @@ std::string Loader::LoadBlock(std::string_view payload) {
     return "has foreign data";
   }
   std::string wrong;
+  if (head.run != loaded_.end.run) replay_.EndRun();
   if (head.position != loaded_.end.position || head.follows != loaded_.end.run) {
     if (loaded_.ends_soundly && head.follows != 0) wrong = "follows data that is missing";
     replay_.Gap();
   }
-  const StreamPosition items_at = head.position + (payload.size() - items.size());
-  replay_.SetNearTheEnd(head.written_at >= near_the_end_from_);
+  // Format 1 has no floors, and does not show which outcomes its shard had erased.
+  replay_.LeaveOutOutcomesExpiredBy(frame.format == 1 ? ended_at_ : 0);
+  replay_.SetKeepsDeletions(head.written_at >= keeps_deletions_from_);
   store_.SetCluster(head.cluster);
   replay_.SetTime(head.written_at);
-  loaded_.end = std::move(head);
-  loaded_.end.position += payload.size();
-  loaded_.ends_soundly = replay_.Take(items, items_at);
+  loaded_.end = head;
+  loaded_.end.position += frame.payload.size();
+  loaded_.ends_soundly = replay_.Take(block.items) && block.verdict == kSound;
+  if (!loaded_.ends_soundly) replay_.Gap();
   loaded_.peak_bytes = std::max(loaded_.peak_bytes, store_.NeededBytes());
+  if (IsOverLimit(store_.pool())) replay_.ForgetDeletions();
   while (IsOverLimit(store_.pool()) && store_.HasWork()) store_.Work();
   loaded_.fits = replay_.skips_records() || !IsOverLimit(store_.pool());
   return loaded_.ends_soundly ? wrong : "is malformed";
 }
 
 // After a gap, a copy is held beside its next image. A pass that looks ahead can avoid that.
-Loaded LoadHoldingNoCopyTwice(Folder& folder, const StreamOwner& owner, Store& store, WallMs now) {
-  Loader scout(folder, owner, store, now);
+Loaded LoadHoldingNoCopyTwice(Folder& folder, const StreamOwner& owner, Store& store) {
+  Loader scout(folder, owner, store);
   scout.replay().SkipRecords();
   Loaded seen = scout.Run();
   if (!seen.refusal.empty()) return seen;
   seen.copies.clear();
-  Loader loader(folder, owner, store, now);
+  Loader loader(folder, owner, store);
   loader.replay().Foresee(scout.replay().ended_images());
   Loaded loaded = loader.Run();
   // If the two did not read the same, a copy may have been freed or passed over in vain.
@@ -228,9 +255,9 @@ Loaded LoadHoldingNoCopyTwice(Folder& folder, const StreamOwner& owner, Store& s
 
 }  // namespace
 
-Loaded LoadFolder(Folder& folder, const StreamOwner& owner, Store& store, WallMs now) {
-  if (Loaded loaded = Loader(folder, owner, store, now).Run(); loaded.fits) return loaded;
-  return LoadHoldingNoCopyTwice(folder, owner, store, now);
+Loaded LoadFolder(Folder& folder, const StreamOwner& owner, Store& store) {
+  if (Loaded loaded = Loader(folder, owner, store).Run(); loaded.fits) return loaded;
+  return LoadHoldingNoCopyTwice(folder, owner, store);
 }
 
 }  // namespace gimbal

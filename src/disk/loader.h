@@ -2,7 +2,6 @@
 
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -25,12 +24,6 @@ struct Loaded {
   bool ends_soundly = false;
   // The incarnations whose exact last state this is.
   std::vector<ServerId> heir_of;
-  // For an heir: SweepGuard::ExpectedSlots() as of that state.
-  std::optional<std::vector<SlotRange>> expected_slots;
-  // It covers every ONCE record that was left out.
-  OldThrough old_through = OldThrough(kSlotCount);
-  // SlotTable::torn() and its suspects, when the stream ended.
-  std::set<Slot> torn;
   // One for each damaged or foreign file.
   std::vector<std::string> complaints;
   // The most that the store's slots needed during the load.
@@ -42,8 +35,7 @@ struct Loaded {
   std::string refusal;
 };
 
-// Reads the owner's stream. It changes no file, and is safe on any bytes. ONCE records that have
-// expired by `now` are left out, unless the shard still held them when the stream ended.
-Loaded LoadFolder(Folder& folder, const StreamOwner& owner, Store& store, WallMs now = 0);
+// Reads the owner's stream. It changes no file, and is safe on any bytes. It reads no clock.
+Loaded LoadFolder(Folder& folder, const StreamOwner& owner, Store& store);
 
 }  // namespace gimbal

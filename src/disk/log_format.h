@@ -4,6 +4,7 @@
 // separate snapshot: the stream has the committed entries and, among them, a sweep of each copy in
 // turn. A copy is its last finished sweep and all that follows. See docs/disk.md.
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -13,6 +14,7 @@
 
 #include "base/fields.h"
 #include "wire/log_messages.h"
+#include "wire/sync_messages.h"
 
 namespace gimbal {
 
@@ -46,15 +48,16 @@ struct BlockHead {
 struct CopyName {
   Slot slot = 0;
   uint64_t id = 0;
-  GIMBAL_FIELDS(slot, id)
+  GIMBAL_FIXED_FIELDS(slot, id)
 
   bool Valid() const { return slot < kSlotCount && id != 0; }
-  bool operator==(const CopyName&) const = default;
+  auto operator<=>(const CopyName&) const = default;
 };
 
+// An item says with kSkippable that a program which does not know it may load the rest.
 namespace item {
 
-// A copy's image begins, and replaces any earlier one once it has ended.
+// A copy's image begins, and replaces any earlier one once it has ended. Most fields are Copy's.
 struct Image {
   CopyName copy;
   Epoch installed{};
@@ -63,21 +66,27 @@ struct Image {
   uint32_t record_count = 0;
   // Otherwise the copy is new and empty, and the image ends at once.
   bool swept = false;
-  GIMBAL_FIELDS(copy, installed, since, through, record_count, swept)
+  // While the copy is partial it counts only if a Kept or a Closed follows; see disk/bases.h.
+  bool provisional = false;
+  Version last_write{};
+  Voids voids;
+  WallMs as_of = 0;
+  GIMBAL_FIELDS(copy, installed, since, through, record_count, swept, provisional, last_write,
+                voids, as_of)
 };
 
 // The next piece of the sweep that began last.
 struct Swept {
   bool last = false;
   std::string_view records;
-  GIMBAL_FIELDS(last, records)
+  GIMBAL_FIXED_FIELDS(last, records)
 };
 
 struct Applied {
   CopyName copy;
   Version version{};
   std::string_view records;
-  GIMBAL_FIELDS(copy, version, records)
+  GIMBAL_FIXED_FIELDS(copy, version, records)
 
   bool Valid() const { return IsValidRun(records); }
 };
@@ -86,7 +95,9 @@ struct Advanced {
   CopyName copy;
   Epoch installed{};
   Version through{};
-  GIMBAL_FIELDS(copy, installed, through)
+  Voids voids;
+  WallMs as_of = 0;
+  GIMBAL_FIELDS(copy, installed, through, voids, as_of)
 };
 
 struct Dropped {
@@ -94,57 +105,94 @@ struct Dropped {
   GIMBAL_FIELDS(copy)
 };
 
-struct PendingEntry {
-  uint64_t copy = 0;
-  Entry entry;
-  GIMBAL_FIELDS(copy, entry)
+// All the entries that are pending in one copy at this moment.
+struct Tail {
+  CopyName copy;
+  std::vector<Entry> entries;
+  GIMBAL_FIELDS(copy, entries)
+
+  bool Valid() const {
+    return std::ranges::all_of(entries, [&](const Entry& one) { return one.slot == copy.slot; });
+  }
 };
 
 // The shard was sealed for good, and the stream up to here is exactly its last state.
-//
-// If one frame cannot hold it, the pending entries go first, in items of this kind whose `copies`
-// is kPart, and the last has kHasParts added to its count. A program that does not know this finds
-// the count wrong, and so takes the stop for a crash rather than for one without those entries.
-//
-// If `copies` is kTail, nothing was closed: the item has all the entries that were pending in one
-// copy at that moment. A program that does not know this finds the count wrong too, and goes on.
-//
-// The same holds for a note, whose content is in `lacking_tails`. That of kExpectedSlots comes just
-// before the closing items, and has SweepGuard::ExpectedSlots(), each as a first slot and a size.
-// That of kOldThrough begins a block, and has an OldThrough: each slot where that changes, and one
-// more than the version. That of kRestsOn follows the start of a partial copy's image, and has the
-// copy's name, and then Copy::is_young and one more than Copy::rests_on. That of kGrown names
-// copies that are no longer young. That of kTorn has a slot, and 2 if it is torn or a suspect (see
-// SlotTable) or 1 if it no longer is. It also follows the start of each image of a slot that is.
 struct Closed {
-  static constexpr uint64_t kPart = ~uint64_t{0};
-  static constexpr uint64_t kTail = kPart - 1;
-  static constexpr uint64_t kExpectedSlots = kPart - 2;
-  static constexpr uint64_t kOldThrough = kPart - 3;
-  static constexpr uint64_t kRestsOn = kPart - 4;
-  static constexpr uint64_t kGrown = kPart - 5;
-  static constexpr uint64_t kTorn = kPart - 6;
-  static constexpr uint64_t kHasParts = uint64_t{1} << 62;
-
   // The incarnation that it belonged to, then those that this one was the heir of.
   std::vector<ServerId> incarnations;
   uint64_t copies = 0;
-  std::vector<PendingEntry> pending;
+  // Each of these has a Tail just before this item. No other copy has pending entries.
+  std::vector<CopyName> with_tails;
+  // See Copy::lacks_tail.
   std::vector<CopyName> lacking_tails;
-  GIMBAL_FIELDS(incarnations, copies, pending, lacking_tails)
+  GIMBAL_FIELDS(incarnations, copies, with_tails, lacking_tails)
+};
+
+// Ends a block. Each copy that is installed in the epoch of one of these points has got that far.
+struct Committed {
+  static constexpr bool kSkippable = true;
+
+  std::vector<LogPoint> points;
+  // For each point: no write that was acknowledged before then is beyond it. 0 if that is unknown.
+  std::vector<WallMs> whole_as_of;
+  GIMBAL_FIELDS(points, whole_as_of)
+
+  bool Valid() const { return whole_as_of.size() == points.size(); }
+};
+
+// These copies are no longer provisional.
+struct Kept {
+  std::vector<CopyName> copies;
+  GIMBAL_FIELDS(copies)
+};
+
+// The sweep that is about to end has had the tombstone of every deletion after this.
+struct Horizon {
+  static constexpr bool kSkippable = true;
+
+  Version after{};
+  GIMBAL_FIELDS(after)
+};
+
+// The copy has been merged into one that the stream is not following, so it stays as it is.
+struct Abandoned {
+  CopyName copy;
+  GIMBAL_FIELDS(copy)
 };
 
 }  // namespace item
 
-// By slot: the version up to which ONCE records are too old for a repeat, whatever the wall clock
-// says. See LogAges.
-using OldThrough = std::vector<Version>;
-item::Closed ToNote(const OldThrough& old_through);
-OldThrough OldThroughIn(const item::Closed& note);
+// On disk an item is a byte and then the struct. The byte is its place in this list, plus
+// kSkippableFlag if it is skippable. Such an item has tagged fields, and so begins with its length.
+using Item =
+    std::variant<item::Image, item::Swept, item::Applied, item::Advanced, item::Dropped, item::Tail,
+                 item::Closed, item::Committed, item::Kept, item::Horizon, item::Abandoned>;
+inline constexpr uint8_t kSkippableFlag = 0x80;
 
-// The position in this list is the tag on disk.
-using Item = std::variant<item::Image, item::Swept, item::Applied, item::Advanced, item::Dropped,
-                          item::Closed>;
+void EncodeItem(const Item& item, std::string& out);
+
+// A block as it was read. Its items may point into the frame.
+struct DecodedBlock {
+  enum class Verdict {
+    kSound,
+    kNoHead,
+    // The items are those before the malformed one.
+    kMalformed,
+    // A later program has written an item that this one does not know, and must not skip.
+    kUnknownItem,
+  };
+  struct PlacedItem {
+    StreamPosition at = 0;
+    Item item;
+  };
+
+  Verdict verdict = Verdict::kNoHead;
+  BlockHead head;
+  std::vector<PlacedItem> items;
+};
+
+// Safe on any bytes. It reuses the block's memory.
+void DecodeBlock(std::string_view payload, DecodedBlock& block);
 
 // As in s1.00c0ffee00c0ffee.0000000004000000.log; those of a stream sort by position.
 struct LogFileName {

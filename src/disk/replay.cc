@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 #include <utility>
 
 #include "base/marks.h"
 #include "base/prefetch.h"
+#include "disk/horizons.h"
+#include "store/outcome_floor.h"
 #include "store/record/record_layout.h"
-#include "wire/codec.h"
 
 namespace gimbal {
 namespace {
@@ -15,48 +17,54 @@ namespace {
 // A count is only a hint, and must not be able to claim much memory.
 constexpr uint32_t kRecordsExpectedMax = 1 << 20;
 
-// A stream that ended long before the other shards' may have ONCE records whose memory those have
-// taken since. They must not keep the server from starting.
-constexpr size_t kExpiredOutcomesShare = 32;
-
-// Items are decoded in groups, so that their cache misses overlap.
+// Items are replayed in groups, so that their cache misses overlap.
 constexpr size_t kItemsAhead = 32;
 
 constexpr size_t kErasedBytesAtOnce = 1 << 20;
+
+// The server's other shards may need the memory for their loads, so a shard's tombstones may take
+// only the larger of these, of its data and of the budget.
+constexpr size_t kTombstonesShareOfData = 32;
+constexpr size_t kTombstonesShareOfBudget = 1024;
 
 bool Is(const Copy* copy, const CopyName& name) {
   return copy != nullptr && CopyName{copy->slot, copy->id} == name;
 }
 
 void AdvanceTo(Version through, Copy& copy) {
-  copy.through = through;
+  copy.through = std::max(copy.through, through);
   copy.pending.erase(copy.pending.begin(),
-                     std::ranges::upper_bound(copy.pending, through, {}, &Entry::version));
+                     std::ranges::upper_bound(copy.pending, copy.through, {}, &Entry::version));
 }
 
-// An install replaces the pending entries.
-void AdvanceTo(Epoch installed, Version through, Copy& copy) {
-  if (std::exchange(copy.installed, installed) != installed) copy.pending.clear();
-  AdvanceTo(through, copy);
+// Of an Image or an Advanced. An install replaces the pending entries.
+void TakeState(const auto& state, Copy& copy) {
+  if (std::exchange(copy.installed, state.installed) != state.installed) copy.pending.clear();
+  copy.voids = state.voids;
+  copy.as_of = state.as_of;
+  AdvanceTo(state.through, copy);
+}
+
+// What a running shard does too, but at once.
+void ShedBurdensomeTombstones(Copy& copy) {
+  if (copy.horizon == Version{} || !copy.records->AreTombstonesABurden()) return;
+  copy.horizon = copy.through;
+  while (!copy.records->EraseTombstones(copy.horizon)) {
+  }
 }
 
 }  // namespace
 
-bool Replay::Take(std::string_view items, StreamPosition position) {
-  const StreamPosition end = position + items.size();
-  bool sound = true;
-  while (sound && !items.empty()) {
-    ahead_.clear();
-    while (sound && !items.empty() && ahead_.size() < kItemsAhead) {
-      sound = Decode(items, ahead_.emplace_back(end - items.size(), Item{}).second);
-      if (!sound) ahead_.pop_back();
+bool Replay::Take(std::span<const DecodedBlock::PlacedItem> items) {
+  for (size_t next = 0; next < items.size(); ++next) {
+    if (next % kItemsAhead == 0) {
+      Prefetch(items.subspan(next, std::min(kItemsAhead, items.size() - next)));
     }
-    sound = ReplayAhead() && sound;
-  }
-  if (!sound) {
+    item_position_ = items[next].at;
     closed_.reset();
-    Gap();
-    return false;
+    if (!std::visit([this](const auto& body) { return this->On(body); }, items[next].item)) {
+      return false;
+    }
   }
   // The rest of the upkeep can wait until the shard serves, and much of it will be undone by then.
   while (store_.HasUrgentWork()) store_.Work();
@@ -64,9 +72,9 @@ bool Replay::Take(std::string_view items, StreamPosition position) {
 }
 
 // Entries come in no order of slots, and alone each would miss the cache several times in a row.
-void Replay::PrefetchAhead() const {
-  const auto each_entry = [this](auto visit) {
-    for (const auto& [position, item] : ahead_) {
+void Replay::Prefetch(std::span<const DecodedBlock::PlacedItem> items) const {
+  const auto each_entry = [items](auto visit) {
+    for (const auto& [position, item] : items) {
       if (const auto* applied = std::get_if<item::Applied>(&item)) visit(*applied);
     }
   };
@@ -84,27 +92,25 @@ void Replay::PrefetchAhead() const {
   SlotStore::Prefetch(std::span(probes).first(count), SlotStore::Purpose::kMerge);
 }
 
-bool Replay::ReplayAhead() {
-  PrefetchAhead();
-  return std::ranges::all_of(ahead_, [this](const auto& next) {
-    item_position_ = next.first;
-    closed_.reset();
-    if (!std::holds_alternative<item::Closed>(next.second)) {
-      closing_parts_.clear();
-      expected_.reset();
-    }
-    return std::visit([this](const auto& body) { return this->On(body); }, next.second);
-  });
+void Replay::EndRun() {
+  ReachCommitPoints();
+  for (Copies& copies : slots_) {
+    const auto is_provisional = [](const std::unique_ptr<Copy>& copy) {
+      return copy->saved.base == Copy::Base::kAwaited && !copy->IsComplete();
+    };
+    const auto kept_end = std::remove_if(copies.begin(), copies.end(), is_provisional);
+    if (kept_end != copies.end()) Mark("disk.left_out_a_provisional_copy");
+    copies.erase(kept_end, copies.end());
+  }
 }
 
 void Replay::Gap() {
   if (Planted("disk.replays_across_a_gap")) return;
   AbandonSweep();
+  ReachCommitPoints();
   ++run_;
   run_ended_at_.push_back(run_ended_at_.back());
   closed_.reset();
-  closing_parts_.clear();
-  expected_.reset();
 }
 
 Copy* Replay::Following(const CopyName& name) const {
@@ -129,24 +135,8 @@ void Replay::Finish(std::unique_ptr<Copy> copy) {
   slots_[copy->slot].push_back(std::move(copy));
 }
 
-bool Replay::LeavesOut(const Record& record, Slot slot, bool in_an_image) {
-  if (record.key.space != KeySpace::kOnce) return false;
-  if (knows_what_is_old_) {
-    // The shard had forgotten it when the stream ended, even if the clock has been set back since.
-    return record.version <= old_through_[slot] && record.ExpiredAt(std::max(now_, ended_at_));
-  }
-  if (!record.ExpiredAt(now_) || !SeemsOld(record, in_an_image)) return false;
-  old_through_[slot] = std::max(old_through_[slot], record.version);
-  return true;
-}
-
-// Even an image near the end has ONCE records that were erased before the stream ended.
-bool Replay::SeemsOld(const Record& record, bool in_an_image) {
-  if (in_an_image && !record.ExpiredAt(ended_at_)) return false;
-  if (!near_the_end_) return true;
-  size_t& loaded = in_an_image ? expired_image_bytes_loaded_ : expired_bytes_loaded_;
-  loaded += EncodedSize(record);
-  return loaded > store_.pool().Budget() / kExpiredOutcomesShare;
+bool Replay::LeavesOut(const Record& record) const {
+  return record.key.space == KeySpace::kOnce && record.ExpiredAt(outcomes_expired_by_);
 }
 
 bool Replay::MergeSwept(std::string_view run, Copy& copy) {
@@ -154,7 +144,7 @@ bool Replay::MergeSwept(std::string_view run, Copy& copy) {
   std::string kept;
   std::string_view rest = run;
   while (const std::optional<Record> record = TakeRecord(rest)) {
-    if (!LeavesOut(*record, copy.slot, /*in_an_image=*/true)) continue;
+    if (!LeavesOut(*record)) continue;
     kept += run.substr(0, run.size() - rest.size() - EncodedSize(*record));
     run = rest;
   }
@@ -164,12 +154,16 @@ bool Replay::MergeSwept(std::string_view run, Copy& copy) {
 void Replay::Restore(std::string_view run, Copy& copy) {
   if (skips_records_) return;
   std::string_view rest = run;
+  bool raises_the_floor = false;
   while (const std::optional<Record> record = TakeRecord(rest)) {
-    if (!LeavesOut(*record, copy.slot, /*in_an_image=*/false)) continue;
+    raises_the_floor |= record->key == OutcomeFloor::kKey;
+    if (!LeavesOut(*record)) continue;
     copy.records->Restore(run.substr(0, run.size() - rest.size() - EncodedSize(*record)));
     run = rest;
   }
   copy.records->Restore(run);
+  // Their erasure is not logged.
+  if (raises_the_floor) ForgetOutcomes(*copy.records);
 }
 
 // A partial copy must not keep the bulk of an image that never ended: a recovery might pull that
@@ -194,7 +188,9 @@ bool Replay::On(const item::Image& image) {
   if (image.swept) {
     AbandonSweep();
     if (Copy* same = Following(image.copy)) {
-      AdvanceTo(image.installed, image.through, *same);
+      KeepDeletions(*same);
+      TakeState(image, *same);
+      same->last_write = std::max(same->last_write, image.last_write);
       if (!same->IsComplete()) same->records->Expect(expected);
       sweep_in_place_ = {image.copy, item_position_, image.since};
       return true;
@@ -207,14 +203,18 @@ bool Replay::On(const item::Image& image) {
   auto copy = std::make_unique<Copy>();
   copy->slot = image.copy.slot;
   copy->id = image.copy.id;
-  copy->installed = image.installed;
   copy->since = image.since;
-  copy->through = image.through;
-  copy->saved = {.run = run_, .image_at = item_position_};
-  copy->records = store_.Create();
+  copy->last_write = image.last_write;
+  TakeState(image, *copy);
+  copy->saved = {.run = run_,
+                 .image_at = item_position_,
+                 .base = image.provisional ? Copy::Base::kAwaited : Copy::Base::kOverdue};
+  copy->records = store_.Create(copy->slot);
   copy->records->KeepTombstones(!copy->IsComplete());
+  KeepDeletions(*copy);
   if (image.swept) {
     copy->records->Expect(expected);
+    sweep_horizon_ = copy->horizon;
     sweep_ = std::move(copy);
   } else {
     Finish(std::move(copy));
@@ -230,7 +230,7 @@ bool Replay::GoOnInPlace(const item::Swept& swept) {
   sweep_in_place_.reset();
   if (copy == nullptr) return true;
   copy->saved.image_at = sweep.image_at;
-  copy->Extend(sweep.since);
+  if (!copy->IsComplete()) copy->Extend(sweep.since);
   return true;
 }
 
@@ -247,15 +247,25 @@ bool Replay::On(const item::Swept& swept) {
 bool Replay::On(const item::Applied& applied) {
   for (Copy* copy : {Following(applied.copy), BeingSwept(applied.copy)}) {
     if (copy == nullptr) continue;
+    KeepDeletions(*copy);
     Restore(applied.records, *copy);
-    AdvanceTo(std::max(copy->through, applied.version), *copy);
+    copy->last_write = std::max(copy->last_write, applied.version);
+    // A fold brings a copy into a later epoch, and the item that says so may be lost.
+    if (copy->installed < EpochOf(applied.version)) {
+      copy->installed = EpochOf(applied.version);
+      copy->pending.clear();
+    }
+    AdvanceTo(applied.version, *copy);
+    ShedBurdensomeTombstones(*copy);
   }
   return true;
 }
 
 bool Replay::On(const item::Advanced& advanced) {
   for (Copy* copy : {Following(advanced.copy), BeingSwept(advanced.copy)}) {
-    if (copy != nullptr) AdvanceTo(advanced.installed, advanced.through, *copy);
+    if (copy == nullptr) continue;
+    KeepDeletions(*copy);
+    TakeState(advanced, *copy);
   }
   return true;
 }
@@ -266,101 +276,99 @@ bool Replay::On(const item::Dropped& dropped) {
   return true;
 }
 
-void Replay::RestoreTail(const std::vector<item::PendingEntry>& tail) {
-  if (tail.empty()) return;
-  const CopyName name{tail.front().entry.slot, tail.front().copy};
-  for (Copy* copy : {Following(name), BeingSwept(name)}) {
+bool Replay::On(const item::Tail& tail) {
+  for (Copy* copy : {Following(tail.copy), BeingSwept(tail.copy)}) {
     if (copy == nullptr) continue;
-    copy->pending.clear();
-    for (const item::PendingEntry& pending : tail) {
-      if (pending.entry.version > copy->through) copy->pending.push_back(pending.entry);
+    copy->pending = tail.entries;
+    AdvanceTo(copy->through, *copy);
+  }
+  return true;
+}
+
+bool Replay::On(const item::Committed& committed) {
+  for (size_t i = 0; i < committed.points.size(); ++i) {
+    const LogPoint& point = committed.points[i];
+    commit_points_[point.slots.first] = {point, committed.whole_as_of[i], item_position_};
+  }
+  return true;
+}
+
+// A copy whose image began later has got at least as far, or is not the one that was meant.
+void Replay::TakeTo(const CommitPoint& commit, Slot slot) {
+  for (const auto& copy : slots_[slot]) {
+    if (copy->saved.run != run_ || copy->installed != EpochOf(commit.point.version) ||
+        copy->saved.image_at > commit.position || copy->through > commit.point.version) {
+      continue;
     }
+    KeepDeletions(*copy);
+    AdvanceTo(commit.point.version, *copy);
+    copy->as_of = std::max(copy->as_of, commit.at);
   }
 }
 
-// The note is about the image that began last, and not about the one that this will replace.
-void Replay::RestoreRestsOn(const CopyName& name, const CopyName& content) {
-  Copy* copy = BeingSwept(name) != nullptr ? BeingSwept(name) : Following(name);
-  if (copy == nullptr) return;
-  copy->is_young = content.slot != 0;
-  copy->rests_on = Version{content.id - 1};
+void Replay::ReachCommitPoints() {
+  for (const auto& [first, commit] : std::exchange(commit_points_, {})) {
+    for (const Slot slot : commit.point.slots.Each()) TakeTo(commit, slot);
+  }
 }
 
-void Replay::EndYouth(const std::vector<CopyName>& names) {
-  for (const CopyName& name : names) {
+bool Replay::On(const item::Kept& kept) {
+  for (const CopyName& name : kept.copies) {
     for (Copy* copy : {Following(name), BeingSwept(name)}) {
-      if (copy != nullptr) copy->is_young = false;
+      if (copy != nullptr) copy->saved.base = Copy::Base::kOverdue;
+    }
+  }
+  return true;
+}
+
+bool Replay::On(const item::Abandoned& abandoned) {
+  if (BeingSwept(abandoned.copy) != nullptr) sweep_.reset();
+  if (sweep_in_place_ && sweep_in_place_->copy == abandoned.copy) AbandonSweep();
+  if (Copy* copy = Following(abandoned.copy)) copy->saved.run = 0;
+  return true;
+}
+
+void Replay::KeepDeletions(Copy& copy) const {
+  if (keeps_deletions_ && copy.horizon == Version{} && copy.IsComplete())
+    SetHorizon(copy.through, copy);
+}
+
+bool Replay::On(const item::Horizon& horizon) {
+  if (sweep_ != nullptr && sweep_horizon_ != Version{} && sweep_->horizon == sweep_horizon_) {
+    SetHorizon(std::min(sweep_horizon_, horizon.after), *sweep_);
+  }
+  return true;
+}
+
+void Replay::ForgetDeletions() {
+  if (std::exchange(forgot_deletions_, true)) return;
+  keeps_deletions_ = false;
+  if (sweep_ != nullptr) sweep_->ForgetDeletions();
+  for (const Copies& copies : slots_) {
+    for (const auto& copy : copies) {
+      if (copy->records->TombstoneBytes() > 0) copy->ForgetDeletions();
     }
   }
 }
 
-bool Replay::On(item::Closed closed) {
-  if (closed.copies == item::Closed::kRestsOn) {
-    if (closed.lacking_tails.size() != 2) return false;
-    RestoreRestsOn(closed.lacking_tails[0], closed.lacking_tails[1]);
-    return true;
-  }
-  if (closed.copies == item::Closed::kGrown) {
-    EndYouth(closed.lacking_tails);
-    return true;
-  }
-  if (closed.copies == item::Closed::kTorn) {
-    for (const auto [slot, state] : closed.lacking_tails) {
-      torn_.erase(slot);
-      if (state == 2) torn_.insert(slot);
-    }
-    return true;
-  }
-  if (closed.copies == item::Closed::kTail) {
-    RestoreTail(closed.pending);
-    return true;
-  }
-  if (closed.copies == item::Closed::kOldThrough) return true;
-  if (closed.copies == item::Closed::kExpectedSlots) {
-    expected_.emplace();
-    for (const auto [first, size] : closed.lacking_tails) {
-      if (size > kSlotCount - first) return false;
-      expected_->push_back({first, static_cast<Slot>(first + size - 1)});
-    }
-    return true;
-  }
-  if (closed.copies == item::Closed::kPart) {
-    std::ranges::move(closed.pending, std::back_inserter(closing_parts_));
-    return true;
-  }
-  closed_expecting_ = std::exchange(expected_, std::nullopt).value_or(std::vector{kAllSlots});
-  std::vector<item::PendingEntry> parts = std::exchange(closing_parts_, {});
-  if (closed.copies >= item::Closed::kHasParts) {
-    closed.copies -= item::Closed::kHasParts;
-    closed.pending = std::move(parts);
-  }
+bool Replay::On(const item::Closed& closed) {
   const auto is_behind = [&](const std::unique_ptr<Copy>& copy) { return copy->saved.run != run_; };
   size_t following = 0;
   for (const Copies& copies : slots_) {
     following += copies.size() - std::ranges::count_if(copies, is_behind);
   }
   if (following != closed.copies && !Planted("disk.trusts_any_closed_stream")) return true;
-  // These were dropped during a gap.
+  const std::set<CopyName> with_tails(closed.with_tails.begin(), closed.with_tails.end());
   for (Copies& copies : slots_) {
+    // These were dropped during a gap.
     copies.erase(std::remove_if(copies.begin(), copies.end(), is_behind), copies.end());
-    for (const auto& copy : copies) copy->pending.clear();
+    for (const auto& copy : copies) {
+      // What it builds on is not cut short by a clean stop.
+      copy->saved.base = Copy::Base::kOverdue;
+      if (!with_tails.contains({copy->slot, copy->id})) copy->pending.clear();
+    }
   }
-  // A clean stop loses no write, so only copies that a crash had cut short before it stay young.
-  std::vector<Copy*> cut_short;
-  for (const CopyName& name : closed.lacking_tails) {
-    Copy* copy = Following(name);
-    if (copy != nullptr && copy->is_young) cut_short.push_back(copy);
-  }
-  for (Copies& copies : slots_) {
-    for (const auto& copy : copies) copy->is_young = false;
-  }
-  for (Copy* copy : cut_short) copy->is_young = true;
-  // They also count if the next incarnation crashes.
-  for (item::PendingEntry& pending : std::exchange(closed.pending, {})) {
-    Copy* copy = Following({pending.entry.slot, pending.copy});
-    if (copy != nullptr) copy->pending.push_back(std::move(pending.entry));
-  }
-  closed_ = std::move(closed);
+  closed_ = closed;
   return true;
 }
 
@@ -371,13 +379,29 @@ WallMs Replay::SavedAt() const {
     const auto& best = *std::ranges::max_element(copies, {}, [](const auto& copy) {
       return std::pair(copy->IsComplete(), copy->saved.run);
     });
-    oldest = std::min(oldest, run_ended_at_[best->saved.run - 1]);
+    if (best->saved.run != 0) oldest = std::min(oldest, run_ended_at_[best->saved.run - 1]);
   }
   return oldest;
 }
 
+void Replay::LimitTombstones() {
+  size_t bytes = 0;
+  for (const Copies& copies : slots_) {
+    for (const auto& copy : copies) {
+      KeepDeletions(*copy);
+      if (copy->horizon != Version{}) bytes += copy->records->TombstoneBytes();
+    }
+  }
+  if (bytes > std::max(store_.NeededBytes() / kTombstonesShareOfData,
+                       store_.pool().Budget() / kTombstonesShareOfBudget)) {
+    ForgetDeletions();
+  }
+}
+
 std::vector<std::unique_ptr<Copy>> Replay::TakeCopies() {
   AbandonSweep();
+  EndRun();
+  LimitTombstones();
   const item::Closed closed = closed_.value_or(item::Closed{});
   for (const CopyName& name : closed.lacking_tails) {
     if (Copy* copy = Following(name)) copy->lacks_tail = true;
@@ -386,7 +410,11 @@ std::vector<std::unique_ptr<Copy>> Replay::TakeCopies() {
   for (Copies& copies : slots_) std::ranges::move(copies, std::back_inserter(all));
   for (const auto& copy : all) {
     copy->records->EndRestoring();
+    // Format 1 has no times but those of its blocks.
+    if (copy->as_of == 0 && copy->saved.run != 0) copy->as_of = run_ended_at_[copy->saved.run - 1];
     if (copy->saved.run != run_) copy->saved.run = 0;
+    copy->saved.since = copy->since;
+    if (copy->IsComplete()) copy->saved.base = Copy::Base::kSynced;
     if (!closed_) copy->lacks_tail = true;
   }
   std::ranges::sort(all, {}, [](const auto& copy) { return copy->saved.image_at; });

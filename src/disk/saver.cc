@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/marks.h"
+#include "disk/horizons.h"
 #include "tablet/log/replica.h"
 
 namespace gimbal {
@@ -15,24 +16,16 @@ constexpr size_t kAllowedTimesMemory = 4;
 constexpr size_t kImageBytes = 64;
 constexpr size_t kOverdueTimesHeld = 3;
 constexpr int64_t kCreditMax = 4 * 1024 * 1024;
-// A disk that still lacks a write after this long has raised an alarm: see StreamWriter::Trouble().
-constexpr Duration kYouth = 1600ms;
 constexpr StreamPosition kNever = std::numeric_limits<StreamPosition>::max();
-
-CopyName NameOf(const Copy& copy) { return {copy.slot, copy.id}; }
-
-// Only a later recovery has a use for the image of a copy that a recovery has not finished.
-Version SinceOnDisk(const Copy& copy) {
-  return Planted("disk.image_hides_a_choice") ? copy.since : copy.SinceForALaterRecovery();
-}
 
 }  // namespace
 
-Saver::Saver(Context& context, SlotTable& slots, StreamWriter& stream, const DiskLimits& limits,
-             const std::vector<Copy*>& images, size_t peak_bytes)
+Saver::Saver(Context& context, SlotTable& slots, StreamWriter& stream, Bases& bases,
+             const DiskLimits& limits, const std::vector<Copy*>& images, size_t peak_bytes)
     : context_(context),
       slots_(slots),
       stream_(stream),
+      bases_(bases),
       limits_(limits),
       history_(context.pool, context.store),
       complete_from_(kSlotCount, kNever) {
@@ -41,15 +34,9 @@ Saver::Saver(Context& context, SlotTable& slots, StreamWriter& stream, const Dis
     if (copy->saved.run != 0) copy->saved.run = stream_.run();
     images_.push_back({NameOf(*copy), copy->saved.image_at, copy->saved.run});
     if (copy->IsComplete() && slots_[copy->slot].copy.get() == copy) complete_from_[copy->slot] = 0;
-    if (copy->is_young) young_.emplace_back(NameOf(*copy), context.clock.Now());
+    if (!copy->IsComplete()) bases_.Await(*copy);
   }
   ForgetReplacedImages();
-}
-
-Copy* Saver::Find(const CopyName& name) const {
-  Copy* copy = slots_[name.slot].copy.get();
-  while (copy != nullptr && copy->id != name.id) copy = copy->older.get();
-  return copy;
 }
 
 bool Saver::Follows(const Copy& copy) const {
@@ -59,11 +46,11 @@ bool Saver::Follows(const Copy& copy) const {
 }
 
 size_t Saver::AddWithTail(const Item& item, const Copy& copy) {
-  item::Closed tail{.copies = item::Closed::kTail};
+  item::Tail tail{NameOf(copy)};
   size_t bytes = 0;
   const auto add = [&](const Entry& entry) {
     if (entry.slot != copy.slot) return;
-    tail.pending.push_back({copy.id, entry});
+    tail.entries.push_back(entry);
     bytes += entry.records.size() + kImageBytes;
   };
   const Replica* replica = slots_[copy.slot].replica;
@@ -72,7 +59,7 @@ size_t Saver::AddWithTail(const Item& item, const Copy& copy) {
   } else {
     std::ranges::for_each(copy.pending, add);
   }
-  if (tail.pending.empty() || Planted("disk.logs_no_tails")) {
+  if (tail.entries.empty() || Planted("disk.logs_no_tails")) {
     stream_.Add(item);
     return 0;
   }
@@ -82,7 +69,7 @@ size_t Saver::AddWithTail(const Item& item, const Copy& copy) {
 
 void Saver::SaveStalledEntries(const Replicas& replicas) {
   std::map<TabletRef, LogEnds> known = std::exchange(log_ends_, {});
-  std::map<Slot, item::Closed> tails;
+  std::map<Slot, item::Tail> tails;
   for (const Replica& replica : replicas.All()) {
     // An owner applies an entry before it acknowledges it.
     if (replica.IsOwner() || replica.log().empty()) continue;
@@ -90,11 +77,11 @@ void Saver::SaveStalledEntries(const Replicas& replicas) {
     log_ends_[replica.ref()] = {ends.latest, replica.last()};
     for (const Entry& entry : replica.log().entries()) {
       if (entry.version > ends.latest) break;
-      if (entry.version > ends.earlier) tails[entry.slot].copies = item::Closed::kTail;
+      if (entry.version > ends.earlier) tails[entry.slot].copy = NameOf(*slots_[entry.slot].copy);
     }
     for (const Entry& entry : replica.log().entries()) {
       const auto tail = tails.find(entry.slot);
-      if (tail != tails.end()) tail->second.pending.push_back({slots_[entry.slot].copy->id, entry});
+      if (tail != tails.end()) tail->second.entries.push_back(entry);
     }
   }
   if (Planted("disk.forgets_stalled_entries")) return;
@@ -105,58 +92,36 @@ void Saver::SaveStalledEntries(const Replicas& replicas) {
 
 void Saver::AddImage(const Copy& copy, bool swept) {
   images_.push_back({NameOf(copy), stream_.position(), stream_.run()});
-  const SlotState& state = slots_[copy.slot];
+  const Version through = slots_[copy.slot].CommitOf(copy);
   const item::Image image{.copy = NameOf(copy),
                           .installed = copy.installed,
-                          .since = SinceOnDisk(copy),
-                          .through = state.CommitOf(copy),
+                          .since = copy.since,
+                          .through = through,
                           .record_count = static_cast<uint32_t>(copy.records->IndexSize()),
-                          .swept = swept};
+                          .swept = swept,
+                          .provisional = copy.saved.base == Copy::Base::kAwaited &&
+                                         !Planted("disk.saves_a_span_before_its_base"),
+                          .last_write = copy.last_write,
+                          .voids = copy.voids,
+                          .as_of = stream_.commit_points().TimeOf(copy)};
   // What was logged of its pending entries goes with the files before this image.
   const size_t tail_bytes = AddWithTail(image, copy);
   images_.back().tail_bytes = tail_bytes;
   tail_bytes_ += tail_bytes;
   allowance_ -= static_cast<int64_t>(tail_bytes);
-  if (slots_.IsTornOrSuspect(copy.slot)) OnTorn(copy.slot);
-  OnRestsOn(copy);
-}
-
-void Saver::OnTorn(Slot slot) {
-  if (stream_.run() == 0 || Planted("disk.forgets_torn_slots")) return;
-  const CopyName content{slot, slots_.IsTornOrSuspect(slot) ? 2U : 1U};
-  stream_.Add(item::Closed{.copies = item::Closed::kTorn, .lacking_tails = {content}});
-}
-
-void Saver::OnRestsOn(const Copy& copy) {
-  if (copy.IsComplete() || copy.rests_on == kUnknownWrite || stream_.run() == 0) return;
-  const CopyName content{static_cast<Slot>(copy.is_young),
-                         static_cast<uint64_t>(copy.rests_on) + 1};
-  stream_.Add(
-      item::Closed{.copies = item::Closed::kRestsOn, .lacking_tails = {NameOf(copy), content}});
-}
-
-void Saver::NoteGrownCopies(Instant now) {
-  item::Closed note{.copies = item::Closed::kGrown};
-  for (; !young_.empty() && young_.front().second <= now; young_.pop_front()) {
-    const CopyName name = young_.front().first;
-    Copy* copy = Find(name);
-    if (copy == nullptr || Planted("disk.copies_stay_young")) continue;
-    // One that a crash has cut short gets no older, so that a second recovery chooses as the first.
-    if (copy->lacks_tail && !Planted("disk.crashed_copies_grow")) {
-      young_.emplace_back(name, now + kYouth);
-      continue;
-    }
-    copy->is_young = false;
-    note.lacking_tails.push_back(name);
-  }
-  if (!note.lacking_tails.empty() && stream_.run() != 0) stream_.Add(std::move(note));
 }
 
 void Saver::OnStarted(Copy& copy) {
   complete_from_[copy.slot] = kNever;
-  if (copy.is_young) young_.emplace_back(NameOf(copy), context_.clock.Now() + kYouth);
+  if (Planted("disk.dates_a_copy_when_it_starts")) copy.as_of = context_.clock.WallNow();
+  copy.saved = {.image_at = stream_.position(), .since = copy.since};
+  if (copy.IsComplete()) {
+    SetHorizon(copy.through, copy);
+  } else {
+    copy.saved.base = Copy::Base::kAwaited;
+    bases_.Await(copy);
+  }
   if (stream_.run() == 0) {
-    copy.saved = {.run = 0, .image_at = stream_.position()};
     images_.push_back({NameOf(copy), copy.saved.image_at, 0});
     return;
   }
@@ -168,6 +133,7 @@ void Saver::OnApplied(const Copy& copy, const Entry& entry) {
   if (!Follows(copy)) return;
   const StreamPosition before = stream_.position();
   stream_.Add(item::Applied{NameOf(copy), entry.version, entry.records});
+  copy.saved.last_write_ends_at = stream_.position();
   // An incomplete copy also gets records by pulling, and those are not logged.
   if (sweep_ && sweep_->image.copy == NameOf(copy) && copy.IsComplete()) {
     const Version before_it{static_cast<uint64_t>(entry.version) - 1};
@@ -178,7 +144,15 @@ void Saver::OnApplied(const Copy& copy, const Entry& entry) {
 }
 
 void Saver::OnAdvanced(const Copy& copy) {
-  if (Follows(copy)) AddWithTail(item::Advanced{NameOf(copy), copy.installed, copy.through}, copy);
+  const WallMs as_of = stream_.commit_points().TimeOf(copy);
+  Find(NameOf(copy))->as_of = as_of;
+  if (Follows(copy)) {
+    AddWithTail(item::Advanced{NameOf(copy), copy.installed, copy.through, copy.voids, as_of},
+                copy);
+  }
+  if (slots_[copy.slot].copy.get() != &copy || Planted("disk.vouches_for_an_unsaved_epoch")) return;
+  const bool is_whole = HasImageInThisRun(copy) && copy.saved.since == Version{};
+  complete_from_[copy.slot] = is_whole ? stream_.position() : kNever;
 }
 
 void Saver::OnCompleted(const Copy& copy, bool by_pulling) {
@@ -187,7 +161,16 @@ void Saver::OnCompleted(const Copy& copy, bool by_pulling) {
 }
 
 void Saver::OnDropped(const Copy& copy) {
-  if (stream_.run() != 0) stream_.Add(item::Dropped{NameOf(copy)});
+  // It may have been folded into an older copy, whose next image will be the first with its writes.
+  const Copy* heir = slots_[copy.slot].copy.get();
+  while (heir != nullptr && (heir->id > copy.id || heir->installed < copy.installed))
+    heir = heir->older.get();
+  if (heir != nullptr && !HasImageInThisRun(*heir)) {
+    abandoned_.emplace(copy.slot, copy.id);
+    if (stream_.run() != 0) stream_.Add(item::Abandoned{NameOf(copy)});
+  } else if (stream_.run() != 0) {
+    stream_.Add(item::Dropped{NameOf(copy)});
+  }
   ForgetReplacedImages();
 }
 
@@ -253,26 +236,39 @@ void Saver::Work() {
   }
   scratch_.clear();
   const bool last = copy->records->Export(sweep_->cursor, kSliceBytes, sweep_->wanted, scratch_);
-  stream_.Add(item::Swept{last, scratch_});
+  if (last && copy->horizon != Version{}) {
+    stream_.AddTogether(item::Horizon{copy->horizon}, item::Swept{last, scratch_});
+  } else {
+    stream_.Add(item::Swept{last, scratch_});
+  }
   const auto cost = static_cast<int64_t>(scratch_.size() + kImageBytes);
   history_.Note(context_.store.NeededBytes(), stream_.position());
   sweep_->bytes_left -= cost;
   allowance_ -= cost;
   credit_ = std::max(credit_ - cost, -kCreditMax);
-  if (!last) return;
+  if (last) EndSweep(*copy, *std::exchange(sweep_, std::nullopt));
+}
 
-  const Sweep sweep = *std::exchange(sweep_, std::nullopt);
-  if (!completed_.empty() && completed_.front().copy == NameOf(*copy)) completed_.pop_front();
-  if (copy->saved.run != sweep.image.run) caught_up_at_ = stream_.position();
-  FinishImage(*copy, sweep.image);
-  if (!copy->IsComplete()) return;
-  slots_.FreeOlderThan(*copy);
-  const bool is_members = slots_[copy->slot].copy.get() == copy && !copy->loaded;
-  if (is_members) slots_.ClearSuspect(copy->slot);
+void Saver::EndSweep(Copy& copy, const Sweep& sweep) {
+  if (!completed_.empty() && completed_.front().copy == NameOf(copy)) completed_.pop_front();
+  if (copy.saved.run != sweep.image.run) caught_up_at_ = stream_.position();
+  FinishImage(copy, sweep.image);
+  if (!copy.IsComplete()) return;
+  slots_.FreeOlderThan(copy);
+  if (slots_[copy.slot].copy.get() != &copy) return;
+  for (auto old = abandoned_.extract(copy.slot); old; old = abandoned_.extract(copy.slot)) {
+    if (stream_.run() != 0) stream_.Add(item::Dropped{{copy.slot, old.mapped()}});
+  }
 }
 
 void Saver::FinishImage(Copy& copy, Image image) {
-  copy.saved = {.run = image.run, .image_at = image.at};
+  Copy::Saved& saved = copy.saved;
+  if (saved.run != image.run || saved.since != copy.since)
+    saved.last_write_ends_at = stream_.position();
+  saved.run = image.run;
+  saved.image_at = image.at;
+  saved.since = copy.since;
+  if (copy.IsComplete()) saved.base = Copy::Base::kSynced;
   if (copy.IsComplete() && slots_[copy.slot].copy.get() == &copy) {
     complete_from_[copy.slot] = std::min(complete_from_[copy.slot], stream_.position());
   }

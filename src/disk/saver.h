@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "disk/bases.h"
 #include "disk/history.h"
 #include "disk/stream_writer.h"
 #include "tablet/log/replicas.h"
@@ -20,23 +21,18 @@ namespace gimbal {
 class Saver final : public CopyWatcher {
  public:
   // The table's copies are the loaded ones, in `images`' order. `peak_bytes` is that of the load.
-  Saver(Context& context, SlotTable& slots, StreamWriter& stream, const DiskLimits& limits,
-        const std::vector<Copy*>& images, size_t peak_bytes = 0);
+  Saver(Context& context, SlotTable& slots, StreamWriter& stream, Bases& bases,
+        const DiskLimits& limits, const std::vector<Copy*>& images, size_t peak_bytes = 0);
 
   void OnStarted(Copy& copy) override;
   void OnApplied(const Copy& copy, const Entry& entry) override;
   void OnAdvanced(const Copy& copy) override;
   void OnCompleted(const Copy& copy, bool by_pulling) override;
   void OnDropped(const Copy& copy) override;
-  void OnRestsOn(const Copy& copy) override;
-  void OnTorn(Slot slot) override;
 
   // Logs the entries that backups have had pending since the last call. Their owner may have
   // acknowledged them and died.
   void SaveStalledEntries(const Replicas& replicas);
-
-  // Ends the youth of the copies that began long enough ago, on the disk too. Call it now and then.
-  void NoteGrownCopies(Instant now);
 
   // Lets the sweep go on for that many bytes. It keeps up with what is logged in any case.
   void Allow(size_t bytes);
@@ -45,6 +41,7 @@ class Saver final : public CopyWatcher {
   bool HasWork() const;
   // The stream is longer than it should ever be, so the work cannot wait for an idle turn.
   bool HasUrgentWork() const;
+  bool IsSavingPulledCopies() const { return !completed_.empty() && completed_.front().by_pulling; }
   void Work();
 
   // Lets the server's other shards know what a load of this stream needs. Call it now and then.
@@ -67,7 +64,11 @@ class Saver final : public CopyWatcher {
   bool IsBehindOnDisk() const { return IsCatchingUp() || stream_.done() < caught_up_at_; }
   // The stream has every copy as it is in memory.
   bool IsExact() const { return stream_.run() != 0 && !IsCatchingUp() && completed_.empty(); }
-  // Whether complete copies of them all are synced.
+  // The stream has all that the copy has from its log.
+  bool HasImageInThisRun(const Copy& copy) const {
+    return stream_.run() != 0 && copy.saved.run == stream_.run();
+  }
+  // Whether complete copies of them all are synced, with the epoch that they are installed in.
   bool HasSaved(SlotRange slots) const;
   // For how long a copy has been complete in memory only.
   Duration LongestWaitForASweep() const;
@@ -103,13 +104,14 @@ class Saver final : public CopyWatcher {
     VersionRange wanted{};
   };
 
-  Copy* Find(const CopyName& name) const;
+  Copy* Find(const CopyName& name) const { return FindCopy(slots_, name); }
   // Whether the stream has followed the copy since its image began.
   bool Follows(const Copy& copy) const;
   // Logs the item together with the copy's pending entries, and returns the size of their records.
   size_t AddWithTail(const Item& item, const Copy& copy);
   void AddImage(const Copy& copy, bool swept);
   void BeginSweep(const Copy& copy);
+  void EndSweep(Copy& copy, const Sweep& sweep);
   void FinishImage(Copy& copy, Image image);
   bool IsReplaced(const Image& image) const;
   void ForgetReplacedImages();
@@ -125,6 +127,7 @@ class Saver final : public CopyWatcher {
   Context& context_;
   SlotTable& slots_;
   StreamWriter& stream_;
+  Bases& bases_;
   const DiskLimits limits_;
 
   // Oldest first; at least one for each copy, and the first is some copy's latest.
@@ -133,11 +136,11 @@ class Saver final : public CopyWatcher {
   std::map<TabletRef, LogEnds> log_ends_;
   // Copies that have become complete since their image. Pulled records are not logged.
   std::deque<Completed> completed_;
-  // Copies that began young, and when they stop being so; the earliest first.
-  std::deque<std::pair<CopyName, Instant>> young_;
+  // The copies that are on the disk only until their slot has its next complete image.
+  std::multimap<Slot, uint64_t> abandoned_;
   std::optional<Sweep> sweep_;
   History history_;
-  // By slot: where the stream first has a complete image of the newest copy.
+  // By slot: where the stream first has the newest copy complete, and in its present epoch.
   std::vector<StreamPosition> complete_from_;
   StreamPosition needed_from_ = 0;
   // From a loss of blocks until every copy has been swept again.

@@ -23,9 +23,6 @@ constexpr size_t kSweepBytesPerBeatWhileFilling = 50 * 1000;
 // About as much as a turn can read from a peer, and so log.
 constexpr int kUrgentSlicesMax = 32;
 
-// A disk without an alarm must lack no more than about the last second.
-constexpr Duration kUnsweptAlarm = 1500ms;
-
 constexpr Duration kClosingPatience = 20s;
 constexpr int kClosingFailuresMax = 3;
 
@@ -36,7 +33,7 @@ constexpr size_t kAncestorsWithoutMapMax = 2 * kAncestorsMax;
 
 Loaded Load(const Context& context, const std::string& server, Folder& folder) {
   const StreamOwner owner{server, context.self.shard};
-  Loaded loaded = LoadFolder(folder, owner, context.store, context.clock.WallNow());
+  Loaded loaded = LoadFolder(folder, owner, context.store);
   loaded.end.owner = owner;
   if (!loaded.ends_soundly) loaded.end.run = 0;
   if (loaded.complaints.size() > kComplaintsMax) loaded.complaints.resize(kComplaintsMax);
@@ -59,11 +56,6 @@ std::vector<Copy*> PutInTable(const Context& context, Loaded& loaded, SlotTable&
   std::vector<Copy*> images;
   for (auto& copy : loaded.copies) {
     copy->promises = promises;
-    // The others may have served on, and ended the name long ago.
-    if (loaded.torn.contains(copy->slot)) {
-      slots.Suspect(copy->slot, {.if_carried_on = !loaded.heir_of.empty()});
-      if (Planted("disk.revives_names")) slots.NoteTorn(copy->slot);
-    }
     images.push_back(copy.get());
     slots.AddLoaded(std::move(copy));
   }
@@ -84,7 +76,6 @@ LoadedEpochs EpochsOf(const Copy* copy) {
     last.any = std::max(last.any, copy->installed);
     if (copy->IsComplete()) last.complete = std::max(last.complete, copy->installed);
   }
-  if (last.complete != Epoch{} && Planted("disk.lists_two_copies_as_one")) last.complete = last.any;
   return last;
 }
 
@@ -103,16 +94,6 @@ std::vector<Holding> ListHoldings(const SlotTable& slots) {
   return holdings;
 }
 
-// A coordinator of format 3 gives a map that it rebuilds a new number, and names the disks as
-// donors of tablets that have never settled, though their epochs begin above 1000.
-bool IsWantedByAnOlderRebuild(const ClusterMap& map, NodeId self) {
-  return map.former_cluster() == 0 && std::ranges::any_of(map.tablets(), [&](const Tablet& tablet) {
-           const bool is_rebuilt = tablet.settled == Epoch{} && tablet.epoch > Epoch{1000};
-           return (is_rebuilt || Planted("disk.donates_foreign_files")) &&
-                  Includes(tablet.donors, self);
-         });
-}
-
 }  // namespace
 
 ShardDisk::ShardDisk(Context& context, Tablets& tablets, const std::string& server,
@@ -129,15 +110,14 @@ ShardDisk::ShardDisk(Context& context, Tablets& tablets, const Setup& setup, Loa
               .saved_at = loaded.end.written_at,
               .records_loaded = context.store.RecordCount(),
               .heir_of = loaded.heir_of},
-      stream_(context, setup.queue, setup.limits, loaded.end),
-      saver_(context, tablets.slots(), stream_, setup.limits,
+      stream_(context, tablets.replicas(), setup.queue, setup.limits, loaded.end),
+      bases_(context, tablets.slots(), stream_),
+      saver_(context, tablets.slots(), stream_, bases_, setup.limits,
              PutInTable(context, loaded, tablets.slots()), loaded.peak_bytes),
+      sync_answers_(context, tablets, saver_, stream_),
+      horizons_(context, tablets.slots()),
       load_status_(StatusOf(loaded)),
       awaits_map_(!loaded.copies.empty() || !load_status_.ok()),
-      expected_slots_(std::move(loaded.expected_slots)),
-      old_through_(std::move(loaded.old_through)),
-      bytes_between_notes_(setup.limits.slack_bytes / 4),
-      noted_at_(stream_.position()),
       next_beat_(context.clock.Now()),
       flushed_at_(next_beat_),
       next_look_for_stalls_(next_beat_) {
@@ -147,7 +127,7 @@ ShardDisk::ShardDisk(Context& context, Tablets& tablets, const Setup& setup, Loa
 void ShardDisk::OnMapChanged() {
   const ClusterMap& map = context_.map;
   if (!awaits_map_ || !load_status_.ok() || map.tablets().empty()) return;
-  if (map.cluster() != status_.cluster && !IsWantedByAnOlderRebuild(map, context_.self)) {
+  if (map.cluster() != status_.cluster && !Planted("disk.donates_foreign_files")) {
     DisownLoadedCopies();
   } else if (IsAheadOf(Status(), map)) {
     return;
@@ -161,34 +141,21 @@ void ShardDisk::DisownLoadedCopies() {
   Mark("disk.was_another_clusters");
   status_.complaints.push_back(path_ + " has files of another cluster, which are set aside");
   status_.heir_of.clear();
-  std::ranges::fill(old_through_, Version{});
   stream_.BeginNewStream();
   tablets_.slots().FreeAllLoaded();
-  tablets_.slots().ForgetTorn();
 }
 
-void ShardDisk::NoteOld(SlotRange slots, Version through) {
-  for (Version& old : std::span(old_through_).subspan(slots.first, slots.Size())) {
-    old_through_changed_ |= old < through;
-    old = std::max(old, through);
-  }
+void ShardDisk::On(NodeId from, const SyncQuery& query) {
+  if (!awaits_map_) sync_answers_.OnQuery(from, query);
 }
 
-// A load looks for it in the last run of the last two files, so it is repeated though unchanged.
-void ShardDisk::WriteOldThroughIfDue() {
-  constexpr size_t kShareOfTheStream = 16;
-  const size_t bytes_max =
-      noted_in_run_ != stream_.run() ? 0 : bytes_between_notes_ + kShareOfTheStream * note_bytes_;
-  if (!old_through_changed_ && stream_.position() - noted_at_ <= bytes_max) return;
-  stream_.Flush();
-  if (stream_.run() == 0) return;
-  noted_in_run_ = stream_.run();
-  const StreamPosition before = stream_.position();
-  stream_.Add(ToNote(old_through_));
-  stream_.Flush();
-  noted_at_ = stream_.position();
-  note_bytes_ = noted_at_ - before;
-  old_through_changed_ = false;
+void ShardDisk::On(const SyncReply& reply) {
+  if (IsWriting()) bases_.OnReply(reply);
+}
+
+Instant ShardDisk::NextDeadline() const {
+  return std::min(
+      {next_beat_, sync_answers_.NextPoll(), IsWriting() ? bases_.NextDeadline() : Instant::max()});
 }
 
 void ShardDisk::Advance(Instant now) {
@@ -196,25 +163,34 @@ void ShardDisk::Advance(Instant now) {
   // A shard that could not save still donates, which can change a copy after the stream was closed.
   // Only a stream that ends with that mark makes an heir. At 0 nothing was written.
   if (closed_at_ && *closed_at_ != 0 && stream_.position() > *closed_at_) closed_at_.reset();
-  if (now < next_beat_) return;
+  if (now >= std::min(next_beat_, sync_answers_.NextPoll())) PollStream(now);
+  if (IsWriting()) bases_.Advance(now);
+  sync_answers_.Advance(now);
+  if (now >= next_beat_) Beat(now);
+}
+
+void ShardDisk::PollStream(Instant now) {
   const StreamPosition done = stream_.done();
   if (stream_.Poll(now)) {
     saver_.OnBlocksLost();
+    sync_answers_.OnBlocksLost();
     closed_at_.reset();
     ++failures_while_closing_;
   } else if (stream_.done() > done) {
     progressed_at_ = now;
   }
+}
+
+void ShardDisk::Beat(Instant now) {
   saver_.PublishHistory();
   if (closing_ && IsWriting() && saver_.IsExact() && (awaits_map_ || !SweepsBeforeClosing()))
     WriteClosed();
   if (IsWriting()) stream_.RetryIfFailing();
-  if (IsWriting()) saver_.NoteGrownCopies(now);
+  if (IsWriting()) horizons_.Advance(now);
   if (IsWriting() && now >= next_look_for_stalls_) {
     saver_.SaveStalledEntries(tablets_.replicas());
     next_look_for_stalls_ = now + kStallInterval;
   }
-  if (IsWriting() && stream_.run() != 0) WriteOldThroughIfDue();
   if (now - flushed_at_ >= kFlushInterval || closing_) {
     stream_.Flush();
     flushed_at_ = now;
@@ -229,15 +205,13 @@ void ShardDisk::Advance(Instant now) {
 }
 
 void ShardDisk::Work() {
+  if (horizons_.HasWork()) horizons_.Work();
+  if (!saver_.HasWork()) return;
   saver_.Work();
   for (int slices = 1; slices < kUrgentSlicesMax && saver_.HasUrgentWork(); ++slices) saver_.Work();
 }
 
-void ShardDisk::Close(const std::vector<SlotRange>& expected) {
-  note_to_heir_ = {.copies = item::Closed::kExpectedSlots};
-  for (const SlotRange slots : expected) {
-    note_to_heir_.lacking_tails.push_back({slots.first, slots.Size()});
-  }
+void ShardDisk::Close() {
   closing_ = true;
   closing_from_ = stream_.position();
   failures_while_closing_ = 0;
@@ -266,6 +240,7 @@ bool ShardDisk::HasGivenUp() const {
 
 void ShardDisk::WriteClosed() {
   const size_t ancestors_max = awaits_map_ ? kAncestorsWithoutMapMax : kAncestorsMax;
+  std::vector<Item> items;
   item::Closed closed{.incarnations = status_.heir_of};
   closed.incarnations.insert(closed.incarnations.begin(), context_.self.server);
   closed.incarnations.resize(std::min(closed.incarnations.size(), ancestors_max));
@@ -274,10 +249,13 @@ void ShardDisk::WriteClosed() {
     for (; copy != nullptr; copy = copy->older.get()) {
       ++closed.copies;
       if (copy->lacks_tail) closed.lacking_tails.push_back({slot, copy->id});
-      for (const Entry& entry : copy->pending) closed.pending.push_back({copy->id, entry});
+      if (copy->pending.empty()) continue;
+      closed.with_tails.push_back({slot, copy->id});
+      items.emplace_back(item::Tail{closed.with_tails.back(), copy->pending});
     }
   }
-  stream_.AddClosed(std::move(closed), {ToNote(old_through_), note_to_heir_});
+  items.emplace_back(std::move(closed));
+  stream_.AddAll(items);
   closed_at_ = stream_.position();
 }
 
@@ -299,8 +277,13 @@ DiskStatus ShardDisk::Status() {
   status_.bytes = saver_.StreamBytes();
   DiskStatus status = status_;
   // It is no trouble, which would refuse a shutdown: the disk works, and a stop waits for it.
-  if (saver_.LongestWaitForASweep() >= kUnsweptAlarm) {
+  if (saver_.LongestWaitForASweep() >= kDiskLagAlarm) {
     status.complaints.emplace_back("the disk has yet to save some copies that were pulled");
+  }
+  if (bases_.AnyOverdue()) {
+    status.complaints.emplace_back(
+        "no disk has confirmed that it has the older writes of some slots that are being copied "
+        "here");
   }
   const auto server = context_.map.servers().find(context_.self.server);
   const size_t shards = server == context_.map.servers().end() ? 1 : server->second.shards;

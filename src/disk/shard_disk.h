@@ -4,8 +4,11 @@
 #include <string>
 #include <vector>
 
+#include "disk/bases.h"
+#include "disk/horizons.h"
 #include "disk/loader.h"
 #include "disk/saver.h"
+#include "disk/sync_answers.h"
 #include "tablet/tablets.h"
 #include "wire/disk_status.h"
 
@@ -30,21 +33,19 @@ class ShardDisk {
   // An error if the server must not start: RESOURCE_EXHAUSTED if the folder holds more than it has
   // memory for. Then nothing has been loaded, and the shard awaits a map for ever.
   const absl::Status& load_status() const { return load_status_; }
-  // Empty unless the shard is an heir.
-  const std::optional<std::vector<SlotRange>>& expected_slots() const { return expected_slots_; }
 
-  // The shard may now forget the slots' ONCE records up to that version, and so may a load.
-  void NoteOld(SlotRange slots, Version through);
+  void On(NodeId from, const SyncQuery& query);
+  void On(const SyncReply& reply);
 
   void Advance(Instant now);
-  Instant NextDeadline() const { return next_beat_; }
-  bool HasWork() const { return IsWriting() && saver_.HasWork(); }
+  Instant NextDeadline() const;
+  bool HasWork() const { return IsWriting() && (saver_.HasWork() || horizons_.HasWork()); }
   bool HasUrgentWork() const { return IsWriting() && saver_.HasUrgentWork(); }
+  bool IsSavingPulledCopies() const { return saver_.IsSavingPulledCopies(); }
   void Work();
 
   // The shard has been sealed for good: saves what is missing, and marks the stream as exact.
-  // Its heir finds `expected` in expected_slots().
-  void Close(const std::vector<SlotRange>& expected = {kAllSlots});
+  void Close();
   bool IsClosed() const { return closed_at_ && stream_.done() >= *closed_at_; }
   // It is neither failing nor far behind, so Close() can be expected to save everything.
   bool IsWorking() const { return stream_.Trouble(context_.clock.Now()).empty(); }
@@ -60,9 +61,10 @@ class ShardDisk {
   // Without a map it writes only to make up for a failed attempt at closing the stream.
   bool IsWriting() const { return (!awaits_map_ || closing_) && !closed_at_; }
   std::string Trouble() const;
+  void PollStream(Instant now);
+  void Beat(Instant now);
   void DisownLoadedCopies();
   bool SweepsBeforeClosing() const;
-  void WriteOldThroughIfDue();
   void WriteClosed();
 
   Context& context_;
@@ -71,20 +73,13 @@ class ShardDisk {
   // What is known of the load; the rest is filled in when it is asked for.
   DiskStatus status_;
   StreamWriter stream_;
+  Bases bases_;
   Saver saver_;
+  SyncAnswers sync_answers_;
+  Horizons horizons_;
   const absl::Status load_status_;
   bool awaits_map_;
   size_t copies_listed_ = 0;
-  const std::optional<std::vector<SlotRange>> expected_slots_;
-  item::Closed note_to_heir_;
-
-  OldThrough old_through_;
-  bool old_through_changed_ = false;
-  const size_t bytes_between_notes_;
-  // Of the latest note of it, or of the load.
-  uint64_t noted_in_run_ = 0;
-  StreamPosition noted_at_;
-  size_t note_bytes_ = 0;
 
   Instant next_beat_;
   Instant flushed_at_;

@@ -66,7 +66,7 @@ TEST(ShardDisk, AShardCatchesUpInWhatAnotherHasLeftOfTheRoomForBoth) {
   EXPECT_EQ(second.disk.Status().trouble, "");
 }
 
-// See journal/bug-room-made-bit-by-bit-was-eaten.md.
+// See journal/bugs/bug-room-made-bit-by-bit-was-eaten.md.
 TEST(ShardDisk, KnownIssueCatchesUpThoughHeavyWritesTakeEachBitOfRoom) {
   constexpr size_t kKeys = 400;
   MemoryPool pool(64 * kMiB, MemoryPool::Backing::kHeap);
@@ -238,29 +238,6 @@ TEST_F(ALargeSlotThatIsSavedAnewAfterAGap, LoadsAsItIsBeforeTheOlderFilesHaveGon
   EXPECT_EQ(next_store_.RecordCount(), 6990);
 }
 
-TEST(ShardDisk, TheNameOfATornSlotOutlastsItsFileButNotItsTenMinutes) {
-  MemoryPool pool(64 * kMiB, MemoryPool::Backing::kHeap);
-  MemoryFolder folder;
-  SavingShard shard(pool, folder);
-  const auto load = [&] {
-    shard.Idle(200ms);
-    Store store(pool);
-    return LoadFolder(folder, {"s1"}, store).torn;
-  };
-  shard.Write(0, 1, kValueBytes);
-  shard.tablets().fills().NoteTorn(0);
-  EXPECT_EQ(load(), std::set<Slot>{0});
-  const std::string first_file = folder.files.begin()->first;
-  for (int turn = 0; turn < 50; ++turn) {
-    shard.Write(0, 20, kValueBytes);
-    shard.Idle(20ms);
-  }
-  ASSERT_FALSE(folder.files.contains(first_file));
-  EXPECT_EQ(load(), std::set<Slot>{0});
-  EXPECT_TRUE(shard.tablets().fills().TornSlots(Instant{2h}).empty());
-  EXPECT_TRUE(load().empty());
-}
-
 TEST(ShardDisk, FilesStayShortThoughNoTurnIsIdle) {
   constexpr size_t kKeys = 200;
   MemoryPool pool(64 * kMiB, MemoryPool::Backing::kHeap);
@@ -349,15 +326,15 @@ class OutcomesOnDisk : public testing::TestWithParam<bool> {
  protected:
   static constexpr size_t kBudget = 64 * kMiB;
   static constexpr WallMs kHour = 3'600'000;
-  // Far more than the share of the memory that a load gives to those which it is unsure of.
   static constexpr size_t kMany = 1000;
 
-  size_t OutcomesLoadedAt(WallMs now) {
+  size_t OutcomesLoaded() {
     GetParam() ? shard_.Close() : shard_.Idle(300ms);
     MemoryPool pool(kBudget, MemoryPool::Backing::kHeap);
     Store store(pool);
-    const auto records = std::move(LoadFolder(folder_, {"s1"}, store, now).copies.at(0)->records);
-    return records->IndexSize() - records->RecordCount();
+    const auto records = std::move(LoadFolder(folder_, {"s1"}, store).copies.at(0)->records);
+    const size_t floors = records->Find(OutcomeFloor::kKey) ? 1 : 0;
+    return records->IndexSize() - records->RecordCount() - floors;
   }
 
   MemoryPool pool_{kBudget, MemoryPool::Backing::kHeap};
@@ -366,51 +343,31 @@ class OutcomesOnDisk : public testing::TestWithParam<bool> {
 };
 INSTANTIATE_TEST_SUITE_P(StoppedOrCrashed, OutcomesOnDisk, testing::Bool());
 
-TEST_P(OutcomesOnDisk, AllThatAreNotOldAreLoadedThoughTheClockIsAhead) {
-  shard_.disk.NoteOld({0, 0}, shard_.WriteOutcomes(10));
+TEST_P(OutcomesOnDisk, AllThatNoFloorCoversAreLoadedThoughTheClockWasSteppedBeforeTheEnd) {
+  const Version last = shard_.WriteOutcomes(10);
   shard_.WriteOutcomes(kMany);
-  EXPECT_EQ(OutcomesLoadedAt(kHour), kMany);
-}
-
-TEST_P(OutcomesOnDisk, TheyAreLoadedThoughTheClockWasSteppedBeforeTheEnd) {
-  shard_.WriteOutcomes(10);
   shard_.Idle(200ms);
   shard_.wall += kHour;
-  shard_.Write(0, 1, 1);
-  EXPECT_EQ(OutcomesLoadedAt(shard_.wall), 10);
+  shard_.Forget(last);
+  EXPECT_EQ(OutcomesLoaded(), kMany);
 }
 
-TEST_P(OutcomesOnDisk, AnIdleShardWritesDownThatTheyAreOld) {
-  const Version last = shard_.WriteOutcomes(kMany);
-  shard_.Idle(1s);
-  shard_.disk.NoteOld({0, 0}, last);
-  EXPECT_EQ(OutcomesLoadedAt(kHour), 0);
+TEST_P(OutcomesOnDisk, ALoadHoldsNoMoreOfThemAtOnceThanTheShardDid) {
+  for (int round = 0; round < 4; ++round) shard_.Forget(shard_.WriteOutcomes(kMany));
+  EXPECT_EQ(OutcomesLoaded(), 0);
+  MemoryPool pool(kBudget, MemoryPool::Backing::kHeap);
+  Store store(pool);
+  EXPECT_LT(LoadFolder(folder_, {"s1"}, store).peak_bytes, kMany * kValueBytes * 3 / 2);
 }
 
 TEST_P(OutcomesOnDisk, ThoseThatWereForgottenAreNotLoadedThoughTheClockIsBehind) {
-  const Version last = shard_.WriteOutcomes(kMany);
-  shard_.Idle(200ms);
   shard_.wall += kHour;
-  shard_.disk.NoteOld({0, 0}, last);
+  const Version last = shard_.WriteOutcomes(kMany);
+  shard_.Idle(1s);
+  shard_.Forget(last);
+  shard_.wall -= kHour;
   shard_.WriteOutcomes(10);
-  EXPECT_EQ(OutcomesLoadedAt(1), 10);
-}
-
-TEST_P(OutcomesOnDisk, ThoseThatAnOlderProgramForgotStayForgotten) {
-  shard_.WriteOutcomes(10);
-  shard_.Close();
-  // A later run with no note.
-  Store store(pool_);
-  BlockHead head = LoadFolder(folder_, {"s1"}, store).end;
-  head.follows = head.run++;
-  head.written_at = kHour;
-  std::string block;
-  Encode(head, block);
-  folder_.files.rbegin()->second.bytes += FrameHead(FileKind::kLog, block) + block;
-
-  const Loaded loaded = LoadFolder(folder_, {"s1"}, store, kHour);
-  EXPECT_EQ(loaded.copies.at(0)->records->IndexSize(), 0);
-  EXPECT_EQ(OldThroughIn(ToNote(loaded.old_through))[0], loaded.copies[0]->through);
+  EXPECT_EQ(OutcomesLoaded(), 10);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "disk/memory_folder.h"
 #include "disk/scribe.h"
 #include "disk/shard_disk.h"
+#include "store/outcome_floor.h"
 
 namespace gimbal {
 
@@ -40,6 +41,7 @@ class SavingShard final : Clock, Outbox, TabletEvents {
   void BeginToFill() {
     tablets_.slots().StartCopy(1, Version{});
     tablets_.slots().StartCopy(0, StartOf(Epoch{2}));
+    disk.On(SyncReply{{{.point = {{0, 0}, StartOf(Epoch{2})}}}});
   }
 
   // It has pulled these keys, and is complete.
@@ -70,6 +72,17 @@ class SavingShard final : Clock, Outbox, TabletEvents {
       if (count % 50 == 1) Idle(4ms);
     }
     return copy.through;
+  }
+
+  // Logs a floor over the outcomes up to that one, and erases them.
+  void Forget(Version through) {
+    Copy& copy = *tablets_.slots()[0].copy;
+    Entry entry{0, Next(copy.through)};
+    const std::string floor = OutcomeFloor{through, wall + 75'000}.Encoded();
+    AppendRecord({OutcomeFloor::kKey, floor, entry.version}, entry.records);
+    copy.Apply(entry, *this);
+    copy.through = entry.version;
+    ForgetOutcomes(*copy.records);
   }
 
   // A turn of a shard that is never idle.

@@ -39,8 +39,7 @@ State StateOf(const Copy& copy) {
 class StreamTest : public testing::Test {
  protected:
   static constexpr Slot kSlots = 4;
-  static constexpr DiskLimits kLimits{
-      .block_bytes = 200, .backlog_bytes = 4000, .slack_bytes = 0, .closing_bytes = 1000};
+  static constexpr DiskLimits kLimits{.block_bytes = 200, .backlog_bytes = 4000, .slack_bytes = 0};
 
   StreamTest() {
     slots_.SetWatcher(&saver_);
@@ -110,8 +109,10 @@ class StreamTest : public testing::Test {
   BlockQueue queue_;
   Scribe::RoomsFound rooms_found_;
   Scribe scribe_{folder_, queue_, rooms_found_, 600};
-  StreamWriter stream_{context_, queue_, kLimits, {.owner = {"s1"}}};
-  Saver saver_{context_, slots_, stream_, kLimits, {}};
+  Replicas replicas_{context_, slots_};
+  StreamWriter stream_{context_, replicas_, queue_, kLimits, {.owner = {"s1"}}};
+  Bases bases_{context_, slots_, stream_};
+  Saver saver_{context_, slots_, stream_, bases_, kLimits, {}};
   Version version_{};
   std::map<Slot, std::map<Version, State>> history_;
 };
@@ -126,6 +127,7 @@ TEST_F(StreamTest, StaysShortAndWholeUnderEndlessWrites) {
 
 TEST_F(StreamTest, AStreamThatEndsJustAfterACopyStartedGivesItAnEpoch) {
   slots_.StartCopy(kSlots, StartOf(Epoch{4}));
+  bases_.OnReply({{{.point = {{kSlots, kSlots}, StartOf(Epoch{4})}}}});
   stream_.Flush();
   scribe_.WriteQueued();
   const Loaded loaded = LoadFolder(folder_, {"s1"}, store_);
@@ -164,7 +166,7 @@ TEST_F(StreamTest, ASlotThatIsSweptAgainLoadsWithoutTwiceItsMemory) {
   stream_.Flush();
   scribe_.WriteQueued();
   const BlockHead end = LoadFolder(folder_, {"s1"}, store_).end;
-  StreamWriter stream{context_, queue_, {.backlog_bytes = 1024 * kMiB}, end};
+  StreamWriter stream{context_, replicas_, queue_, {.backlog_bytes = 1024 * kMiB}, end};
   for (int image = 0; image < 2; ++image) {
     stream.Add(item::Image{.copy = {0, 99}, .swept = true});
     stream.Add(item::Swept{false, entry.records});
@@ -186,20 +188,29 @@ TEST_F(StreamTest, ASlotThatIsSweptAgainLoadsWithoutTwiceItsMemory) {
 }
 
 TEST_F(StreamTest, AnyAmountOfPendingEntriesIsSavedInFramesOfBoundedSize) {
+  constexpr size_t kTails = 40;
+  constexpr size_t kEntriesEach = 10;
   Run(20);
-  item::Closed closed{.incarnations = {ServerId{1}}, .copies = kSlots};
-  while (EncodedBytes(closed) < 3 * kLimits.backlog_bytes) {
-    Entry entry{0, version_ = Next(version_)};
-    AppendRecord({{"pending"}, "value", version_}, entry.records);
-    closed.pending.push_back({slots_[0].copy->id, entry});
+  item::Closed closed{.incarnations = {ServerId{1}}, .copies = kSlots + kTails};
+  std::vector<Item> items;
+  for (Slot slot = kSlots; slot < kSlots + kTails; ++slot) {
+    item::Tail tail{{slot, slots_.StartCopy(slot, Version{}).id}};
+    while (tail.entries.size() < kEntriesEach) {
+      tail.entries.push_back({slot, version_ = Next(version_)});
+      AppendRecord({{"pending"}, "value", version_}, tail.entries.back().records);
+    }
+    closed.with_tails.push_back(tail.copy);
+    items.emplace_back(tail);
   }
-  stream_.AddClosed(closed);
+  items.emplace_back(closed);
+  stream_.AddAll(items);
+  ASSERT_GT(stream_.Backlog(), 3 * kLimits.backlog_bytes);
   stream_.Flush();
   scribe_.WriteQueued();
   for (const auto& [name, file] : folder_.files) {
     for (std::string_view rest = file.bytes; !rest.empty();) {
       const size_t size = CheckFrame(FileKind::kLog, rest).size;
-      ASSERT_LT(size, kLimits.closing_bytes);
+      ASSERT_LT(size, 1000);
       rest.remove_prefix(size);
     }
   }
@@ -207,7 +218,7 @@ TEST_F(StreamTest, AnyAmountOfPendingEntriesIsSavedInFramesOfBoundedSize) {
   EXPECT_EQ(loaded.heir_of, closed.incarnations);
   size_t pending = 0;
   for (const auto& copy : loaded.copies) pending += copy->pending.size();
-  EXPECT_EQ(pending, closed.pending.size());
+  EXPECT_EQ(pending, kTails * kEntriesEach);
 
   folder_.files.erase(std::prev(folder_.files.end(), 2));
   EXPECT_THAT(LoadFolder(folder_, {"s1"}, store_).heir_of, testing::IsEmpty());
@@ -218,63 +229,6 @@ TEST(CheckedFrame, OneThatAnEarlierProgramWroteTooLongIsSound) {
   const std::string_view payload = std::string_view(bytes).substr(kFrameHeadBytes);
   bytes.replace(0, kFrameHeadBytes, FrameHead(FileKind::kLog, payload));
   EXPECT_EQ(CheckFrame(FileKind::kLog, bytes).verdict, CheckedFrame::Verdict::kSound);
-}
-
-TEST_F(StreamTest, OnceRecordsThatHaveExpiredAreNotLoaded) {
-  Entry entry{0, Next(version_)};
-  for (const WallMs expires_at : {10, 30, 10}) {
-    const std::string name = std::to_string(entry.records.size());
-    AppendRecord({{name, KeySpace::kOnce}, "", entry.version, ValueType::kString, expires_at},
-                 entry.records);
-    AppendRecord({{name}, "", entry.version, ValueType::kString, expires_at}, entry.records);
-  }
-  slots_[0].copy->Apply(entry, around_);
-  stream_.Flush();
-  scribe_.WriteQueued();
-  // The shard still held them when its stream ended, and the clock may be wrong.
-  EXPECT_EQ(LoadFolder(folder_, {"s1"}, store_, /*now=*/20).copies.front()->records->IndexSize(),
-            6);
-
-  around_.wall += 75'000;
-  slots_[0].copy->NoteAdvance();
-  stream_.Flush();
-  scribe_.WriteQueued();
-  const Loaded loaded = LoadFolder(folder_, {"s1"}, store_, /*now=*/20);
-  EXPECT_EQ(loaded.copies.front()->records->RecordCount(), 3);
-  EXPECT_EQ(loaded.copies.front()->records->IndexSize(), 4);
-}
-
-TEST_F(StreamTest, AnImagesOnceRecordsThatExpiredBeforeTheEndTakeLittleMemory) {
-  constexpr size_t kOutcomes = 20;
-  Copy& copy = slots_.StartCopy(kSlots, StartOf(Epoch{1}));
-  const std::string value(100, 'v');
-  for (size_t i = 0; i < kOutcomes; ++i) {
-    copy.records->Merge(
-        {{std::to_string(i), KeySpace::kOnce}, value, Version{1}, ValueType::kString, 30'000});
-  }
-  copy.records->Merge({{"key"}, value, Version{1}, ValueType::kString, 30'000});
-  copy.Extend(Version{});
-  Run(20);
-  const auto count_loaded = [&](size_t budget) {
-    MemoryPool pool(budget, MemoryPool::Backing::kHeap);
-    Store store(pool);
-    const Loaded loaded = LoadFolder(folder_, {"s1"}, store, /*now=*/1'000'000);
-    const auto found =
-        std::ranges::find(loaded.copies, kSlots, [](const auto& any) { return any->slot; });
-    EXPECT_EQ((*found)->records->RecordCount(), 1);
-    return (*found)->records->IndexSize() - 1;
-  };
-  constexpr size_t kSmallBudget = 32 * 1024;
-  // The clock may be wrong now, and they had not expired when the stream ended.
-  EXPECT_EQ(count_loaded(kSmallBudget), kOutcomes);
-
-  around_.wall += 40'000;
-  copy.NoteAdvance();
-  stream_.Flush();
-  scribe_.WriteQueued();
-  EXPECT_LE(count_loaded(kSmallBudget), kOutcomes / 2);
-  // The clock may have been wrong then too.
-  EXPECT_EQ(count_loaded(pool_.Budget()), kOutcomes);
 }
 
 TEST_F(StreamTest, AFoldedCopyIsSavedWithTheCommitPointOfItsRecords) {
@@ -292,7 +246,7 @@ TEST_F(StreamTest, AFoldedCopyIsSavedWithTheCommitPointOfItsRecords) {
   backup.Flush();
   ASSERT_EQ(backup.commit(), entry.version);
   slots_[0].copy->Extend(away_since);
-  ASSERT_TRUE(slots_.FoldIntoOlder(0, /*after_loss=*/false));
+  ASSERT_TRUE(slots_.FoldIntoOlder(0, /*is_the_only_way=*/false));
   stream_.Flush();
   scribe_.WriteQueued();
 
@@ -300,6 +254,66 @@ TEST_F(StreamTest, AFoldedCopyIsSavedWithTheCommitPointOfItsRecords) {
   const auto copy = std::ranges::find(loaded.copies, 0, [](const auto& any) { return any->slot; });
   ASSERT_TRUE(StateOf(**copy).contains("rewritten"));
   EXPECT_EQ((*copy)->through, entry.version);
+}
+
+// The older copy's image is from before the disk fell behind, and the newer copy's from after.
+TEST_F(StreamTest, AFoldIntoACopyThatIsBehindLosesNoSavedWrite) {
+  Run(2000, /*disk_runs=*/false);
+  scribe_.WriteQueued();
+  stream_.Poll(around_.now);
+  const Version since = slots_[0].copy->through;
+  Copy& newer = slots_.StartCopy(0, since);
+  bases_.OnReply({{{.point = {{0, 0}, since}}}});
+  Entry entry{0, Next(version_)};
+  AppendRecord({{"saved"}, "value", entry.version}, entry.records);
+  newer.Apply(entry, around_);
+  newer.through = entry.version;
+  ASSERT_TRUE(slots_.FoldIntoOlder(0, /*is_the_only_way=*/false));
+  const auto count_copies = [&](bool with_the_write) {
+    stream_.Flush();
+    scribe_.WriteQueued();
+    return std::ranges::count_if(LoadFolder(folder_, {"s1"}, store_).copies, [&](const auto& copy) {
+      return copy->slot == 0 && StateOf(*copy).contains("saved") == with_the_write;
+    });
+  };
+  EXPECT_EQ(count_copies(true), 1);
+
+  saver_.Allow(kMiB);
+  while (!saver_.IsExact()) saver_.Work();
+  EXPECT_EQ(count_copies(true), 1);
+  EXPECT_EQ(count_copies(false), 0);
+}
+
+TEST_F(StreamTest, AProvisionalCopyIsLeftOutOfALoadAndOfTheNextCleanStop) {
+  slots_.StartCopy(kSlots, StartOf(Epoch{4}));
+  stream_.Flush();
+  scribe_.WriteQueued();
+  const Loaded crashed = LoadFolder(folder_, {"s1"}, store_);
+  EXPECT_EQ(crashed.copies.size(), kSlots);
+
+  Context next_context = context_;
+  next_context.self = {ServerId{100}};
+  StreamWriter next{next_context, replicas_, queue_, kLimits, crashed.end};
+  next.Add(item::Closed{.incarnations = {ServerId{100}}, .copies = kSlots});
+  next.Flush();
+  scribe_.WriteQueued();
+  EXPECT_THAT(LoadFolder(folder_, {"s1"}, store_).heir_of, testing::SizeIs(1));
+}
+
+TEST_F(StreamTest, ALoadedCopyHasEveryTombstoneAfterItsHorizon) {
+  for (int round = 0; round < 100; ++round) {
+    Run(7);
+    for (const auto& copy : LoadFolder(folder_, {"s1"}, store_).copies) {
+      const auto& states = history_[copy->slot];
+      ASSERT_NE(copy->horizon, Version{});
+      // Each write takes 100 ms.
+      ASSERT_LE(static_cast<uint64_t>(copy->horizon), std::max<int64_t>(7 * round - 50, 1));
+      for (auto state = std::prev(states.upper_bound(copy->horizon)); state != states.end();
+           ++state) {
+        for (const auto& [key, value] : state->second) ASSERT_TRUE(copy->Find({key})) << key;
+      }
+    }
+  }
 }
 
 TEST_F(StreamTest, AnyFlippedByteIsNamedAndInventsNothing) {

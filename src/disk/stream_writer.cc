@@ -10,17 +10,22 @@
 namespace gimbal {
 namespace {
 
-// A healthy disk is a few tenths of a second behind.
-constexpr Duration kLagAlarm = 1500ms;
 constexpr Duration kRetryAfterFailure = 1s;
 
 }  // namespace
 
-StreamWriter::StreamWriter(const Context& context, BlockQueue& queue, const DiskLimits& limits,
-                           BlockHead end)
+Copy* FindCopy(const SlotTable& slots, const CopyName& name) {
+  Copy* copy = slots[name.slot].copy.get();
+  while (copy != nullptr && copy->id != name.id) copy = copy->older.get();
+  return copy;
+}
+
+StreamWriter::StreamWriter(const Context& context, const Replicas& replicas, BlockQueue& queue,
+                           const DiskLimits& limits, BlockHead end)
     : context_(context),
       queue_(queue),
       limits_(limits),
+      commit_points_(context.clock, replicas),
       next_(std::move(end)),
       run_(NewId()),
       done_(next_.position) {
@@ -46,6 +51,15 @@ void StreamWriter::BeginBlock() {
 }
 
 void StreamWriter::Flush() {
+  if (auto committed = run_ == 0 ? std::nullopt : commit_points_.TakeChanges()) {
+    if (payload_.empty()) BeginBlock();
+    EncodeItem(std::move(*committed), payload_);
+  }
+  // A first block tells a recovery that the disk has had no copy, and has not been emptied.
+  if (position() == 0 && run_ != 0 && context_.map.IsLive(context_.self.server) &&
+      !context_.map.tablets().empty()) {
+    BeginBlock();
+  }
   if (payload_.empty()) return;
   const StreamPosition end = position();
   payload_ = queue_.Push({next_, needed_from_, std::move(payload_), room_to_catch_up_});
@@ -61,31 +75,23 @@ void StreamWriter::Flush() {
   }
 }
 
+void StreamWriter::SyncNow() {
+  Flush();
+  queue_.Hurry();
+}
+
 void StreamWriter::AddTogether(const Item& first, const Item& second) {
   if (payload_.empty()) BeginBlock();
-  Encode(first, payload_);
+  EncodeItem(first, payload_);
   Add(second);
 }
 
-void StreamWriter::AddClosed(item::Closed closed, std::vector<item::Closed> notes) {
-  // Nothing is left out however long the backlog gets, since the entries are in memory anyway.
+void StreamWriter::AddAll(std::span<const Item> items) {
   const uint64_t run = run_;
-  const auto add = [&](item::Closed&& next) {
+  for (const Item& item : items) {
     run_ = run;
-    Add(std::move(next));
-  };
-  Flush();
-  for (item::Closed& note : notes) {
-    add(std::move(note));
-    Flush();
+    Add(item);
   }
-  if (EncodedBytes(closed) > limits_.closing_bytes) {
-    for (item::PendingEntry& pending : std::exchange(closed.pending, {})) {
-      add({.copies = item::Closed::kPart, .pending = {std::move(pending)}});
-    }
-    closed.copies += item::Closed::kHasParts;
-  }
-  add(std::move(closed));
 }
 
 bool StreamWriter::Poll(Instant now) {
@@ -115,7 +121,7 @@ void StreamWriter::RetryIfFailing() {
 std::string StreamWriter::Trouble(Instant now) const {
   if (!failure_.empty()) return fmt::format("{}: {}", kDiskIsFailing, failure_);
   const Duration lag = handed_.empty() ? Duration{} : now - handed_.front().at;
-  if (run_ != 0 && lag < kLagAlarm) return "";
+  if (run_ != 0 && lag < kDiskLagAlarm) return "";
   return fmt::format("{}: it is {:.0f} s behind", kDiskIsSlow, lag / 1.0s);
 }
 

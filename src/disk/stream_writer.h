@@ -2,17 +2,26 @@
 
 #include <cstdint>
 #include <deque>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "base/prefetch.h"
 #include "disk/block_queue.h"
 #include "disk/checked_frame.h"
+#include "disk/commit_points.h"
 #include "disk/log_format.h"
 #include "tablet/context.h"
 #include "wire/codec.h"
 
 namespace gimbal {
+
+// A healthy disk is a few tenths of a second behind. One without an alarm lacks no more than this.
+inline constexpr Duration kDiskLagAlarm = 1500ms;
+
+inline CopyName NameOf(const Copy& copy) { return {copy.slot, copy.id}; }
+// Null if it has gone.
+Copy* FindCopy(const SlotTable& slots, const CopyName& name);
 
 struct DiskLimits {
   size_t block_bytes = 256 * 1024;
@@ -20,8 +29,6 @@ struct DiskLimits {
   size_t backlog_bytes = 64 * 1024 * 1024;
   // The stream may be this long however little it holds, so that small stores are seldom swept.
   size_t slack_bytes = 32 * 1024 * 1024;
-  // A longer closing item is written in parts. This leaves a frame room for the block's head.
-  size_t closing_bytes = kFramePayloadMax - 4096;
 };
 
 // The shard's end of its stream: it gathers items into blocks for the scribe, and never waits. If
@@ -29,7 +36,8 @@ struct DiskLimits {
 class StreamWriter {
  public:
   // `end` is where the stream stands; its run is 0 if something is missing there.
-  StreamWriter(const Context& context, BlockQueue& queue, const DiskLimits& limits, BlockHead end);
+  StreamWriter(const Context& context, const Replicas& replicas, BlockQueue& queue,
+               const DiskLimits& limits, BlockHead end);
 
   // 0 between runs.
   uint64_t run() const { return run_; }
@@ -41,20 +49,24 @@ class StreamWriter {
   // Only during a run, which it may end.
   void Add(const Item& item) {
     if (payload_.empty()) BeginBlock();
-    Encode(item, payload_);
+    EncodeItem(item, payload_);
     if (payload_.size() >= limits_.block_bytes) Flush();
     // A block is not in the cache, and what follows a store that misses is soon held up by it.
     PrefetchLines(payload_.data() + payload_.size(), 2 * kLinesPerRecord);
   }
   // Like Add(), but a loss of power leaves both or neither.
   void AddTogether(const Item& first, const Item& second);
-  // Like Add(), for an item of any size. Each of the notes goes before it, in a block of its own.
-  void AddClosed(item::Closed closed, std::vector<item::Closed> notes = {});
+  // Like Add() for each, but none is left out however long the backlog gets.
+  void AddAll(std::span<const Item> items);
   // Lets the scribe remove what is before that, once all that was added so far is safe.
   void SetNeededFrom(StreamPosition position) { needed_from_ = position; }
   // A disk that has failed is left alone until it has so much free space.
   void SetRoomToCatchUp(size_t bytes) { room_to_catch_up_ = bytes; }
+  // Ends the block, with the commit points that have moved.
   void Flush();
+  // The same, and has the scribe sync it without waiting for more.
+  void SyncNow();
+  const CommitPoints& commit_points() const { return commit_points_; }
 
   // Learns how the scribe is doing. Returns true if blocks that were handed over have been lost.
   bool Poll(Instant now);
@@ -83,6 +95,7 @@ class StreamWriter {
   const Context& context_;
   BlockQueue& queue_;
   const DiskLimits limits_;
+  CommitPoints commit_points_;
   // Of the block being gathered.
   BlockHead next_;
   bool keeps_stamp_ = false;

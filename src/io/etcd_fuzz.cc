@@ -2,7 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "coordinator/decide/moves.h"
+#include "coordinator/decide/operation.h"
+#include "coordinator/ledger/migration.h"
 #include "coordinator/ledger/schema.h"
 #include "io/etcd/etcd_replies.h"
 
@@ -14,10 +15,12 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   OutcomeInEtcdReply(*reply, revision);
   ClusterMap map;
   for (const KeyValue& pair : PairsInEtcdReply(*reply).value_or(std::vector<KeyValue>())) {
-    coordination::FromStored<coordination::Head>(pair.value);
-    coordination::FromStored<coordination::Moves::Record>(pair.value);
+    coordination::ReadHead(pair.value);
+    coordination::ReadNote("move/2", pair.value);
+    coordination::FromStored<coordination::Operation>(pair.value);
+    coordination::ReadMoveNote(pair.value);
     coordination::FromStored<std::vector<ServerId>>(pair.value);
-    if (const auto update = coordination::FromStored<MapUpdate>(pair.value)) map.Apply(*update);
+    if (const auto update = coordination::ReadMapUpdate(pair.value)) map.Apply(*update);
   }
   return 0;
 }

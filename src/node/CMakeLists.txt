@@ -2,7 +2,6 @@ find_package(PkgConfig REQUIRED)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
 
 gimbal_layer(node gimbal_io gimbal_shard gimbal_coordinator PkgConfig::prometheus)
-target_compile_definitions(gimbal_node PRIVATE GIMBAL_VERSION="${PROJECT_VERSION}")
 
 find_file(CHART_JS chart.min.js PATHS /usr/share/javascript/chart.js REQUIRED)
 file(GLOB web_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/web/*)

@@ -1,12 +1,41 @@
 #include "node/credentials.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
-#include <fstream>
+#include <algorithm>
+#include <span>
+
+#include "command/glob.h"
+#include "node/typed_file.h"
 
 namespace gimbal {
+namespace {
+
+absl::StatusOr<User> UserIn(const TypedLine& line, std::span<const std::string> words) {
+  if (words.size() < 3 || (words[1] != "read-only" && words[1] != "read-write")) {
+    return line.Mistake("is not NAME read-only|read-write PASSWORD");
+  }
+  User user{words[0], words[1] == "read-only" ? Rights::kRead : Rights::kReadWrite, words[2]};
+  if (user.password.starts_with('~') && user.password.ends_with('*')) {
+    return line.Mistake("has a ~PATTERN in place of its PASSWORD");
+  }
+  size_t pattern_bytes = 0;
+  for (const std::string& word : words.subspan(3)) {
+    if (word == "+@scripting") {
+      user.may_run_scripts = true;
+    } else if (word.size() > 1 && word.starts_with('~')) {
+      pattern_bytes += user.key_patterns.emplace_back(word.substr(1)).size();
+    } else {
+      return line.Mistake("is not NAME read-only|read-write PASSWORD [+@scripting] [~PATTERN...]");
+    }
+  }
+  if (pattern_bytes > kPatternBytesMax) return line.Mistake("has over 1024 bytes of patterns");
+  if (std::ranges::count(user.key_patterns, "*") > 0) user.key_patterns.clear();
+  return user;
+}
+
+}  // namespace
 
 std::string Token::Get() const {
   const std::scoped_lock lock(shared_->mutex);
@@ -42,30 +71,26 @@ std::string Credentials::MissingFlags() const {
 }
 
 absl::StatusOr<std::string> ReadSecret(const std::string& path, size_t bytes_min) {
-  std::string secret;
-  if (!std::getline(std::ifstream(path), secret)) {
-    return absl::InvalidArgumentError("cannot read a line from " + path);
-  }
-  absl::StripTrailingAsciiWhitespace(&secret);
-  if (secret.size() >= bytes_min) return secret;
-  return absl::InvalidArgumentError(
-      fmt::format("the first line of {} must have at least {} characters", path, bytes_min));
+  const auto lines = ReadTypedFile(path);
+  if (!lines.ok()) return lines.status();
+  const TypedLine& first = lines->front();
+  if (absl::Status visible = CheckVisible(first); !visible.ok()) return visible;
+  if (first.text.size() >= bytes_min) return first.text;
+  return first.Mistake(fmt::format("must have at least {} characters", bytes_min));
 }
 
 absl::StatusOr<Users> ReadUsers(const std::string& path) {
-  std::ifstream file(path);
+  const auto lines = ReadTypedFile(path);
+  if (!lines.ok()) return lines.status();
   Users users;
-  std::string line;
-  for (int number = 1; std::getline(file, line); ++number) {
+  for (const TypedLine& line : *lines) {
     const std::vector<std::string> words =
-        absl::StrSplit(line, absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
+        absl::StrSplit(line.text, absl::ByAnyChar(" \t"), absl::SkipEmpty());
     if (words.empty() || words[0].starts_with('#')) continue;
-    if (words.size() != 3 || (words[1] != "read-only" && words[1] != "read-write")) {
-      return absl::InvalidArgumentError(
-          fmt::format("line {} of {} is not NAME read-only|read-write PASSWORD", number, path));
-    }
-    users.push_back(
-        {words[0], words[1] == "read-only" ? Rights::kRead : Rights::kReadWrite, words[2]});
+    if (absl::Status visible = CheckVisible(line); !visible.ok()) return visible;
+    const absl::StatusOr<User> user = UserIn(line, words);
+    if (!user.ok()) return user.status();
+    users.push_back(*user);
   }
   if (users.empty()) return absl::InvalidArgumentError("cannot read any user from " + path);
   return users;

@@ -50,6 +50,7 @@ struct Credentials {
   Token token;
   // Nothing on a coordinator, which has no port for clients.
   std::optional<Users> users;
+  bool scripts_are_off = false;
   // For every port, and for dialling peers.
   TlsContext tls;
   CredentialFiles files;

@@ -124,7 +124,9 @@ class Inventor {
       std::apply([&](auto&... field) { (Fill(field), ...); }, value.Fields());
     } else if constexpr (codec::Text<T>) {
       value = Take(Byte());
-    } else {
+    } else if constexpr (codec::Optional<T>) {
+      if (Byte() % 2 != 0) Fill(value.emplace());
+    } else if constexpr (!codec::Retired<T>) {
       for (int count = Byte() % 5; count > 0; --count) Fill(value.emplace_back());
     }
   }

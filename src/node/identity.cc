@@ -11,6 +11,10 @@ absl::Status Identity::Check(int ports_used) const {
     return absl::InvalidArgumentError(
         fmt::format("--port {} is too high: {} ports are needed", port, ports_used));
   }
+  if (announced.port + ports_used - 1 > UINT16_MAX) {
+    return absl::InvalidArgumentError(fmt::format(
+        "--announce-port {} is too high: {} ports are needed", announced.port, ports_used));
+  }
   if (host == "0.0.0.0" || host == "::") {
     return absl::InvalidArgumentError(
         "--host is what others connect to; to listen on every interface, use --bind");

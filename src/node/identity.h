@@ -8,6 +8,7 @@
 
 #include "io/net/socket.h"
 #include "node/credentials.h"
+#include "wire/coverage.h"
 
 namespace gimbal {
 
@@ -21,6 +22,8 @@ struct Identity {
   uint16_t port = 0;
   Credentials credentials;
   bool insecure = false;
+  // See ServerInfo::announced.
+  ClientAddress announced;
 
   // Refuses to expose a process that has no credentials, and ports that do not exist.
   absl::Status Check(int ports_used) const;

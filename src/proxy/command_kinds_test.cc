@@ -22,7 +22,7 @@ TEST(CommandKinds, TheLibraryAgreesWithTheCommandTable) {
         continue;
       }
       // What a transaction does is known only from its words.
-      if (command.needs == Rights::kReadWrite || command.carries != Carries::kNothing) {
+      if (command.needs == Rights::kReadWrite || command.carries > Carries::kScript) {
         EXPECT_EQ(kind, CommandKind::kWrite);
       } else {
         EXPECT_EQ(kind,

@@ -75,17 +75,17 @@ void Connection::NoteBacklog() {
   Backlog& backlog = session_->backlog();
   if (HasInputWaiting()) return backlog.NoteInputWaits();
   if (backlog.IsBehind() && stream_.Unconsumed().empty() && HasNoInput(stream_.socket())) {
-    backlog.NoteEmpty(services_.sessions.clock.Now());
+    backlog.NoteEmpty(services_.sessions.FullTime(services_.sessions.clock.Now()));
   }
 }
 
 void Connection::NoteDates(bool reading) {
   InputDates& dates = session_->dates();
   if (!reading || services_.memory.IsExceeded() ||
-      !session_->backlog().NeedsDates(services_.loop.Now())) {
+      !session_->backlog().NeedsDates(services_.sessions.FullTime(services_.loop.Now()))) {
     return dates.NoteHeldBack();
   }
-  const Instant now = services_.sessions.clock.Now();
+  const Instant now = services_.sessions.FullTime(services_.sessions.clock.Now());
   if (services_.sessions.pauses.EarliestArrival(now) < now) return dates.NoteHeldBack();
   if (dates.IsDue(now) && HasNoInput(stream_.socket())) {
     dates.NoteEmpty(now, BytesRead(stream_) + stream_.BytesAhead());
@@ -122,7 +122,8 @@ void Connection::Resume() {
 
 bool Connection::ShouldReadAhead() {
   const Instant now = services_.loop.Now();
-  if (session_->backlog().NeedsDates(now) && stream_.BytesAhead() < kBytesAheadForDates)
+  if (session_->backlog().NeedsDates(services_.sessions.FullTime(now)) &&
+      stream_.BytesAhead() < kBytesAheadForDates)
     return true;
   if (!stream_.Blocked()) return false;
   if (read_ahead_.Allows(stream_, now)) return true;
@@ -137,9 +138,13 @@ void Connection::ReviewReadAhead() {
 bool Connection::FinishTurn(Instant now) {
   if (broken_ || !stream_.Flush() || !MayStay()) return false;
   session_->NoteFlushed();
+  if (input_ended_ || draining_since_) session_->NoteEndOfInput();
   const bool answered = session_->Idle() && stream_.Unsent() == 0;
   const bool takes_no_more = (input_ended_ || draining_since_) && !HasInputWaiting();
-  if (answered && (session_->Finished() || takes_no_more) && !Lingers(now)) return false;
+  if (answered && (session_->Finished() || takes_no_more)) {
+    if (!output_ended_) stream_.EndTls();
+    if (!Lingers(now)) return false;
+  }
 
   woken_ = false;
   if (CanResume()) {

@@ -53,6 +53,8 @@ class Connection final : private Watcher, private Session::Link, private ClientM
   std::string& Output() override { return stream_.Output(); }
   size_t Unsent() const override { return stream_.Unsent(); }
   void Wake() override;
+  std::string PeerAddress() override { return stream_.socket().PeerAddress(); }
+  void Disconnect() override { TurnAway(); }
   void ReleaseSpareMemory() override;
   void Evict() override { TurnAway(); }
 

@@ -31,14 +31,18 @@ Worker::Setup SetupFor(const ProxyOptions& options) {
                .name = identity.name,
                .host = identity.host,
                .port = identity.port,
-               .memory_budget = options.memory_bytes},
+               .memory_budget = options.memory_bytes,
+               .announced = identity.announced,
+               .has_tls = identity.credentials.tls.enabled()},
       .cluster = {.login = options.login,
                   .timeout = options.timeouts.request,
                   .requests_max = options.memory_bytes / options.threads / kBytesPerRequest,
                   .large_apart = true},
       .timeouts = options.timeouts,
       .users = identity.credentials.users.value_or(Users()),
+      .scripts_are_off = identity.credentials.scripts_are_off,
       .workers = options.threads};
+  setup.cluster.zone = options.zone;
   for (const Endpoint& server : options.servers) setup.cluster.seeds.push_back(server.ToString());
   return setup;
 }

@@ -24,6 +24,8 @@ struct ProxyOptions {
   std::vector<Endpoint> servers;
   // With which it logs in to the cluster, for all its clients.
   client::Login login;
+  // See client::Options.
+  std::string zone;
   std::string socket_path;
   uint16_t threads = 1;
   uint64_t memory_bytes = uint64_t{512} << 20;

@@ -2,9 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <cstdint>
+#include <cstdlib>
 #include <string>
 #include <vector>
 
+#include "base/wait_aof.h"
 #include "command/arguments.h"
 #include "command/multi/multi.h"
 
@@ -51,11 +55,54 @@ void WriteValue(const client::Reply& value, Reply& reply) {
   }
 }
 
-// The cluster speaks RESP2. Among the commands on keys, only nil and this one differ in RESP3.
+// For a request that the cluster has accepted.
+Shape ShapeOf(Args request) {
+  const Command& command = *FindCommand(request[0]);
+  if (command.shape == Shape::kPairsIfCounted) {
+    return request.size() > 2 ? Shape::kScoredPairs : Shape::kScoredName;
+  }
+  if (command.shape != Shape::kPairsIfAsked) return command.shape;
+  const size_t required =
+      std::max<size_t>(std::abs(command.arity), command.keys.LastOf(request) + 1);
+  for (const std::string_view option : request.subspan(required)) {
+    if (IsWord(option, "withscores")) return Shape::kScoredPairs;
+    if (IsWord(option, "withvalues")) return Shape::kValuePairs;
+  }
+  return Shape::kSame;
+}
+
+void WriteInShape(Shape shape, const client::Reply& value, Reply& reply) {
+  if (shape == Shape::kScores && value.type == Type::kString) return reply.Double(value.text);
+  if (shape == Shape::kSame || value.type != Type::kArray) return WriteValue(value, reply);
+  const size_t size = value.elements.size();
+  const bool nests = shape == Shape::kScoredPairs || shape == Shape::kValuePairs;
+  if (shape == Shape::kMap) {
+    reply.Map(size / 2);
+  } else if (shape == Shape::kSet) {
+    reply.Set(size);
+  } else {
+    reply.Array(nests ? size / 2 : size);
+  }
+  for (size_t i = 0; i < size; ++i) {
+    const client::Reply& element = value.elements[i];
+    const bool is_second = i % 2 == 1;
+    if (nests && !is_second) reply.Array(2);
+    if (shape == Shape::kKeyAndScoredPairs && is_second) {
+      reply.Array(element.elements.size());
+      for (const client::Reply& pair : element.elements)
+        WriteInShape(Shape::kScoredName, pair, reply);
+      continue;
+    }
+    const bool follows_its_name = shape == Shape::kScoredName || shape == Shape::kScoredPairs;
+    const bool is_score = shape == Shape::kScores || (follows_its_name && is_second);
+    WriteInShape(is_score ? Shape::kScores : Shape::kSame, element, reply);
+  }
+}
+
+// The cluster speaks RESP2.
 void WriteReplyTo(Args request, const client::Reply& value, Reply& reply) {
-  if (value.type != Type::kArray || !IsWord(request[0], "hgetall")) return WriteValue(value, reply);
-  reply.Map(value.elements.size() / 2);
-  for (const client::Reply& element : value.elements) WriteValue(element, reply);
+  const bool may_differ = reply.protocol() == Protocol::kResp3;
+  WriteInShape(may_differ ? ShapeOf(request) : Shape::kSame, value, reply);
 }
 
 void WriteExec(Args args, const client::Reply& value, Reply& reply) {
@@ -112,6 +159,8 @@ void WriteResult(const RelayedRequest& request, const client::Result& result, Re
   const bool is_too_old = is_late && request.too_old_at < request.deadline;
   if (is_late && !is_too_old) return WriteTimeOut(request, result.error, reply);
   if (result.outcome == Outcome::kUncertain || is_too_old) {
+    if (result.error == kRecoveryCameBetween)
+      return reply.Error(fmt::format("UNCERTAIN {}", result.error));
     return reply.Error(
         fmt::format("UNCERTAIN the write may or may not be applied: {}", result.error));
   }

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "base/time.h"
-#include "command/reply.h"
+#include "command/command.h"
 #include "shard/held_args.h"
 
 namespace gimbal::proxy {
@@ -26,9 +26,13 @@ struct RelayedRequest {
     kPlain,
     kMGet,     // An MGET within one slot.
     kElement,  // One key of an MGET that spans slots, as a GET.
-    kWatch,    // Sent as STAMP.
-    kExec,     // Sent as TRANSACT.
+    kPart,     // One slot's keys of any other command that spans slots.
+    kLastPart,
+    kWatch,  // Sent as STAMP.
+    kExec,   // Sent as TRANSACT.
   };
+
+  bool IsPart() const { return form == Form::kPart || form == Form::kLastPart; }
 
   size_t MemoryBytes() const {
     return sizeof(RelayedRequest) + args.MemoryBytes() + reply.capacity() +
@@ -41,16 +45,24 @@ struct RelayedRequest {
   State state = State::kBlocked;
   Form form = Form::kPlain;
   Protocol protocol = Protocol::kResp2;
+  // As in Route.
+  const Command* counted_as = nullptr;
+  uint8_t key_at = 0;
   bool is_read = false;
+  bool may_share_result = false;
   // Also set for reads that are not sent as plain ones: SCAN, DBSIZE, and an EXEC with no write.
   bool has_read_deadline = false;
   bool is_sweep = false;
+  // A scan by a user who may see only some keys.
+  bool hides_keys = false;
   // The session's round in which it was parsed or, once it is, sent.
   uint64_t round = 0;
   Instant arrived;
   Instant deadline;
   // For a write: later, the cluster may have forgotten that an earlier attempt was applied.
   Instant too_old_at = Instant::max();
+  // The same for one with a bare name of the client's, in SessionServices::FullTime().
+  Instant repeat_by = Instant::max();
   // The session's time lost to others when this arrived.
   Duration lost_before{};
   // The session's excused time when `deadline` was set.

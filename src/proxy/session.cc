@@ -1,15 +1,18 @@
 #include "proxy/session.h"
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 #include "base/bytes.h"
+#include "base/once.h"
 #include "client/command_kinds.h"
 #include "command/arguments.h"
+#include "command/confinement.h"
 #include "command/multi/multi.h"
+#include "command/script/scripts.h"
 #include "command/table.h"
 #include "proxy/relay.h"
+#include "proxy/request_kinds.h"
 
 namespace gimbal::proxy {
 namespace {
@@ -41,44 +44,13 @@ constexpr size_t kExpectedBytesMax = 4 * kMiB;
 constexpr Duration kTurnWorkMax = 200us;
 constexpr Duration kWorkPerRequest = 300ns;
 
-bool IsMGet(Args args) { return IsWord(args[0], "mget"); }
-
-bool SpansSlots(Args keys) {
-  const Slot slot = SlotOfKey(keys.front());
-  return std::ranges::any_of(keys, [&](std::string_view key) { return SlotOfKey(key) != slot; });
-}
-
-// The others are left for Commands::Resolve(), which has the errors.
-bool IsLegalMGetOverSlots(Args args, const ClientState& client) {
-  return args.size() > 2 && IsMGet(args) && !client.multi.open && SpansSlots(args.subspan(1)) &&
-         std::ranges::all_of(args, [](std::string_view key) { return key.size() <= kKeyBytesMax; });
-}
-
-// Returns false if the request may touch keys that it does not name.
-bool NamesItsKeys(const Command& command) { return !command.reads_whole_slot; }
-
-void AddKeys(const Command& command, Args args, RelayedRequest& request, KeyOrder& order) {
-  const KeyPositions keys = command.keys;
-  for (size_t i = keys.first; i <= keys.LastOf(args); i += keys.step) order.Add(request, args[i]);
-}
-
-// Whether the client has named the write, and so may have sent it before.
-bool MayBeARepeat(RelayedRequest::Form form, Args args) {
-  if (form != RelayedRequest::Form::kExec) return client::CarriesAName(args);
-  bool is_named = false;
-  ForEachQueued(ExecArguments::Of(args).queued, [&](Args queued) {
-    is_named |= client::HasItsOwnName(queued);
-    return true;
-  });
-  return is_named;
-}
-
 bool KeepsItsDeadline(const RelayedRequest& request, const Timeouts& timeouts) {
   return request.has_read_deadline && timeouts.read;
 }
 
 bool IsSameRead(const RelayedRequest& one, const RelayedRequest& other) {
-  return one.is_read && other.is_read && std::ranges::equal(one.args.args(), other.args.args());
+  return one.may_share_result && other.may_share_result &&
+         std::ranges::equal(one.args.args(), other.args.args());
 }
 
 }  // namespace
@@ -86,9 +58,14 @@ bool IsSameRead(const RelayedRequest& one, const RelayedRequest& other) {
 Session::Session(SessionServices& services, Link& link) : services_(services), link_(&link) {
   client_.id = ++services_.traffic.sessions_opened;
   client_.rights = services_.commands.FirstRights();
+  client_.may_span_slots = true;
+  client_.address = link.PeerAddress();
+  client_.connected_at = services_.clock.Now();
+  services_.commands.clients()[client_.id] = {&client_, [&link] { link.Disconnect(); }};
 }
 
 Session::~Session() {
+  services_.commands.clients().erase(client_.id);
   if (link_ == nullptr) services_.orphaned_bytes -= bytes_;
 }
 
@@ -99,7 +76,7 @@ bool Session::HasRoom() const {
 }
 
 bool Session::Ready() const {
-  return !client_.quit && !last_runs_alone_ && !IsSpreading() && HasRoom();
+  return !client_.quit && !last_runs_alone_ && !IsSpreading() && costly_ == nullptr && HasRoom();
 }
 
 bool Session::CanResendFirst() const {
@@ -115,7 +92,7 @@ size_t Session::Receive(std::string_view input) {
   now_ = services_.clock.Now();
   if (output_stuck_since_) excused_ += now_ - *std::exchange(output_stuck_since_, now_);
   if (!stalled_ && !input.empty()) {
-    const Instant earliest = backlog_.EarliestArrival(services_.pauses, now_);
+    const Instant earliest = backlog_.EarliestArrival(services_.pauses, services_.FullTime(now_));
     input_arrival_ = {now_, std::max(earliest, dates_.sent_after()), excused_};
   }
   if (CanResendFirst()) ResendFirst();
@@ -164,33 +141,36 @@ void Session::ResendFirst() {
 
 Duration Session::Dispatch(Args args) {
   ++services_.traffic.commands;
-  const Args whole = args;
-  // Its first key alone is checked, for the right to read.
-  const bool spreads = IsLegalMGetOverSlots(args, client_);
-  if (spreads) args = args.first(2);
   local_reply_.clear();
   Reply reply(local_reply_, client_.protocol);
   const Route route = services_.commands.Resolve(args, client_, reply);
-  Duration work = std::ssize(whole) * 30ns;
+  route_ = route;
+  Duration work = std::ssize(args) * 30ns;
   if (route.command == nullptr) {
     Answer(local_reply_);
-  } else if (spreads) {
-    BeginSpreading(whole);
-  } else if (route.slot) {
+  } else if (route.must_be_split) {
+    BeginSpreading(*route.command, args);
+  } else if (route.slot && route.command->on_slot != handlers::EvalSha) {
     RelayOnKeys(route, args);
   } else {
-    work += RunLocally(*route.command, args);
+    work += RunLocally(*route.command, args, kTurnWorkMax);
   }
   return work;
 }
 
-Duration Session::RunLocally(const Command& command, Args args) {
+Duration Session::RunLocally(const Command& command, Args args, Duration budget) {
   if (command.name.starts_with("gimbal|") && command.name != "gimbal|map") {
     Answer("-ERR this command is for servers, and this is a proxy\r\n");
     return {};
   }
-  const MeteredRun run = services_.commands.RunOnNode(command, args, client_, local_reply_);
-  if (std::exchange(client_.procedure, nullptr) == nullptr) {
+  const MeteredRun run =
+      services_.commands.RunOnNode(command, args, client_, local_reply_, {.time = budget});
+  if (run.stopped) {
+    costly_ = &command;
+    costly_args_.Assign(args);
+    services_.costly.push_back(this);
+  } else if (std::exchange(client_.procedure, nullptr) == nullptr) {
+    client_.hides_keys = false;
     Answer(local_reply_);
   } else {
     // A command that leaves a procedure has found its arguments good, and needs the data.
@@ -200,12 +180,32 @@ Duration Session::RunLocally(const Command& command, Args args) {
   return run.work;
 }
 
+bool Session::RunCostlyCommand() {
+  now_ = services_.clock.Now();
+  local_reply_.clear();
+  const Command& command = *std::exchange(costly_, nullptr);
+  const Duration waited = now_ - input_arrival_.at - (excused_ - input_arrival_.excused_before);
+  const bool runs = waited < services_.timeouts.request;
+  if (runs) {
+    RunLocally(command, costly_args_.args(), kRequestWorkMax);
+  } else {
+    Reply reply(local_reply_, client_.protocol);
+    ReplyTryAgain(reply, "too many requests are waiting");
+    Answer(local_reply_);
+  }
+  costly_args_.Clear();
+  Settle();
+  link_->Wake();
+  return runs;
+}
+
 void Session::RelayOnKeys(const Route& route, Args args) {
   const Command& command = *route.command;
   if (command.in_multi != InMulti::kExecutes) {
     if (!NamesItsKeys(command)) return RelayAlone(Form::kPlain, args, route.writes);
     RelayedRequest& request =
         Enqueue(IsMGet(args) ? Form::kMGet : Form::kPlain, args, !route.writes);
+    request.may_share_result &= !command.is_random && command.carries == Carries::kNothing;
     AddKeys(command, args, request, order_);
     return Admit(request);
   }
@@ -227,41 +227,25 @@ void Session::RelayAlone(Form form, Args args, bool writes) {
   last_runs_alone_ = true;
   RelayedRequest& request = Enqueue(form, args, /*is_read=*/false);
   if (!writes) NoteThatItOnlyReads(request);
+  request.hides_keys = std::exchange(client_.hides_keys, false);
   const client::CommandKind kind = client::KindOf(args[0]);
-  request.is_sweep = kind == client::CommandKind::kCountKeys || kind == client::CommandKind::kFlush;
+  request.is_sweep = kind == client::CommandKind::kCountKeys ||
+                     kind == client::CommandKind::kFlush || kind == client::CommandKind::kWaitAof;
   Admit(request);
 }
 
 // WATCH is a part of a transaction that writes, and has that one's time. WAIT waits for writes.
 void Session::NoteThatItOnlyReads(RelayedRequest& request) const {
-  request.too_old_at = Instant::max();
-  if (request.form == Form::kWatch || IsWord(request.args.args()[0], "wait")) return;
+  request.too_old_at = request.repeat_by = Instant::max();
+  const std::string_view name = request.args.args()[0];
+  if (request.form == Form::kWatch || IsWord(name, "wait") || IsWord(name, "waitaof")) return;
   request.deadline -= DeadlineFor(request, now_) - now_;
   request.has_read_deadline = true;
   request.deadline += DeadlineFor(request, now_) - now_;
 }
 
-void Session::BeginSpreading(Args mget) {
-  Reply(local_reply_, client_.protocol).Array(mget.size() - 1);
-  Answer(local_reply_);
-  spread_keys_.Assign(mget.subspan(1));
-  spread_arrival_ = input_arrival_;
-  Spread();
-}
-
-void Session::Spread() {
-  while (IsSpreading() && HasRoom()) {
-    const std::array<std::string_view, 2> get{"GET", spread_keys_.args()[next_spread_key_++]};
-    RelayedRequest& request = Enqueue(Form::kElement, get, /*is_read=*/true);
-    order_.Add(request, get[1]);
-    Admit(request);
-  }
-  if (IsSpreading()) return;
-  spread_keys_.Clear();
-  next_spread_key_ = 0;
-}
-
 void Session::Answer(std::string_view reply) {
+  if (!route_.must_be_split) services_.commands.counts().NoteReply(route_.counted_as, reply);
   if (requests_.empty()) {
     link_->Output() += reply;
     return;
@@ -275,18 +259,20 @@ void Session::Answer(std::string_view reply) {
 RelayedRequest& Session::Enqueue(Form form, Args args, bool is_read) {
   RelayedRequest& request = requests_.emplace_back();
   request.form = form;
+  request.counted_as = route_.counted_as;
+  request.key_at = route_.key_at;
   request.protocol = client_.protocol;
-  request.is_read = request.has_read_deadline = is_read;
+  request.is_read = request.may_share_result = request.has_read_deadline = is_read;
   request.round = round_;
-  const Arrival& arrival = form == Form::kElement ? spread_arrival_ : input_arrival_;
+  const Arrival& arrival =
+      form == Form::kElement || request.IsPart() ? spread_arrival_ : input_arrival_;
   request.arrived = arrival.at;
   request.deadline =
       DeadlineFor(request, std::min(now_, arrival.at + excused_ - arrival.excused_before));
   if (!is_read) request.too_old_at = client_.writes_deadline;
   if (!is_read && MayBeARepeat(form, args)) {
     backlog_.NoteRepeat();
-    request.too_old_at =
-        std::min(request.too_old_at, arrival.earliest + client::kTimeoutOfARepeatMax);
+    request.repeat_by = arrival.earliest + once::kTimeoutOfARepeatMax;
   }
   request.lost_before = lost_to_others_;
   request.excused_before = excused_;
@@ -315,6 +301,11 @@ bool Session::MaySend() const {
 }
 
 void Session::Send(RelayedRequest& request) {
+  // The library dates a bare name by the end of its timeout.
+  if (request.repeat_by != Instant::max()) {
+    const Instant repeat_by = now_ + (request.repeat_by - services_.FullTime(now_));
+    request.too_old_at = std::min(request.too_old_at, repeat_by);
+  }
   if (now_ >= request.too_old_at) {
     Finish(request, request.round,
            {.outcome = Outcome::kUncertain, .error = "this attempt is too old to be run"});
@@ -345,7 +336,13 @@ void Session::Send(RelayedRequest& request) {
 bool Session::Submit(RelayedRequest& request) {
   const Duration timeout = std::min(request.deadline, request.too_old_at) - now_;
   const auto done = [this, &request](const auto& result) { OnResult(request, result); };
-  if (!request.is_sweep || client::KindOf(request.args.args()[0]) != client::CommandKind::kFlush) {
+  const auto kind =
+      request.is_sweep ? client::KindOf(request.args.args()[0]) : client::CommandKind{};
+  if (kind == client::CommandKind::kWaitAof) {
+    const auto time_left = [this, began = now_] { return TimeLeftForDisks(began); };
+    return services_.cluster.WaitAof(writes_, request.args.args(), time_left, done);
+  }
+  if (kind != client::CommandKind::kFlush) {
     return SendToCluster(request, timeout, services_.cluster, done);
   }
   // Each part has the timeout, but none may outlast the client's deadline or the proxy.
@@ -355,10 +352,18 @@ bool Session::Submit(RelayedRequest& request) {
   return services_.cluster.Flush(time_left, done);
 }
 
+// WAITAOF has its own timeout, but must outlast neither its client nor the proxy.
+Duration Session::TimeLeftForDisks(Instant began) const {
+  if (link_ == nullptr) return {};
+  const Instant end = client_.input_ended ? began + kDiskWaitAfterHangUp : Instant::max();
+  return std::min(end, services_.answer_by) - services_.clock.Now();
+}
+
 void Session::OnResult(RelayedRequest& request, const client::Result& result) {
   const auto waiting = static_cast<int64_t>(services_.sessions_in_flight);
   services_.sessions_in_flight -= --in_flight_ == 0;
   if (link_ == nullptr) return;
+  writes_.Add(result);
   const size_t reply_bytes = ReplyBytesOf(result);
   expected_reply_bytes_ = std::max(reply_bytes, expected_reply_bytes_ / 2);
   now_ = services_.clock.Now();
@@ -390,15 +395,12 @@ bool Session::HasRoomForReply(const RelayedRequest& request, const client::Resul
 RelayedRequest* Session::Finish(RelayedRequest& request, uint64_t sent_in_round,
                                 const client::Result& result) {
   const bool is_late = result.outcome == Outcome::kTimedOut;
-  const bool is_uncertain = result.outcome == Outcome::kUncertain;
-  Traffic& traffic = services_.traffic;
-  traffic.late += is_late;
-  traffic.uncertain += is_uncertain;
-  (request.is_read ? traffic.reads : traffic.writes).Record(now_ - request.arrived);
-
   if (request.form == Form::kWatch) NoteWatched(request, result, client_.multi);
-  Reply reply(&request == &requests_.front() ? link_->Output() : request.reply, request.protocol);
+  const bool is_next = &request == &requests_.front() && !request.IsPart();
+  Reply reply(is_next ? link_->Output() : request.reply, request.protocol);
   WriteResult(request, result, reply);
+  Count(request, result, reply.Written());
+  if (request.hides_keys) HideForeignKeys(*client_.user, reply);
   client_.multi.exec_failed |= request.form == Form::kExec && reply.Written().starts_with('-');
   request.state = State::kAnswered;
 
@@ -427,7 +429,7 @@ void Session::Settle() {
     }
     bool passed_any = false;
     for (; !requests_.empty() && requests_.front().state == State::kAnswered; passed_any = true) {
-      link_->Output() += requests_.front().reply;
+      PassOn(requests_.front());
       bytes_ -= requests_.front().bytes;
       requests_.pop_front();
     }
@@ -446,6 +448,7 @@ void Session::Recount(RelayedRequest& request) {
 
 void Session::Close() {
   if (std::exchange(link_, nullptr) == nullptr) return;
+  services_.commands.clients().erase(client_.id);
   // What the library holds stays counted, since it has its own copy.
   for (RelayedRequest& request : requests_) {
     if (request.state != State::kSent) bytes_ -= request.bytes;
@@ -454,7 +457,9 @@ void Session::Close() {
   // The callbacks that are still to come do not look at their requests.
   std::deque<RelayedRequest>().swap(requests_);
   unblocked_.clear();
-  spread_keys_.Clear();
+  split_.Clear();
+  if (std::exchange(costly_, nullptr) != nullptr) std::erase(services_.costly, this);
+  costly_args_.Clear();
   order_ = {};
   client_.multi.End();
   ReleaseSpareMemory();
@@ -462,8 +467,9 @@ void Session::Close() {
 
 size_t Session::MemoryBytes() const {
   // The library keeps a copy of each request for its retries.
-  return 2 * bytes_ + spread_keys_.MemoryBytes() + order_.MemoryBytes() + parser_.MemoryBytes() +
-         local_reply_.capacity() + client_.MemoryBytes();
+  return 2 * bytes_ + split_.MemoryBytes() + costly_args_.MemoryBytes() + order_.MemoryBytes() +
+         parser_.MemoryBytes() + local_reply_.capacity() + client_.MemoryBytes() +
+         writes_.MemoryBytes();
 }
 
 void Session::ReleaseSpareMemory() {

@@ -14,6 +14,7 @@
 #include "proxy/key_order.h"
 #include "proxy/pauses.h"
 #include "proxy/relayed_request.h"
+#include "proxy/split_request.h"
 
 namespace gimbal::proxy {
 
@@ -35,6 +36,8 @@ struct Traffic {
   LatencyCounts writes;
 };
 
+class Session;
+
 // What the sessions of one thread share.
 struct SessionServices {
   const Clock& clock;
@@ -49,9 +52,15 @@ struct SessionServices {
   Pauses pauses;
   // Those that have requests in the library.
   size_t sessions_in_flight = 0;
+  // Those that wait for RunCostlyCommand(), in order.
+  std::deque<Session*> costly;
   // Once the proxy is stopping, no deadline is later than this, whatever time was excused. The
   // replies to writes that ran ahead must still get out.
   Instant answer_by = Instant::max();
+
+  // With the time that the proxy's clock has missed, so that a freeze shows as a pause once a
+  // server has been heard. Input is dated on this clock.
+  Instant FullTime(Instant now) const { return now + cluster.time_missed(); }
 };
 
 // One client's conversation with the proxy. Commands without keys are answered here, by the code
@@ -60,11 +69,13 @@ struct SessionServices {
 // - Replies leave in the order of the requests.
 // - Requests on the same key take effect in their order. A request whose keys are not known, such
 //   as SCAN, runs alone: after all earlier requests, and before any later one is read.
-// - An MGET that spans slots becomes one GET for each key. All that is read from the connection
+// - A command that spans slots is split, if it can be. All that is read from the connection
 //   together reaches the library before its next Poll(), and so is one batch.
 // - The requests and the replies that it holds are bounded, whatever the client sends or reads.
 // - It gets a fair share of the cluster: a bounded number of bytes in flight, and in a crowd no
 //   more requests than any other. The library keeps large requests out of the way of small ones.
+// - A command that is answered here and needs more than a turn's work, such as a long script with
+//   no keys, waits in its thread's queue of costly commands.
 // - It must not be destroyed while HasRequestsInFlight().
 class Session {
  public:
@@ -74,6 +85,9 @@ class Session {
     virtual size_t Unsent() const = 0;
     // There is new output, or MemoryBytes() has changed. It may call Close().
     virtual void Wake() = 0;
+    virtual std::string PeerAddress() = 0;
+    // It calls Close().
+    virtual void Disconnect() = 0;
 
    protected:
     ~Link() = default;
@@ -97,13 +111,18 @@ class Session {
   bool Ready() const;
   // Whether Receive() has something to do, even with no input.
   bool CanResume() const;
+  // For the session that has just been taken off that queue. Returns false if the command had
+  // waited too long, and was refused.
+  bool RunCostlyCommand();
 
-  bool Idle() const { return requests_.empty() && !IsSpreading(); }
+  bool Idle() const { return requests_.empty() && !IsSpreading() && costly_ == nullptr; }
   // The connection should be closed once its output has been sent.
   bool Finished() const { return client_.quit && Idle(); }
   bool Authenticated() const { return client_.rights != Rights::kNone; }
   bool HasOpenTransaction() const { return client_.multi.bytes > 0; }
 
+  // The client has closed the connection, or its sending half.
+  void NoteEndOfInput() { client_.input_ended = true; }
   // The connection is over. Requests that have not been sent never will be.
   void Close();
   bool HasRequestsInFlight() const { return in_flight_ > 0; }
@@ -122,17 +141,17 @@ class Session {
   };
 
   bool HasRoom() const;
-  bool IsSpreading() const { return next_spread_key_ < spread_keys_.args().size(); }
+  bool IsSpreading() const { return split_.HasMore(); }
   bool CanResendFirst() const;
 
   // Returns an estimate of the work that it did here.
   Duration Dispatch(Args args);
-  Duration RunLocally(const Command& command, Args args);
+  Duration RunLocally(const Command& command, Args args, Duration budget);
   void RelayOnKeys(const Route& route, Args args);
   void RelayAlone(Form form, Args args, bool writes);
   void ResendFirst();
   void NoteThatItOnlyReads(RelayedRequest& request) const;
-  void BeginSpreading(Args mget);
+  void BeginSpreading(const Command& command, Args args);
   void Spread();
   void Answer(std::string_view reply);
 
@@ -143,19 +162,25 @@ class Session {
   void Send(RelayedRequest& request);
   // Returns false if the library has no room for it.
   bool Submit(RelayedRequest& request);
+  Duration TimeLeftForDisks(Instant began) const;
   void OnResult(RelayedRequest& request, const client::Result& result);
   bool HasRoomForReply(const RelayedRequest& request, const client::Result& result) const;
   // Returns the next request that may have the same result, if there is one.
   RelayedRequest* Finish(RelayedRequest& request, uint64_t sent_in_round,
                          const client::Result& result);
   void Settle();
+  void Count(const RelayedRequest& request, const client::Result& result, std::string_view reply);
+  void PassOn(const RelayedRequest& request);
   void Recount(RelayedRequest& request);
 
   SessionServices& services_;
   // Null once it is closed.
   Link* link_;
   ClientState client_;
+  client::Writes writes_;
   RequestParser parser_;
+  // Of the request that was read last.
+  Route route_;
   std::string local_reply_;
   bool stalled_ = false;
   // Counts the calls to Receive(). The library sends nothing during one.
@@ -186,10 +211,14 @@ class Session {
   // The sum of the requests' `bytes`.
   size_t bytes_ = 0;
 
-  // The keys of an MGET that spans slots, and the first that has not been made a request.
-  HeldArgs spread_keys_;
-  size_t next_spread_key_ = 0;
+  SplitRequest split_;
+  // Of the parts that have left the front of `requests_`, until the last has.
+  PartReplies part_replies_;
   Arrival spread_arrival_;
+
+  // The command that waits in the queue of costly ones, if any.
+  const Command* costly_ = nullptr;
+  HeldArgs costly_args_;
 };
 
 }  // namespace gimbal::proxy

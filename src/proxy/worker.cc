@@ -34,11 +34,12 @@ ClusterMap MapOfOneNode(const ServerInfo& self) {
 Worker::Worker(const Setup& setup, MemoryPool& pool)
     : self_(setup.self),
       map_(MapOfOneNode(self_)),
-      commands_(*this, setup.users),
+      commands_(*this, setup.users, setup.shared),
       memory_(pool, setup.workers),
       cluster_(setup.cluster),
       sessions_{clock_, commands_, cluster_, setup.timeouts, setup.cluster.requests_max},
       services_{loop_, memory_, sessions_} {
+  if (setup.scripts_are_off) commands_.TurnScriptsOff();
   loop_.Watch(cluster_.descriptor(), *this, {.read = true});
 }
 
@@ -66,16 +67,25 @@ void Worker::Turn() {
     spdlog::warn("the cluster does not answer, and --servers leads to another; going on with that");
   }
   if (began >= drain_at_) DrainConnections();
+  RunOneCostlyCommand();
   FinishConnectionsTurns();
   std::erase_if(orphans_, [](const auto& session) { return !session->HasRequestsInFlight(); });
   if (leave_by_) has_left_ = connections_.empty() || loop_.Now() >= *leave_by_;
-  sessions_.pauses.NoteRunning(clock_.Now());
+  sessions_.pauses.NoteRunning(sessions_.FullTime(clock_.Now()));
   const Duration sleep =
       std::min(cluster_.NextTimeout(), leave_by_ ? kDrainInterval : Pauses::kInterval);
   const Instant now = loop_.Now();
   // Input gets as much time as replies took, or large replies would starve it.
-  loop_.Poll(services_.woken.empty() ? now + sleep : Instant{},
+  loop_.Poll(services_.woken.empty() && sessions_.costly.empty() ? now + sleep : Instant{},
              std::max(kInputTimeMin, now - began));
+}
+
+void Worker::RunOneCostlyCommand() {
+  for (bool ran = false; !ran && !sessions_.costly.empty();) {
+    Session* session = sessions_.costly.front();
+    sessions_.costly.pop_front();
+    ran = session->RunCostlyCommand();
+  }
 }
 
 void Worker::FinishConnectionsTurns() {

@@ -20,7 +20,8 @@
 namespace gimbal::proxy {
 
 // One of the proxy's threads: some of the clients' connections, and a client of the cluster.
-// Workers share only the budget of memory. The public calls are for other threads.
+// Workers share only the budget of memory and a SharedNodeState. The public calls are for other
+// threads.
 //
 // To its clients it is a cluster of one node, which owns every slot.
 class Worker final : private NodeView, private Watcher {
@@ -31,7 +32,9 @@ class Worker final : private NodeView, private Watcher {
     client::Options cluster;
     Timeouts timeouts;
     Users users;
+    bool scripts_are_off = false;
     size_t workers = 1;
+    std::shared_ptr<SharedNodeState> shared = std::make_shared<SharedNodeState>();
   };
 
   struct Vitals {
@@ -62,6 +65,7 @@ class Worker final : private NodeView, private Watcher {
 
  private:
   void Turn();
+  void RunOneCostlyCommand();
   void FinishConnectionsTurns();
   void DrainConnections();
   Vitals TakeVitals() const;
@@ -73,11 +77,16 @@ class Worker final : private NodeView, private Watcher {
   const ServerInfo& Server() const override { return self_; }
   const ClusterMap& Map() const override { return map_; }
   NodeFacts Facts() const override;
+  const Clock& clock() const override { return clock_; }
   Instant MonotonicNow() const override { return clock_.Now(); }
+  std::optional<ClusterClock::Time> ClusterTime() const override {
+    if (!cluster_.ready()) return std::nullopt;
+    const WallMs time = cluster_.ClusterTime();
+    return ClusterClock::Time{time, time};
+  }
   std::optional<DigestPart> DigestOf(Slot /*slot*/, uint32_t /*hash_from*/) const override {
     return std::nullopt;
   }
-  void OnScan() override {}
 
   const ServerInfo self_;
   const ClusterMap map_;

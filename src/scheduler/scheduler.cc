@@ -9,10 +9,16 @@ namespace {
 
 // The load is an average over about this long, which is several turns of a busy shard.
 constexpr Duration kLoadMemory = 2ms;
+constexpr Duration kSteadyLoadMemory = 100ms;
+
+// The links' tick grows between these loads. Below them nothing needs the time that it would save.
+// A write waits for two ticks at most. See journal/cheap-writes.md.
+constexpr double kTickingLoadMin = 0.15;
+constexpr double kTickingLoadMax = 0.4;
+constexpr Duration kLinkTickMax = 700us;
 
 // The background's share of a shard that is not idle is one part in this many. A slice in a busy
-// spell delays every request in the rest of the spell, so the share is small; and the flow
-// controller takes it from bulk data when requests suffer.
+// spell delays every request in the rest of the spell, so the share is small.
 constexpr int kShareDivisor = 16;
 // The share is collected only beyond this debt, so that a short busy spell passes undisturbed.
 constexpr Duration kDebtMax = 250us;
@@ -20,6 +26,10 @@ constexpr Duration kDebtMax = 250us;
 constexpr Duration kBackgroundTimeMax = 50us;
 // Every slice is charged at least this, so that tasks take turns even on a clock that stands still.
 constexpr Duration kSliceTimeMin = 5us;
+
+// The least shares of bulk data, so that every move ends, and a repair soon.
+constexpr double kMoveShareMin = 1.0 / 32;
+constexpr double kRepairShareMin = 1.0 / 8;
 
 // A shard polls for this long after a request. From about a thousand requests a second it never
 // sleeps, and one that is only monitored uses no CPU to speak of.
@@ -34,6 +44,8 @@ constexpr uint32_t kLatestIntervals = 0b111111;
 constexpr int kIntervalsToBelieve = 3;
 // Finding out again slows some 20 ms of requests, which must stay well under a hundredth of them.
 constexpr Duration kPollAgainAfter = 10s;
+// Shorter, since a move is ten times as slow meanwhile.
+constexpr Duration kCrowdedFor = 2s;
 
 }  // namespace
 
@@ -56,13 +68,37 @@ void Scheduler::EndForeground(Instant now, bool served) {
   now_ = now;
   if (served) served_at_ = now;
   busy_time_ += took;
-  busy_since_idle_ = input_found_at_ ? busy_since_idle_ + took : Duration{};
   debt_ = std::min(debt_ + took / kShareDivisor, 2 * kDebtMax);
 
   const Duration passed = now - std::exchange(load_estimated_at_, now);
   if (passed <= Duration{}) return;
-  const double weight = std::min(Seconds(passed) / Seconds(kLoadMemory), 1.0);
-  load_ += weight * (Seconds(took) / Seconds(passed) - load_);
+  const auto average = [&](double& load, Duration memory) {
+    const double weight = std::min(Seconds(passed) / Seconds(memory), 1.0);
+    load += weight * (Seconds(took) / Seconds(passed) - load);
+  };
+  average(load_, kLoadMemory);
+  average(steady_load_, kSteadyLoadMemory);
+  bulk_excess_ =
+      std::max(bulk_excess_ - std::chrono::ceil<Duration>(passed * BulkShare()), -kDebtMax);
+}
+
+double Scheduler::BulkShare() const {
+  // Others need some of what a shard leaves of a crowded CPU.
+  const double spare = std::max(1 - load_, 0.0) / (IsCrowded() ? 2 : 1);
+  return std::max(spare * spare, repairing_ ? kRepairShareMin : kMoveShareMin);
+}
+
+Instant Scheduler::NextDeadline() const {
+  const auto waits = [](const Entry& entry) {
+    return entry.task.IsBulk() && entry.task.has_work();
+  };
+  if (bulk_excess_ <= Duration{} || std::ranges::none_of(tasks_, waits)) return Instant::max();
+  return load_estimated_at_ + std::chrono::ceil<Duration>(bulk_excess_ / BulkShare());
+}
+
+bool Scheduler::MayRun(const Task& task) const {
+  return task.has_work() &&
+         (bulk_excess_ <= Duration{} || !task.IsBulk() || (task.is_urgent && task.is_urgent()));
 }
 
 std::optional<Duration> Scheduler::RunBackground() {
@@ -72,15 +108,18 @@ std::optional<Duration> Scheduler::RunBackground() {
   do {
     Entry* entry = NextTask(!has_time);
     if (entry == nullptr) {
-      if (has_time) debt_ = {};
+      if (has_time && bulk_excess_ <= Duration{}) debt_ = {};
       break;
     }
+    const bool is_bulk = entry->task.IsBulk();
     entry->task.run_slice();
     const Instant before = std::exchange(now_, clock_.Now());
     const Duration took = std::max(now_ - before, kSliceTimeMin);
     virtual_time_ = std::max(entry->virtual_time, virtual_time_);
     entry->virtual_time = virtual_time_ + took / entry->task.shares;
     debt_ = std::max(debt_ - took, Duration{});
+    // A longer slice has lost its CPU meanwhile.
+    if (is_bulk) bulk_excess_ = std::min(bulk_excess_ + (now_ - before), kDebtMax);
     charged += took;
     has_time = debt_ > kDebtMax;
   } while (has_time && charged < kBackgroundTimeMax);
@@ -92,14 +131,19 @@ Scheduler::Entry* Scheduler::NextTask(bool only_urgent) {
   Entry* next = nullptr;
   for (Entry& entry : tasks_) {
     const Task& task = entry.task;
-    const bool is_ready = only_urgent ? task.is_urgent && task.is_urgent() : task.has_work();
+    const bool is_ready = only_urgent ? task.is_urgent && task.is_urgent() : MayRun(task);
     if (is_ready && (next == nullptr || entry.virtual_time < next->virtual_time)) next = &entry;
   }
   return next;
 }
 
+Duration Scheduler::LinkTick() const {
+  const double share = (steady_load_ - kTickingLoadMin) / (kTickingLoadMax - kTickingLoadMin);
+  return std::chrono::duration_cast<Duration>(kLinkTickMax * std::clamp(share, 0.0, 1.0));
+}
+
 bool Scheduler::HasWork() const {
-  return std::ranges::any_of(tasks_, [](const Entry& entry) { return entry.task.has_work(); });
+  return std::ranges::any_of(tasks_, [this](const Entry& entry) { return MayRun(entry.task); });
 }
 
 bool Scheduler::IsPolling() const {
@@ -108,7 +152,7 @@ bool Scheduler::IsPolling() const {
 }
 
 bool Scheduler::WantsCpuWait() const {
-  return busy_poll_ == BusyPoll::kAuto && IsPolling() &&
+  return busy_poll_ == BusyPoll::kAuto && now_ < served_at_ + kPollingTime &&
          now_ >= cpu_wait_noted_at_ + kCpuWaitInterval;
 }
 
@@ -118,7 +162,11 @@ void Scheduler::NoteCpuWait(Duration total) {
   waited_in_ = (waited_in_ << 1 | (waited ? 1 : 0)) & kLatestIntervals;
   if (std::popcount(waited_in_) < kIntervalsToBelieve) return;
   waited_in_ = 0;
-  contended_until_ = now_ + kPollAgainAfter;
+  if (IsCpuContended()) {
+    crowded_until_ = now_ + kCrowdedFor;
+  } else {
+    contended_until_ = now_ + kPollAgainAfter;
+  }
 }
 
 }  // namespace gimbal

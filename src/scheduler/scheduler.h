@@ -22,10 +22,12 @@ enum class BusyPoll : uint8_t {
 //
 // A turn has a foreground, in which the shard runs whatever input has arrived and sends the
 // results, and then perhaps a slice of background work. A turn without input is idle. From the
-// lengths of the foregrounds the scheduler keeps one estimate of load, and three rules use it:
+// lengths of the foregrounds the scheduler keeps one estimate of load, and four rules use it:
 //
 // - Background work runs in idle turns, where it delays a request by the rest of one slice at most.
 //   A shard that is never idle still gives it a small share of the time, so that it always ends.
+// - Bulk data gets only a part of the spare time, and the less there is the smaller a part. That is
+//   all that paces a move through a shard. See journal/pace-by-spare-time.md.
 // - A busy shard gathers output that expects more to follow, since a send costs as much as several
 //   requests.
 // - A shard that has requests polls, since waking a thread is most of a short request's time.
@@ -43,6 +45,10 @@ class Scheduler {
     std::function<void()> run_slice;
     // Optional. While it is true the task gets a slice in every turn, idle or not.
     std::function<bool()> is_urgent;
+    // Optional. While it is true and the task is not urgent, it runs only within BulkShare().
+    std::function<bool()> is_bulk;
+
+    bool IsBulk() const { return is_bulk && is_bulk(); }
   };
 
   Scheduler(const Clock& clock, BusyPoll busy_poll);
@@ -60,11 +66,21 @@ class Scheduler {
   // Whether this turn should keep back output that expects more to follow. The caller bounds how
   // long it keeps any one message.
   bool GathersOutput() const { return input_found_at_.has_value() && load_ > kGatheringLoad; }
+  // How long a link should gather the entries that are in no hurry, even through idle turns. It is
+  // zero at a light load, and grows with the load.
+  Duration LinkTick() const;
 
   // Whether the next turn should begin at once, rather than wait for input or a deadline.
   bool StaysAwake() const { return IsPolling() || HasWork(); }
   bool HasWork() const;
   bool IsPolling() const;
+  // When bulk work that has used its share up may go on.
+  Instant NextDeadline() const;
+
+  // The share of the thread's time that bulk tasks may take together. It never reaches 0, and stays
+  // higher while they repair a tablet that lacks a copy.
+  double BulkShare() const;
+  void SetRepairing(bool repairing) { repairing_ = repairing; }
 
   // When this is true, the caller should pass NoteCpuWait() the total time that the thread has ever
   // spent ready to run but waiting for a CPU.
@@ -72,13 +88,13 @@ class Scheduler {
   void NoteCpuWait(Duration total);
   // Polling has stopped for a while, because it was taking a CPU that others needed.
   bool IsCpuContended() const { return now_ < contended_until_; }
+  // The thread has lately waited for its CPU even though it did not poll, so no core is spare.
+  bool IsCrowded() const { return now_ < crowded_until_; }
 
   // The share of the last few milliseconds that went on foregrounds, from 0 to 1.
   double load() const { return load_; }
   // The sum of all foregrounds, whose growth gives the load over any longer period.
   Duration busy_time() const { return busy_time_; }
-  // It has had no idle turn for many times the length of a turn.
-  bool IsNeverIdle() const { return busy_since_idle_ >= kNeverIdleAfter; }
 
  private:
   struct Entry {
@@ -90,8 +106,8 @@ class Scheduler {
   // Above this load, turns lengthen steeply with whatever is added to them. Below it, gathering
   // only delays writes. See journal/gathering-entries.md.
   static constexpr double kGatheringLoad = 2.0 / 3;
-  static constexpr Duration kNeverIdleAfter = 20ms;
 
+  bool MayRun(const Task& task) const;
   Entry* NextTask(bool only_urgent);
 
   const Clock& clock_;
@@ -101,18 +117,22 @@ class Scheduler {
   Instant now_;
   std::optional<Instant> input_found_at_;
   double load_ = 0;
+  double steady_load_ = 0;
   Instant load_estimated_at_;
   Duration busy_time_{};
-  Duration busy_since_idle_{};
 
   std::vector<Entry> tasks_;
   // That of the task that ran last. A task that had no work for a while starts again from here.
   Duration virtual_time_{};
   // What busy turns owe to the background.
   Duration debt_{};
+  // What bulk slices have taken beyond their share. They wait while it is positive.
+  Duration bulk_excess_{};
+  bool repairing_ = false;
 
   Instant served_at_ = Instant::min();
   Instant contended_until_ = Instant::min();
+  Instant crowded_until_ = Instant::min();
   Instant cpu_wait_noted_at_;
   Duration cpu_wait_{};
   // A bit for each of the latest intervals, set if the thread waited for a CPU during it.

@@ -21,7 +21,7 @@ class Thread : public Clock {
     Duration time{};
   };
 
-  Work& AddTask(int shares, Duration slice) {
+  Work& AddTask(int shares, Duration slice, bool is_bulk = false) {
     Work& work = tasks_.emplace_back();
     scheduler.Add({.shares = shares,
                    .has_work = [&work] { return work.pending; },
@@ -30,7 +30,8 @@ class Thread : public Clock {
                          work.time += slice;
                          now_ += slice;
                        },
-                   .is_urgent = [&work] { return work.urgent; }});
+                   .is_urgent = [&work] { return work.urgent; },
+                   .is_bulk = [is_bulk] { return is_bulk; }});
     return work;
   }
 
@@ -83,10 +84,58 @@ TEST(Scheduler, AShardThatIsNeverIdleStillGivesTheBackgroundAShare) {
   Thread thread;
   const auto& work = thread.AddTask(1, 20us);
   for (int i = 0; i < 10'000; ++i) thread.BusyTurn(100us);
-  EXPECT_TRUE(thread.scheduler.IsNeverIdle());
   EXPECT_NEAR(Seconds(work.time), 1.0 / 16, 0.005);
+}
+
+// Of a second in which requests take that many microseconds of every hundred.
+double BulkTimeAt(int percent_busy, bool repairing = false) {
+  Thread thread;
+  const auto& bulk = thread.AddTask(1, 10us, /*is_bulk=*/true);
+  thread.scheduler.SetRepairing(repairing);
+  for (const Instant end = thread.Now() + 1s; thread.Now() < end;) {
+    const Instant next = thread.Now() + 100us;
+    if (percent_busy > 0) thread.BusyTurn(1us * percent_busy);
+    while (thread.Now() < next) thread.IdleTurn(100ns);
+  }
+  return Seconds(bulk.time);
+}
+
+TEST(Scheduler, BulkDataGetsLessOfTheSpareTimeAsThatShrinks) {
+  EXPECT_GT(BulkTimeAt(0), 0.95);
+  EXPECT_NEAR(BulkTimeAt(30), 0.49, 0.04);
+  EXPECT_NEAR(BulkTimeAt(60), 0.16, 0.04);
+  EXPECT_NEAR(BulkTimeAt(90), 1.0 / 32, 0.002);
+}
+
+TEST(Scheduler, BulkDataNeverStopsAndARepairGetsMore) {
+  EXPECT_NEAR(BulkTimeAt(100), 1.0 / 32, 0.004);
+  EXPECT_GT(BulkTimeAt(100, /*repairing=*/true), 1.0 / 18);
+  EXPECT_GT(BulkTimeAt(85, /*repairing=*/true), 1.0 / 9);
+}
+
+TEST(Scheduler, AShardIsCrowdedOnlyWhileItWaitsForItsCpuWithoutPolling) {
+  Thread thread;
+  thread.Serve(20ms, 20);
+  EXPECT_TRUE(thread.scheduler.IsCpuContended());
+  thread.Serve(100ms, 0);
+  EXPECT_FALSE(thread.scheduler.IsCrowded());
+  const double share = thread.scheduler.BulkShare();
+  thread.Serve(20ms, 20);
+  EXPECT_TRUE(thread.scheduler.IsCrowded());
+  EXPECT_LT(thread.scheduler.BulkShare(), share / 3);
+  thread.Serve(3s, 0);
+  EXPECT_FALSE(thread.scheduler.IsCrowded());
+}
+
+TEST(Scheduler, AShardSleepsUntilBulkWorkMayGoOn) {
+  Thread thread(BusyPoll::kOff);
+  const auto& bulk = thread.AddTask(1, 400us, /*is_bulk=*/true);
+  thread.BusyTurn(2ms);
   thread.IdleTurn();
-  EXPECT_FALSE(thread.scheduler.IsNeverIdle());
+  EXPECT_EQ(bulk.time, 400us);
+  EXPECT_FALSE(thread.scheduler.StaysAwake());
+  thread.IdleTurn(thread.scheduler.NextDeadline() - thread.Now());
+  EXPECT_EQ(bulk.time, 800us);
 }
 
 TEST(Scheduler, UrgentWorkRunsInEveryTurnAndBringsNoOtherWorkWithIt) {
@@ -117,6 +166,24 @@ TEST(Scheduler, ATaskSavesUpNoTimeWhileItHasNoWork) {
   steady.time = {};
   for (int i = 0; i < 10; ++i) thread.IdleTurn();
   EXPECT_GE(steady.time, 80us);
+}
+
+TEST(Scheduler, TheLinksTickGrowsWithALastingLoad) {
+  Thread thread;
+  const auto tick_at = [&](Duration busy, int turns) {
+    for (int i = 0; i < turns; ++i) {
+      thread.IdleTurn(100us - busy);
+      thread.BusyTurn(busy);
+    }
+    return thread.scheduler.LinkTick();
+  };
+  EXPECT_EQ(tick_at(90us, 50), 0us) << "a burst of 5 ms";
+  EXPECT_EQ(tick_at(10us, 5000), 0us);
+  const Duration moderate = tick_at(28us, 5000);
+  const Duration longest = tick_at(95us, 5000);
+  EXPECT_GT(moderate, 0us);
+  EXPECT_GT(longest, moderate);
+  EXPECT_LT(2 * longest, 2ms);
 }
 
 TEST(Scheduler, GathersOutputOnlyUnderHighLoad) {

@@ -14,8 +14,8 @@ namespace {
 
 constexpr Instant kStart{1h};
 
-struct Client final : ClientMemory::Holder {
-  Client(ClientMemory& memory, size_t bytes, Instant since) : account(memory, *this) {
+struct FakeClient final : ClientMemory::Holder {
+  FakeClient(ClientMemory& memory, size_t bytes, Instant since) : account(memory, *this) {
     account.SetBuffered(bytes);
     account.NoteTurn(true, 0, since);
   }
@@ -41,30 +41,30 @@ class ClientMemoryTest : public testing::Test {
   MemoryPool pool_{96 * kMiB, MemoryPool::Backing::kHeap};
   ClientMemory memory_{pool_, 2};
   ClientMemory other_shard_{pool_, 2};
-  std::deque<Client> crowd_;
+  std::deque<FakeClient> crowd_;
 };
 
 TEST_F(ClientMemoryTest, ACrowdOfSmallHoardersGoesBeforeALargeRequest) {
   CrowdUntilExceeded(memory_, 10 * kKiB, kStart);
-  const Client innocent(memory_, kMiB, kStart + 1s);
+  const FakeClient innocent(memory_, kMiB, kStart + 1s);
   EXPECT_GT(memory_.Reclaim(kStart + 1s), 0);
   EXPECT_FALSE(memory_.IsExceeded());
   EXPECT_FALSE(innocent.evicted);
 }
 
 TEST_F(ClientMemoryTest, ThoseWhoTrickleGoBeforeOneWhoGetsOn) {
-  Client innocent(memory_, kMiB, kStart);
+  FakeClient innocent(memory_, kMiB, kStart);
   CrowdUntilExceeded(memory_, 100 * kKiB, kStart);
   innocent.account.NoteTurn(true, kMiB, kStart + 1s);
-  for (Client& client : crowd_) client.account.NoteTurn(true, 100, kStart + 1s);
+  for (FakeClient& client : crowd_) client.account.NoteTurn(true, 100, kStart + 1s);
   EXPECT_GT(memory_.Reclaim(kStart + 1s), 0);
   EXPECT_FALSE(innocent.evicted);
 }
 
 TEST_F(ClientMemoryTest, TheTimeThatTheServerKeepsAClientWaitingIsNotItsStall) {
-  Client queued(memory_, kMiB, kStart);
-  Client just_served(memory_, kMiB, kStart);
-  for (Client* client : {&queued, &just_served}) client->account.NoteKeptWaiting(kStart);
+  FakeClient queued(memory_, kMiB, kStart);
+  FakeClient just_served(memory_, kMiB, kStart);
+  for (FakeClient* client : {&queued, &just_served}) client->account.NoteKeptWaiting(kStart);
   CrowdUntilExceeded(memory_, kMiB, kStart + 400ms);
   just_served.account.NoteTurn(true, 0, kStart + 500ms);
   EXPECT_GT(memory_.Reclaim(kStart + 500ms), 0);
@@ -73,8 +73,8 @@ TEST_F(ClientMemoryTest, TheTimeThatTheServerKeepsAClientWaitingIsNotItsStall) {
 }
 
 TEST_F(ClientMemoryTest, TheTimeThatInputWaitsInItsSocketIsNoStallButATrickleStillIs) {
-  Client unread(memory_, kMiB, kStart);
-  Client trickler(memory_, kMiB, kStart);
+  FakeClient unread(memory_, kMiB, kStart);
+  FakeClient trickler(memory_, kMiB, kStart);
   trickler.account.NoteTurn(true, 100, kStart + 500ms);
   unread.has_input = trickler.has_input = true;
   CrowdUntilExceeded(memory_, kMiB, kStart + 500ms);
@@ -84,7 +84,7 @@ TEST_F(ClientMemoryTest, TheTimeThatInputWaitsInItsSocketIsNoStallButATrickleSti
 }
 
 TEST_F(ClientMemoryTest, ACrowdOfNewcomersGoesBeforeALargerRequestThatHasWaitedAsLong) {
-  Client innocent(memory_, 4 * kMiB, kStart);
+  FakeClient innocent(memory_, 4 * kMiB, kStart);
   innocent.account.NoteTurn(true, kMiB, kStart + 5s);
   CrowdUntilExceeded(memory_, kMiB, kStart + 5s);
   EXPECT_GT(memory_.Reclaim(kStart + 5s + 50ms), 0);
@@ -92,14 +92,14 @@ TEST_F(ClientMemoryTest, ACrowdOfNewcomersGoesBeforeALargerRequestThatHasWaitedA
 }
 
 TEST_F(ClientMemoryTest, FreshHoardersGoBeforeASlowClientThatHoldsLittle) {
-  const Client innocent(memory_, 8 * kKiB, kStart);
+  const FakeClient innocent(memory_, 8 * kKiB, kStart);
   CrowdUntilExceeded(memory_, 100 * kKiB, kStart + 1h);
   EXPECT_GT(memory_.Reclaim(kStart + 1h), 0);
   EXPECT_FALSE(innocent.evicted);
 }
 
 TEST_F(ClientMemoryTest, StrangersGoBeforeAUserWhoHasPaused) {
-  Client user(memory_, 300 * kKiB, kStart);
+  FakeClient user(memory_, 300 * kKiB, kStart);
   ASSERT_TRUE(user.account.Admit(kKiB));
   CrowdUntilExceeded(memory_, 256 * kKiB, kStart + 1s);
   EXPECT_GT(memory_.Reclaim(kStart + 1s), 0);
@@ -110,30 +110,30 @@ TEST_F(ClientMemoryTest, HoardersGoBeforeOneWhoIsJustConnecting) {
   while (!memory_.IsExceeded()) {
     ASSERT_TRUE(crowd_.emplace_back(memory_, 300 * kKiB, kStart).account.Admit(kKiB));
   }
-  const Client newcomer(memory_, 256 * kKiB, kStart + 1s);
+  const FakeClient newcomer(memory_, 256 * kKiB, kStart + 1s);
   EXPECT_GT(memory_.Reclaim(kStart + 1s), 0);
   EXPECT_FALSE(newcomer.evicted);
 }
 
 TEST_F(ClientMemoryTest, SpareCapacityGoesBeforeAnyConnection) {
   CrowdUntilExceeded(memory_, 10 * kKiB, kStart);
-  for (Client& client : crowd_) client.spare_bytes = 8 * kKiB;
+  for (FakeClient& client : crowd_) client.spare_bytes = 8 * kKiB;
   EXPECT_EQ(memory_.Reclaim(kStart), 0);
   EXPECT_FALSE(memory_.IsExceeded());
 }
 
 TEST_F(ClientMemoryTest, AShardGivesBackWhatItTookBeyondItsShare) {
-  const Client hoarder(memory_, pool_.ClientLimit() / 8 * 7, kStart);
+  const FakeClient hoarder(memory_, pool_.ClientLimit() / 8 * 7, kStart);
   EXPECT_EQ(memory_.Reclaim(kStart), 0);
-  const Client innocent(other_shard_, pool_.ClientLimit() / 4, kStart);
+  const FakeClient innocent(other_shard_, pool_.ClientLimit() / 4, kStart);
   EXPECT_EQ(other_shard_.Reclaim(kStart), 0);
   EXPECT_EQ(memory_.Reclaim(kStart), 1);
 }
 
 TEST_F(ClientMemoryTest, IdleConnectionsLeaveRoomForRequestsAsTheStoreFills) {
   while (crowd_.emplace_back(memory_, 0, kStart).account.Admit(20 * kKiB)) continue;
-  const Client request(memory_, pool_.AssuredClientBytes() / 8, kStart);
-  const Client elsewhere(other_shard_, pool_.AssuredClientBytes() / 2, kStart);
+  const FakeClient request(memory_, pool_.AssuredClientBytes() / 8, kStart);
+  const FakeClient elsewhere(other_shard_, pool_.AssuredClientBytes() / 2, kStart);
   other_shard_.Reclaim(kStart);
   EXPECT_EQ(memory_.Reclaim(kStart), 0);
 

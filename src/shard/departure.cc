@@ -12,7 +12,11 @@ constexpr Duration kFirstAnswerTimeout = 2s;
 // Once a handover has begun, it is worth waiting for etcd to recover too. This still leaves time to
 // close the disk within the 30 s that Kubernetes allows.
 constexpr Duration kAnswerTimeout = 15s;
-// The server redirects its clients for this long, which costs them less than a broken connection.
+// A redirection costs a client less than a broken connection. Libraries close their connections to
+// a node that has left their map, so the server stays while any is open, for up to this long after
+// it last had a slot to serve.
+constexpr Duration kRedirectingMax = 5s;
+// For the clients that are about to connect.
 constexpr Duration kLinger = 300ms;
 // A review looks at every tablet, and a departure can last for minutes.
 constexpr Duration kReviewInterval = 20ms;
@@ -24,10 +28,10 @@ void Departure::OnCoordinatorHeard(Instant now) {
   heard_at_ = now;
 }
 
-void Departure::Advance(Instant now) {
+void Departure::Advance(Instant now, bool has_clients) {
   if (MayExit() || (now < next_review_ && (!MayStop() || stage_ == Stage::kCannotSave))) return;
   next_review_ = now + kReviewInterval;
-  stage_ = stage_ < Stage::kSaving ? FindServingStage(now) : FindStoppedStage();
+  stage_ = stage_ < Stage::kSaving ? FindServingStage(now, has_clients) : FindStoppedStage();
 }
 
 Departure::Stage Departure::FindStoppedStage() const {
@@ -40,8 +44,14 @@ Departure::Stage Departure::FindStoppedStage() const {
   return stays ? Stage::kCannotSave : Stage::kMayExit;
 }
 
-Departure::Stage Departure::FindServingStage(Instant now) {
-  if (!IsNeeded()) return now - needed_at_ >= kLinger ? Stage::kHandedOver : Stage::kHandingOver;
+Departure::Stage Departure::FindServingStage(Instant now, bool has_clients) {
+  if (!IsNeeded()) {
+    if (now - needed_at_ < kLinger) return Stage::kHandingOver;
+    const bool redirects = has_clients && now - member_at_ < kRedirectingMax &&
+                           !Planted("departure.leaves_its_clients");
+    return redirects ? Stage::kRedirecting : Stage::kHandedOver;
+  }
+  if (IsAMember()) member_at_ = now;
   needed_at_ = now;
 
   const bool saves =
@@ -53,14 +63,18 @@ Departure::Stage Departure::FindServingStage(Instant now) {
   return Stage::kHandingOver;
 }
 
+bool Departure::IsAMember() const {
+  return std::ranges::any_of(map_.tablets(), [this](const Tablet& tablet) {
+    return std::ranges::count(tablet.members, self_, &NodeId::server) > 0;
+  });
+}
+
 bool Departure::IsNeeded() const {
-  const auto has_self = [this](const Nodes& nodes) {
-    return std::ranges::count(nodes, self_, &NodeId::server) > 0;
+  const auto is_donor = [&](const Tablet& tablet) {
+    return std::ranges::count(tablet.donors, self_, &NodeId::server) > 0;
   };
-  const auto is_member = [&](const Tablet& tablet) { return has_self(tablet.members); };
-  const auto is_donor = [&](const Tablet& tablet) { return has_self(tablet.donors); };
   if (Planted("departure.exits_when_down") && !map_.IsLive(self_)) return false;
-  if (std::ranges::any_of(map_.tablets(), is_member)) return true;
+  if (IsAMember()) return true;
   if (Planted("departure.donor_exits_early")) return false;
   return std::ranges::any_of(map_.tablets(), is_donor) || HoldsACopy();
 }
@@ -94,6 +108,8 @@ std::string_view Describe(Departure::Stage stage) {
     case Departure::Stage::kLacksCoordinator:
       return "it stays, because no coordinator answers and no disk would keep its copies; a second "
              "signal stops it at once";
+    case Departure::Stage::kRedirecting:
+      return "it redirects the clients that are still connected, for up to 5 s";
     case Departure::Stage::kHandedOver:
       return "its tablets are handed over";
     case Departure::Stage::kSavesForLackOfServers:

@@ -24,6 +24,7 @@ class Departure {
     kHandingOver,
     kLacksServers,
     kLacksCoordinator,
+    kRedirecting,
     // It may stop serving.
     kHandedOver,
     kSavesForLackOfServers,
@@ -37,7 +38,13 @@ class Departure {
   // `disk` is null on a server without one.
   Departure(ServerId self, const ClusterMap& map, const SlotTable& slots, const ShardDisk* disk,
             Instant now)
-      : self_(self), map_(map), slots_(slots), disk_(disk), heard_at_(now), needed_at_(now) {}
+      : self_(self),
+        map_(map),
+        slots_(slots),
+        disk_(disk),
+        heard_at_(now),
+        member_at_(now),
+        needed_at_(now) {}
 
   // The active coordinator answers each report of a server that is leaving.
   void OnCoordinatorHeard(Instant now);
@@ -45,7 +52,7 @@ class Departure {
   void OnStopped() { stage_ = std::max(stage_, Stage::kSaving); }
   // The operator would rather lose what the disk cannot save than have the server stay.
   void OnForced() { forced_ = true; }
-  void Advance(Instant now);
+  void Advance(Instant now, bool has_clients);
 
   // It can change back, if the server is given a tablet again before it has stopped.
   bool MayStop() const { return stage_ >= Stage::kHandedOver; }
@@ -53,8 +60,9 @@ class Departure {
   Stage stage() const { return stage_; }
 
  private:
-  Stage FindServingStage(Instant now);
+  Stage FindServingStage(Instant now, bool has_clients);
   Stage FindStoppedStage() const;
+  bool IsAMember() const;
   bool IsNeeded() const;
   bool HoldsACopy() const;
   bool LacksServers() const;
@@ -67,6 +75,7 @@ class Departure {
   bool answered_ = false;
   bool forced_ = false;
   Instant heard_at_;
+  Instant member_at_;
   Instant needed_at_;
   Instant next_review_;
 };

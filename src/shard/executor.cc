@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/marks.h"
-#include "command/arguments.h"
+#include "command/table.h"
 
 namespace gimbal {
 namespace {
@@ -47,20 +47,13 @@ bool HasLostItsLog(const ClusterMap& map, const Tablet& tablet, Slot slot) {
     return std::ranges::none_of(nodes, [&](NodeId node) { return map.IsLive(node.server); });
   };
   return all_down(tablet.members) || std::ranges::any_of(tablet.history, [&](const Membership& m) {
-           return m.slots.Contains(slot) && all_down(m.members) && !tablet.HasGivenUp(m);
+           return m.slots.Contains(slot) && all_down(m.members);
          });
 }
 
 // A process that had this server's address is dead, though the map may not say so yet.
 bool IsPredecessor(const ServerInfo& other, const ServerInfo& self) {
-  return other.id != self.id && other.host == self.host && other.port == self.port;
-}
-
-WorkBudget Small(WorkBudget budget) {
-  constexpr size_t kSmallReplyBytesMax = size_t{64} * 1024;
-  budget.reply_bytes = std::min(budget.reply_bytes, kSmallReplyBytesMax);
-  budget.small_only = true;
-  return budget;
+  return other.id != self.id && other.AddressForClients() == self.AddressForClients();
 }
 
 }  // namespace
@@ -86,17 +79,11 @@ Executor::Result Executor::Run(const Call& call, Args args, const Attempt& attem
   return result;
 }
 
-Executor::Result Executor::TryRead(const Call& call, Args args, WorkBudget budget,
-                                   std::string& out) {
-  work_ = {};
-  const SlotState& state = tablets_.slots()[*call.route.slot];
-  if (!Serves(state.replica, call) || !state.copy->IsComplete() || call.route.spans_slots) {
-    return Hold(*call.route.slot);
-  }
-  const size_t begin = out.size();
-  const Result result = RunAtMember(call, args, {.budget = budget, .may_wait = false}, out);
-  if (!result.IsAnswered()) out.resize(begin);
-  return result;
+void Executor::Hurry(Slot slot) {
+  Replica* replica = tablets_.slots()[slot].replica;
+  if (replica == nullptr || replica->log().empty()) return;
+  replica->Hurry();
+  tablets_.replicas().Touch(*replica);
 }
 
 bool Executor::Execute(const Call& call, Args args, View view, const WorkBudget& budget,
@@ -109,15 +96,15 @@ bool Executor::Execute(const Call& call, Args args, View view, const WorkBudget&
     // The owner has said that this server's clock is ahead of its own, which is the one that
     // counts.
     const std::optional<WallMs> time = expiry_waits_.TimeAt(state.replica->members().front());
-    if (time) transaction_.SetNow(std::min(*time, transaction_.Now()));
-    // These two read many keys, and show no time. A later write would seem to live too long.
-    if (call.reads_as_of != 0 && !args.empty() &&
-        (IsWord(args[0], "mget") || IsWord(args[0], "exists"))) {
-      transaction_.SetNow(std::min(call.reads_as_of, transaction_.Now()));
+    if (time) transaction_.LimitNow(*time);
+    // These read many keys, and show no time. A later write would seem to live too long.
+    if (call.reads_as_of != 0 && call.route.command != nullptr &&
+        call.route.command->split != Split::kNever) {
+      transaction_.LimitNow(call.reads_as_of);
     }
   }
-  const MeteredRun run = Commands::RunOnSlot(call.route, args, transaction_, reply,
-                                             call.small_only ? Small(budget) : budget);
+  const MeteredRun run =
+      Commands::RunOnSlot(call.route, args, transaction_, reply, call.Limit(budget));
   work_ += run.work;
   return !run.stopped;
 }
@@ -129,6 +116,7 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
   Replica& replica = *state.replica;
   const size_t begin = out.size();
   Reply reply(out, call.protocol);
+  state.Publish();
   if (!state.copy->IsComplete()) {
     const Fill& fill = *tablets_.fills().Find(replica.ref());
     if (fill.IsLost(slot)) return ReplyLost(slot, fill.lost_at, reply);
@@ -139,6 +127,7 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
     reply.Error("UNCERTAIN this attempt came after its deadline, and was not run");
     return {};
   }
+  if (call.route.writes) KeepUpWithDeadPages(slot, attempt);
   if (call.route.writes && call.route.procedure == nullptr &&
       WouldWaitForRoom(static_cast<Owner&>(replica), attempt)) {
     return HoldForRoom(slot);
@@ -148,7 +137,8 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
                                     ? replica.HasStarted() || state.copy->sole_owner ||
                                           Planted("read.skips_inherited_entries")
                                     : Planted("read.backup_skips_pending_entries");
-  const bool latest = call.route.writes || attempt.follows_pending || !may_skip_pending;
+  // A read must not see an older state than its connection's earlier requests did.
+  const bool latest = call.route.writes || call.follows || !may_skip_pending;
   if (!Execute(call, args, latest ? View::kLatest : View::kCommitted, attempt.budget, out))
     return {.costly = true};
   if (!latest && transaction_.wrote()) {
@@ -166,11 +156,11 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
   if (!transaction_.missed().empty()) {
     out.resize(begin);
     ++replica.traffic().misses;
-    return PullMissedKeys(call.route, attempt, reply);
+    return PullMissedKeys(call, attempt, reply);
   }
   // A sweep makes one shard after another look hot, and the balancer must not chase it.
-  if (call.route.procedure == nullptr) Count(call, state);
-  if (!transaction_.wrote()) return FinishRead(replica, slot, attempt.may_wait);
+  if (call.route.procedure == nullptr) Count(call, args, state);
+  if (!transaction_.wrote()) return FinishRead(replica, call.route, attempt.may_wait);
 
   if (!replica.IsOwner()) {
     out.resize(begin);
@@ -179,24 +169,51 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
       return {.wait = *wait, .read_as_of = transaction_.Now()};
     }
     Mark("read.sent_to_owner_to_expire");
-    return RedirectTo(replica.members().front(), slot, reply);
+    return RedirectTo(replica.members().front(), call, reply);
   }
-  auto& owner = static_cast<Owner&>(replica);
+  const Result result = FinishWrite(static_cast<Owner&>(replica), call.route, attempt, reply);
+  if (attempt.may_wait && (!call.can_wait || !result.ordered)) Hurry(slot);
+  return result;
+}
+
+void Executor::KeepUpWithDeadPages(Slot slot, const Attempt& attempt) {
+  if (tablets_.slots()[slot].copy->records->review_list().IsEmpty()) [[likely]] {
+    return;
+  }
+  if (attempt.budget.time == kRequestWorkMax) expirer_.CatchUp(slot);
+  expirer_.Hurry(slot);
+}
+
+Executor::Result Executor::FinishWrite(Owner& owner, const Route& route, const Attempt& attempt,
+                                       Reply& reply) {
+  const Slot slot = *route.slot;
+  if (!map_follower_.lease().IsHeld(context_.clock.Now()) && !Planted("write.needs_no_lease")) {
+    return Hold(slot);
+  }
   const Admission::Verdict verdict = Admit(owner, attempt);
   if (verdict == Admission::Verdict::kNow) return Order(owner, slot);
   if (verdict == Admission::Verdict::kLater) return HoldForRoom(slot);
   // OOM also says that no earlier attempt was applied, which a replaced owner cannot know.
-  if (!owner.promises().HoldsAll(context_.clock.Now()) && !Planted("refusal.needs_no_promise")) {
+  if (!HoldsPromises(owner, route, attempt.may_wait) && !Planted("refusal.needs_no_promise")) {
     return Hold(slot);
   }
-  out.resize(begin);
-  reply.Error("OOM command not allowed: a server that holds this key is at its memory limit");
+  reply.Discard();
+  reply.Error(owner.IsThirdMachineFull()
+                  ? "OOM command not allowed: no third machine has room for a copy of this key"
+                  : "OOM command not allowed: a server that holds this key is at its memory limit");
   return {};
 }
 
-void Executor::Count(const Call& call, SlotState& state) const {
+void Executor::Count(const Call& call, Args args, SlotState& state) {
+  if (!call.route.writes) {
+    key_counts_.hits += transaction_.hits();
+    key_counts_.misses += transaction_.misses();
+  }
+  if (sampler_.TakesThisRequest() && call.route.key_at != 0) {
+    hot_keys_.Add(args[call.route.key_at], context_.clock.Now());
+  }
   TabletTraffic& traffic = state.replica->traffic();
-  ++(transaction_.wrote() ? state.writes : state.reads);
+  transaction_.wrote() ? ++state.writes : ++state.shared.reads;
   ++(transaction_.wrote() ? traffic.writes : traffic.reads);
   traffic.skipping += call.skips_filling;
   traffic.exposed += transaction_.looked_up() && !call.skips_filling;
@@ -208,14 +225,17 @@ Admission::Verdict Executor::Admit(Owner& owner, const Attempt& attempt) {
   return owner.Admit(transaction_.MemoryDemand());
 }
 
-Executor::Result Executor::PullMissedKeys(const Route& route, const Attempt& attempt,
-                                          Reply& reply) {
+Executor::Result Executor::PullMissedKeys(const Call& call, const Attempt& attempt, Reply& reply) {
   if (!attempt.may_wait || tablets_.key_puller().IsFull()) return ReplyOverloaded(reply);
+  const Route& route = call.route;
   const Slot slot = *route.slot;
   const auto& missed = transaction_.missed();
+  // Each of a script's keys may name the next, and each then takes a round trip and another run.
+  constexpr uint32_t kKeyWaitsMax = 32;
+  if (call.key_waits >= kKeyWaitsMax) tablets_.LiftRateCap(tablets_.slots()[slot].replica->ref());
   // Several keys may come in different turns, and a write may yet have to wait for room.
-  const auto use =
-      missed.size() == 1 && !route.writes ? KeyPuller::Use::kOnce : KeyPuller::Use::kLasting;
+  const bool is_last = missed.size() == 1 && missed.front().key().space != KeySpace::kPage;
+  const auto use = is_last && !route.writes ? KeyPuller::Use::kOnce : KeyPuller::Use::kLasting;
   for (const MissedKey& key : missed) tablets_.key_puller().Want(slot, key, use);
   return {{Wait::For::kKey, slot, missed.back().hash()}};
 }
@@ -229,24 +249,36 @@ Executor::Result Executor::AwaitWholeSlot(const Replica& replica, Slot slot, Rep
 
 // A write needs no promise: it commits only in the epoch's order, with every member's consent.
 Executor::Result Executor::Order(Owner& owner, Slot slot) {
+  key_counts_.expired += transaction_.expired_keys();
   owner.Order(transaction_.TakeEntry());
   if (Planted("write.acknowledged_before_commit")) return {};
   return {ForCommit(slot, owner.last()), true};
 }
 
+bool Executor::HoldsPromises(Replica& replica, const Route& route, bool may_wait) {
+  Promises& promises = replica.promises();
+  if (!promises.HoldsAll(context_.clock.Now())) return false;
+  if (promises.AreNewerThan(route.clock_doubted_at)) return true;
+  Mark("standstill.read_awaited_new_promises");
+  if (may_wait && promises.AwaitNewerThan(route.clock_doubted_at)) {
+    tablets_.peers().PingSoon(replica.members());
+  }
+  return false;
+}
+
 // Whatever shows state without committing anything is a read, a failed condition too.
-Executor::Result Executor::FinishRead(Replica& replica, Slot slot, bool may_wait) {
+Executor::Result Executor::FinishRead(Replica& replica, const Route& route, bool may_wait) {
   // After the value was read: the process may have been paused at any point before.
-  if (!replica.promises().HoldsAll(context_.clock.Now()) && !Planted("read.needs_no_promise")) {
+  if (!map_follower_.lease().IsHeld(context_.clock.Now()) && !Planted("read.needs_no_lease")) {
+    return Hold(*route.slot);
+  }
+  if (!HoldsPromises(replica, route, may_wait) && !Planted("read.needs_no_promise")) {
     Mark("read.lacked_a_promise");
-    return Hold(slot);
+    return Hold(*route.slot);
   }
   if (transaction_.depends_on() == Version{} || Planted("read.shows_pending_entries")) return {};
   Mark("read.waited_for_a_pending_entry");
-  if (may_wait && !replica.IsOwner()) {
-    static_cast<Backup&>(replica).AskForCommit();
-    tablets_.replicas().Touch(replica);
-  }
+  if (may_wait) Hurry(*route.slot);
   return {ForCommit(transaction_.depends_on_slot(), transaction_.depends_on())};
 }
 
@@ -276,14 +308,19 @@ Executor::Result Executor::Redirect(const Call& call, Reply& reply) {
     reply.NilArray();
     return {};
   }
-  return RedirectTo(tablet->Owner(), slot, reply);
+  return RedirectTo(tablet->Owner(), call, reply);
 }
 
-Executor::Result Executor::RedirectTo(NodeId owner, Slot slot, Reply& reply) const {
+Executor::Result Executor::RedirectTo(NodeId owner, const Call& call, Reply& reply) const {
+  const Slot slot = *call.route.slot;
+  // The server's directory sent the request here, so another shard has a newer map than this one.
+  if (owner.server == self_.id) return Hold(slot);
   if (!context_.map.IsLive(owner.server)) return Hold(slot);
   const ServerInfo& server = *context_.map.FindServer(owner.server);
   if (IsPredecessor(server, self_)) return Hold(slot);
-  reply.Error(fmt::format("MOVED {} {}:{}", slot, server.host, server.ClientPort(owner.shard)));
+  if (call.may_be_relayed) return {{Wait::For::kRelay}};
+  const ClientAddress primary = server.AddressForClients();
+  reply.Error(fmt::format("MOVED {} {}:{}", slot, primary.host, primary.port));
   return {};
 }
 

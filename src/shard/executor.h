@@ -3,33 +3,34 @@
 #include <string>
 #include <string_view>
 
+#include "shard/expirer.h"
 #include "shard/expiry_waits.h"
 #include "shard/map_follower.h"
 #include "shard/request.h"
-#include "tablet/slots/slot_transaction.h"
+#include "shard/slot_transaction.h"
 #include "tablet/tablets.h"
 
 namespace gimbal {
 
 // Decides, for a request with keys, whether it may run here and now, runs it, and says what its
-// reply must wait for. The rules for linearizable reads and writes are all applied here.
+// reply must wait for. The rules for linearizable reads and writes are all applied here;
+// the SharedReader is a shorter way for the plainest reads.
 class Executor {
  public:
   Executor(Context& context, const ServerInfo& self, Tablets& tablets, MapFollower& map_follower,
-           ExpiryWaits& expiry_waits)
+           ExpiryWaits& expiry_waits, Expirer& expirer, HotKeys& hot_keys)
       : context_(context),
         self_(self),
         tablets_(tablets),
         map_follower_(map_follower),
         expiry_waits_(expiry_waits),
-        transaction_(context.clock, tablets.slots()) {}
+        expirer_(expirer),
+        transaction_(context, tablets.slots(), &hot_keys),
+        hot_keys_(hot_keys) {}
 
   // What may differ between two runs of one request.
   struct Attempt {
     WorkBudget budget;
-    // An earlier request of the connection awaits a commit, and this one must not see an older
-    // state than that did.
-    bool follows_pending = false;
     // If not, it is refused instead.
     bool may_wait = true;
   };
@@ -52,13 +53,15 @@ class Executor {
   // Appends the reply to `out`, unless the request is to be held and run again.
   Result Run(const Call& call, Args args, const Attempt& attempt, std::string& out);
 
-  // The same for a read, but only if this shard has a complete copy and nothing must be waited for.
-  // Otherwise it appends nothing, and the result is not IsAnswered(). It sends no message and
-  // leaves the shard no work to do, so any thread that holds the shard's lock may call it.
-  Result TryRead(const Call& call, Args args, WorkBudget budget, std::string& out);
+  // For a write that could wait, and now has a reply behind it.
+  void Hurry(Slot slot);
 
-  // An estimate for the last of either.
+  // An estimate for the last run.
   Duration work() const { return work_; }
+
+  KeyCounts key_counts() const {
+    return {key_counts_.hits, key_counts_.misses, key_counts_.expired + expirer_.expired_keys()};
+  }
 
   Duration CutOffFor(Instant now) const { return tablets_.peers().CutOffFor(now); }
 
@@ -72,23 +75,30 @@ class Executor {
   bool Execute(const Call& call, Args args, SlotTransaction::View view, const WorkBudget& budget,
                std::string& out);
   // Counts the request that has just run, for the reports.
-  void Count(const Call& call, SlotState& state) const;
+  void Count(const Call& call, Args args, SlotState& state);
+  void KeepUpWithDeadPages(Slot slot, const Attempt& attempt);
+  Result FinishWrite(Owner& owner, const Route& route, const Attempt& attempt, Reply& reply);
   Admission::Verdict Admit(Owner& owner, const Attempt& attempt);
-  Result PullMissedKeys(const Route& route, const Attempt& attempt, Reply& reply);
+  Result PullMissedKeys(const Call& call, const Attempt& attempt, Reply& reply);
   Result AwaitWholeSlot(const Replica& replica, Slot slot, Reply& reply);
   Result Order(Owner& owner, Slot slot);
-  Result FinishRead(Replica& replica, Slot slot, bool may_wait);
+  bool HoldsPromises(Replica& replica, const Route& route, bool may_wait);
+  Result FinishRead(Replica& replica, const Route& route, bool may_wait);
   Result ReplyLost(Slot slot, Instant noticed_at, Reply& reply);
   Result Redirect(const Call& call, Reply& reply);
-  Result RedirectTo(NodeId owner, Slot slot, Reply& reply) const;
+  Result RedirectTo(NodeId owner, const Call& call, Reply& reply) const;
 
   Context& context_;
   const ServerInfo& self_;
   Tablets& tablets_;
   MapFollower& map_follower_;
   ExpiryWaits& expiry_waits_;
+  Expirer& expirer_;
   SlotTransaction transaction_;
+  KeyCounts key_counts_;
   Duration work_{};
+  HotKeys& hot_keys_;
+  HotKeys::Sampler sampler_;
 };
 
 }  // namespace gimbal

@@ -1,10 +1,14 @@
 #include "shard/expirer.h"
 
 #include <algorithm>
+#include <limits>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/marks.h"
+#include "command/collection/head.h"
+#include "command/collection/upkeep.h"
 
 namespace gimbal {
 namespace {
@@ -22,13 +26,24 @@ constexpr int kStepsInAnUrgentSlice = 16;
 // Of the round's entries in one tablet, which leaves most of the log to clients. Theirs do not
 // count, or a busy writer would keep anything from expiring. Nor do those that a read waits for.
 constexpr size_t kPendingEntriesMax = 256;
+constexpr size_t kReviewsPerSlice = 16;
+
+// A store notices only the replacement of a head that it holds. In a copy that is filling, a review
+// may have found the head elsewhere: in a glimpse, or among the records being absorbed.
+bool WouldNoticeLossOfHead(const SlotStore& records, const CollectionId& id) {
+  const std::optional<Record> anchor = records.Find(PageKey(id, PageNumber::kAnchor).key());
+  // If the anchor is yet to come, that lists the collection again.
+  if (!anchor) return true;
+  const std::optional<Key> head = collection::HeadKeyIn(anchor->value);
+  return !head || records.Find(*head);
+}
 
 }  // namespace
 
-void Expirer::Advance(Instant now, LogAges::OnOld on_old) {
+void Expirer::Advance(Instant now) {
   if (now < next_grant_at_) return;
   next_grant_at_ = now + kGrantInterval;
-  ages_.Advance(now, tablets_.replicas(), on_old);
+  ages_.Advance(now, tablets_.replicas());
   std::erase_if(logged_, [&](const auto& entry) {
     const Owner* owner = tablets_.replicas().FindOwner(entry.first);
     return owner == nullptr || entry.second.empty() || entry.second.back() <= owner->commit();
@@ -42,7 +57,7 @@ void Expirer::Advance(Instant now, LogAges::OnOld on_old) {
 bool Expirer::IsMemoryShort() const { return context_.pool.Room() < context_.pool.Budget() / 3; }
 
 bool Expirer::HasUrgentWork() const {
-  return slots_due_ > kSlotsPerHurriedGrant && IsMemoryShort();
+  return (slots_due_ > kSlotsPerHurriedGrant || !hurried_.empty()) && IsMemoryShort();
 }
 
 void Expirer::Work() {
@@ -51,25 +66,27 @@ void Expirer::Work() {
 }
 
 void Expirer::Step() {
-  const WallMs now = context_.clock.WallNow();
+  if (!hurried_.empty()) ReviewAHurriedSlot();
+  const WallMs now = context_.time.Now().value_or(ClusterClock::Time{}).earliest;
   for (size_t i = 0; i < kSlotsPerSlice && slots_due_ > 0; ++i) {
     const Slot slot = next_slot_;
     const SlotState& state = tablets_.slots()[slot];
-    const bool looked = state.replica != nullptr && state.copy->records->MayHaveExpired(now);
-    if (looked) {
-      ExpireSome(slot, now);
-      if (state.copy->records->InRoundOfExpiry()) return;
-    }
+    const bool looked = state.replica != nullptr && ExpireSome(slot, now);
+    if (looked && state.copy->records->InRoundOfExpiry()) return;
+    if (floor_wanted_ != OutcomeFloor{}) RaiseFloor(slot, std::exchange(floor_wanted_, {}));
+    const bool reviewed = state.replica != nullptr && !state.copy->records->review_list().IsEmpty();
+    if (reviewed && ReviewSome(slot, next_review_)) return;
+    next_review_.reset();
     next_slot_ = (slot + 1) % kSlotCount;
     --slots_due_;
-    if (looked) return;
+    if (looked || reviewed) return;
   }
 }
 
 Owner* Expirer::OwnerThatMayLog(Slot slot) {
   const Replica* replica = tablets_.slots()[slot].replica;
   Owner* owner = replica == nullptr ? nullptr : tablets_.replicas().FindOwner(replica->ref());
-  return owner != nullptr && owner->CanOrder() ? owner : nullptr;
+  return owner != nullptr && owner->CanOrder() && context_.time.IsKnown() ? owner : nullptr;
 }
 
 bool Expirer::HasTakenItsShare(const Owner& owner) {
@@ -81,9 +98,18 @@ bool Expirer::HasTakenItsShare(const Owner& owner) {
 void Expirer::LogDeletions(Owner& owner) {
   if (!transaction_.wrote()) return;
   Mark("expiry.logged");
+  expired_keys_ += transaction_.expired_keys();
   owner.Order(transaction_.TakeEntry());
   finds_keys_until_ = context_.clock.Now() + kRoundTime;
   tablets_.replicas().Touch(owner);
+}
+
+bool Expirer::PullMissedKey(Slot slot) {
+  if (transaction_.missed().empty()) return false;
+  if (!tablets_.key_puller().IsFull()) {
+    tablets_.key_puller().Want(slot, transaction_.missed().front(), KeyPuller::Use::kLasting);
+  }
+  return true;
 }
 
 bool Expirer::Expire(Slot slot, const Key& key) {
@@ -91,36 +117,108 @@ bool Expirer::Expire(Slot slot, const Key& key) {
   if (owner == nullptr) return false;
   transaction_.Begin(*owner, slot, *tablets_.slots()[slot].copy, SlotTransaction::View::kLatest);
   const std::optional<Record> record = transaction_.Get(key);
-  const bool lives = record && record->expires_at != 0;
+  const bool has_fields = record && record->type == ValueType::kCollection;
+  if (has_fields) collection::Expire(key, transaction_);
+  const bool lives = record && (record->expires_at != 0 || has_fields) && !transaction_.wrote() &&
+                     transaction_.missed().empty();
   // An owner that is filling may lack the key. It will have it when the backup asks again.
-  if (!transaction_.missed().empty() && !tablets_.key_puller().IsFull()) {
-    tablets_.key_puller().Want(slot, transaction_.missed().front(), KeyPuller::Use::kLasting);
-  }
+  PullMissedKey(slot);
   LogDeletions(*owner);
+  owner->Hurry();
+  tablets_.replicas().Touch(*owner);
   return lives;
 }
 
-void Expirer::ExpireSome(Slot slot, WallMs now) {
+void Expirer::CatchUp(Slot slot) {
+  ReviewCursor cursor;
+  for (size_t steps = 0; steps < kPendingEntriesMax && ReviewSome(slot, cursor);) ++steps;
+}
+
+void Expirer::ReviewAHurriedSlot() {
+  const auto first = hurried_.begin();
+  if (!ReviewSome(first->first, first->second)) hurried_.erase(first);
+}
+
+// In a copy that is filling, a head that has not arrived looks like one that was deleted.
+bool Expirer::Review(Slot slot, const CollectionId& id, SlotTransaction::View view) {
   const SlotState& state = tablets_.slots()[slot];
+  transaction_.Begin(*state.replica, slot, *state.copy, view);
+  collection::Review(id, transaction_);
+  return transaction_.missed().empty() || Planted("collection.reviewed_while_filling");
+}
+
+bool Expirer::ReviewSome(Slot slot, ReviewCursor& cursor) {
+  Owner* owner = OwnerThatMayLog(slot);
+  if (owner == nullptr || HasTakenItsShare(*owner)) return false;
+  SlotStore& records = *tablets_.slots()[slot].copy->records;
+  ReviewList& list = records.review_list();
+  for (size_t i = 0; i < kReviewsPerSlice; ++i) {
+    cursor = list.FirstFrom(cursor);
+    if (!cursor) return false;
+    const CollectionId id = *cursor;
+    // A pending entry may yet be abandoned. If it commits, the store lists the collection again.
+    if (Review(slot, id, SlotTransaction::View::kCommitted) && !transaction_.wrote()) {
+      if (WouldNoticeLossOfHead(records, id) || Planted("collection.unlisted_on_a_glimpse")) {
+        list.Remove(id);
+      }
+    } else if (Review(slot, id, SlotTransaction::View::kLatest) && transaction_.wrote()) {
+      LogDeletions(*owner);
+      logged_[owner->ref()].push_back(owner->last());
+      return true;
+    }
+    cursor = list.FirstAfter(id);
+    if (!cursor) return false;
+  }
+  return true;
+}
+
+bool Expirer::ExpireSome(Slot slot, WallMs now) {
+  const SlotState& state = tablets_.slots()[slot];
+  SlotStore& records = *state.copy->records;
+  if (!records.MayHaveExpired(std::numeric_limits<WallMs>::max() - 1)) return false;
+  const OutcomeFloor floor = OutcomeFloor::In(state.copy->Find(OutcomeFloor::kKey));
+  // If clocks have been set back, new names are dated just above the floor, and must go in time
+  // too.
+  const WallMs due = std::max(now, floor.expiry + 1);
+  if (!records.MayHaveExpired(due)) return false;
   Owner* owner = OwnerThatMayLog(slot);
   if (owner != nullptr && HasTakenItsShare(*owner)) owner = nullptr;
 
   std::vector<std::string> once_keys;
   const Version old_through = ages_.OldThrough(slot);
   transaction_.Begin(*state.replica, slot, *state.copy, SlotTransaction::View::kLatest);
-  state.copy->records->VisitExpired(now, [&](const Record& record) {
-    if (record.key.space == KeySpace::kOnce) {
-      if (record.version <= old_through || Planted("once.forgotten_by_the_wall_clock")) {
-        once_keys.emplace_back(record.key.bytes);
-      }
-    } else if (owner != nullptr) {
+  records.VisitExpired(due, [&](const Record& record) {
+    const bool is_old =
+        record.version <= old_through || Planted("once.forgotten_by_the_wall_clock");
+    if (record.key.space != KeySpace::kOnce) {
       // Deletes it, unless a pending entry has replaced it.
-      transaction_.Get(record.key);
+      if (owner != nullptr) transaction_.Get(record.key);
+    } else if (floor.Covers(record) || (is_old && Planted("once.forgotten_without_a_floor"))) {
+      once_keys.emplace_back(record.key.bytes);
+    } else if (is_old && owner != nullptr) {
+      floor_wanted_.RaiseTo({record.version, record.expires_at});
     }
   });
-  for (const std::string& key : once_keys) state.copy->records->Erase({key, KeySpace::kOnce});
-  if (owner == nullptr || !transaction_.wrote()) return;
+  for (const std::string& key : once_keys) records.Erase({key, KeySpace::kOnce});
+  if (owner == nullptr || !transaction_.wrote()) return true;
   LogDeletions(*owner);
+  logged_[owner->ref()].push_back(owner->last());
+  return true;
+}
+
+// What it cannot do now is done in the next round.
+void Expirer::RaiseFloor(Slot slot, OutcomeFloor floor) {
+  Owner* owner = OwnerThatMayLog(slot);
+  if (owner == nullptr) return;
+  transaction_.Begin(*owner, slot, *tablets_.slots()[slot].copy, SlotTransaction::View::kLatest);
+  const OutcomeFloor before = OutcomeFloor::In(transaction_.Get(OutcomeFloor::kKey));
+  if (PullMissedKey(slot) && !Planted("once.floor_is_raised_without_a_pull")) return;
+  floor.RaiseTo(before);
+  if (floor == before) return;
+  Mark("once.floor_was_raised");
+  transaction_.Put(OutcomeFloor::kKey, ValueType::kString, floor.Encoded(), /*expires_at=*/0);
+  owner->Order(transaction_.TakeEntry());
+  tablets_.replicas().Touch(*owner);
   logged_[owner->ref()].push_back(owner->last());
 }
 

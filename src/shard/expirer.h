@@ -5,22 +5,25 @@
 #include <map>
 
 #include "shard/log_ages.h"
-#include "tablet/slots/slot_transaction.h"
+#include "shard/slot_transaction.h"
+#include "store/outcome_floor.h"
 #include "tablet/tablets.h"
 
 namespace gimbal {
 
 // Gives back the memory of expired records that nobody reads. It goes round the slots in the
-// background, and through the whole log of each before the next. An owner logs the deletions, and
-// every member forgets old ONCE records by itself.
+// background, and through the whole log of each before the next. An owner logs the deletions of
+// keys, and a floor over the old ONCE outcomes. Every member erases what that floor covers.
+// It also deletes the pages of dead collections, which one short command can leave by the megabyte,
+// so those do not wait for the round.
 class Expirer {
  public:
   Expirer(Context& context, Tablets& tablets)
-      : context_(context), tablets_(tablets), transaction_(context.clock, tablets.slots()) {}
+      : context_(context), tablets_(tablets), transaction_(context, tablets.slots()) {}
 
   // Grants the slots to look at in the coming interval.
-  void Advance(Instant now, LogAges::OnOld on_old);
-  bool HasWork() const { return slots_due_ > 0; }
+  void Advance(Instant now);
+  bool HasWork() const { return slots_due_ > 0 || !hurried_.empty(); }
   // Memory is short, and the round lags because requests leave the shard no idle time.
   bool HasUrgentWork() const;
   void Work();
@@ -29,14 +32,33 @@ class Expirer {
   // if it owns the key and that has a time to live left.
   bool Expire(Slot slot, const Key& key);
 
+  uint64_t expired_keys() const { return expired_keys_; }
+
+  // For a slot that is being written, and has collections to review.
+  void Hurry(Slot slot) { hurried_.try_emplace(slot); }
+  // Deletes about as many dead pages as a costly write can make, so that it cannot outrun them.
+  void CatchUp(Slot slot);
+
  private:
+  // The next collection of a slot's list, or nothing for the first.
+  using ReviewCursor = std::optional<CollectionId>;
+
   bool IsMemoryShort() const;
   void Step();
   // The slot's owner, if that is here and has room in its log.
   Owner* OwnerThatMayLog(Slot slot);
   bool HasTakenItsShare(const Owner& owner);
   void LogDeletions(Owner& owner);
-  void ExpireSome(Slot slot, WallMs now);
+  // Returns whether the slot has more to do at once.
+  bool ReviewSome(Slot slot, ReviewCursor& cursor);
+  // Returns false if it needed a record that has not arrived, and so must be discarded.
+  bool Review(Slot slot, const CollectionId& id, SlotTransaction::View view);
+  void ReviewAHurriedSlot();
+  // Returns whether the transaction has missed one.
+  bool PullMissedKey(Slot slot);
+  // Returns false if nothing can have expired.
+  bool ExpireSome(Slot slot, WallMs now);
+  void RaiseFloor(Slot slot, OutcomeFloor floor);
 
   Context& context_;
   Tablets& tablets_;
@@ -44,8 +66,13 @@ class Expirer {
   LogAges ages_;
   // The round's entries that were not committed when it last looked.
   std::map<TabletRef, std::deque<Version>> logged_;
+  ReviewCursor next_review_;
+  std::map<Slot, ReviewCursor> hurried_;
   Slot next_slot_ = 0;
+  // Covers the old outcomes that the round has met in that slot, and that its floor does not.
+  OutcomeFloor floor_wanted_;
   size_t slots_due_ = 0;
+  uint64_t expired_keys_ = 0;
   Instant next_grant_at_ = Instant::min();
   // A round after it last logged a deletion.
   Instant finds_keys_until_ = Instant::min();

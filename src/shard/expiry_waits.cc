@@ -18,11 +18,10 @@ constexpr Duration kWaitMax = 500ms;
 // Until then, reads of a key that the owner did not answer for go to the owner without waiting.
 constexpr Duration kOverdueUntil = 2s;
 // These allow for 4,096 short keys. They bound the work of a round too.
-constexpr size_t kBytesMax = size_t{1} << 20;
+constexpr size_t kHeldMax = size_t{1} << 20;
 constexpr size_t kBytesPerKey = 256;
 // The owner's clock may be stepped, so a reading of it is not used for long.
 constexpr Duration kReadingLifetime = 500ms;
-constexpr uint32_t kFirstFormatThatExpires = 4;
 
 }  // namespace
 
@@ -34,7 +33,7 @@ std::optional<Wait> ExpiryWaits::Await(Slot slot, std::string_view deletions) {
     const std::string_view key = record->key.bytes;
     const uint64_t hash = HashOf(record->key);
     if (const auto found = keys_.find({slot, hash}); found == keys_.end()) {
-      if (bytes_ + key.size() + kBytesPerKey > kBytesMax) return wait ? wait : AwaitRoom();
+      if (bytes_ + key.size() + kBytesPerKey > kHeldMax) return wait ? wait : AwaitRoom();
       if (!Ask(slot, key)) return std::nullopt;
       bytes_ += key.size() + kBytesPerKey;
       keys_[{slot, hash}] = {std::string(key), now, now + kAskIntervalMin};
@@ -58,6 +57,10 @@ std::optional<WallMs> ExpiryWaits::TimeAt(NodeId owner) const {
   if (found == readings_.end()) return std::nullopt;
   const Duration age = context_.clock.Now() - found->second.asked_at;
   if (age < Duration{} || age > kReadingLifetime) return std::nullopt;
+  if (context_.time.HasForgotten(found->second.asked_at) &&
+      !Planted("clock.the_owners_time_outlives_a_standstill")) {
+    return std::nullopt;
+  }
   return found->second.time + age / 1ms;
 }
 
@@ -75,7 +78,6 @@ bool ExpiryWaits::Ask(Slot slot, std::string_view key) {
   const Replica* replica = slots_[slot].replica;
   if (replica == nullptr || replica->IsOwner()) return false;
   const NodeId owner = replica->members().front();
-  if (context_.outbox.IsBeforeFormat(owner, kFirstFormatThatExpires)) return false;
   context_.outbox.Send(owner, ExpiryWanted{slot, key, context_.clock.Now()});
   return true;
 }

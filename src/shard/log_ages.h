@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <deque>
 #include <vector>
 
@@ -17,12 +15,11 @@ namespace gimbal {
 // only time in which the shard ran, since a repeat may wait in the socket of one that is paused.
 class LogAges {
  public:
-  using OnOld = absl::FunctionRef<void(SlotRange slots, Version through)>;
-  // Tells `on_old` whenever OldThrough() may have changed.
-  void Advance(Instant now, const Replicas& replicas, OnOld on_old);
+  void Advance(Instant now, const Replicas& replicas);
 
-  // This shard has known for 72 s or more that the slot's log reaches up to here.
-  Version OldThrough(Slot slot) const;
+  // This shard has known for once::kAgeMin or more that the slot's log reaches up to here. It need
+  // not have been a member since, or slots that keep moving would never forget an outcome.
+  Version OldThrough(Slot slot) const { return old_through_[slot]; }
 
  private:
   struct CommitPoint {
@@ -30,8 +27,9 @@ class LogAges {
     Version commit;
   };
 
-  // One for each of the latest intervals, the oldest first. Each is in the order of the slots.
+  // One for each of the latest intervals, the oldest first.
   std::deque<std::vector<CommitPoint>> notes_;
+  std::vector<Version> old_through_ = std::vector<Version>(kSlotCount);
   Instant next_note_at_ = Instant::min();
 };
 

@@ -69,7 +69,6 @@ class ManyTabletsTest : public testing::Test, Clock, Outbox {
 
   std::vector<Report> reports_;
   size_t acks_ = 0;
-  uint32_t coordinators_format_ = 4;
 
  private:
   Instant Now() const override { return now_; }
@@ -79,9 +78,6 @@ class ManyTabletsTest : public testing::Test, Clock, Outbox {
     if (ping != nullptr && to == kOwner) pings_.push_back(*ping);
     if (const auto* report = std::get_if<Report>(&message)) reports_.push_back(*report);
     if (std::holds_alternative<Ack>(message)) ++acks_;
-  }
-  bool IsBeforeFormat(NodeId /*peer*/, uint32_t format) const override {
-    return coordinators_format_ < format;
   }
 
   Instant now_{1h};
@@ -119,16 +115,6 @@ TEST_F(ManyTabletsTest, ReportsGoOnButTheirListsAreHeldToARate) {
   EXPECT_GE(reports_.size(), 30);
   EXPECT_GE(with_lists, 5);
   EXPECT_LE(EncodedBytes(reports_), 3'200'000);
-}
-
-TEST_F(ManyTabletsTest, AnOlderCoordinatorGetsTheListsInEveryReport) {
-  coordinators_format_ = 3;
-  Run(1s);
-  ASSERT_FALSE(reports_.empty());
-  for (const Report& report : reports_) {
-    EXPECT_EQ(report.replicas.size(), kTablets);
-    EXPECT_EQ(report.lists_as_of, 0);
-  }
 }
 
 TEST_F(ManyTabletsTest, AHandoverDoesNotMakeEveryReplicaTickMoreOften) {

@@ -53,14 +53,25 @@ bool MapFollower::IsCurrent(Instant since) {
   return current;
 }
 
-bool MapFollower::OnChecked(const MapChecked& checked) {
-  const bool plausible = checked.age >= Duration{} && checked.check_sent_at <= clock_.Now();
-  if (!plausible || checked.version > map_.version()) return false;
+void MapFollower::OnCheck(NodeId peer, const MapCheck& check) {
+  const Instant now = clock_.Now();
+  const Duration age = now - std::max(current_at_, now - kMembershipLease);
+  outbox_.Send(peer, MapChecked{check.sent_at, map_.version(), age, map_.IsLive(peer.server)});
+}
+
+bool MapFollower::OnChecked(NodeId from, const MapChecked& checked) {
+  const Instant now = clock_.Now();
+  if (checked.age < Duration{} || checked.check_sent_at > now) return false;
+  const bool was_held = lease_.IsHeld(now);
+  lease_.OnAnswer(from, checked);
+  const bool is_regained = !was_held && lease_.IsHeld(now);
+  if (!from.IsCoordinator() || checked.version > map_.version()) return is_regained;
   current_at_ = std::max(current_at_, checked.check_sent_at - checked.age);
-  return std::exchange(check_failed_, false);
+  return std::exchange(check_failed_, false) || is_regained;
 }
 
 void MapFollower::Advance(Instant now) {
+  lease_.Advance(now);
   if (now >= checks_end_at_ || now < next_check_at_) return;
   next_check_at_ = now + kPingInterval;
   for (uint16_t i = 0; i < coordinators_; ++i) outbox_.Send(NodeId::Coordinator(i), MapCheck{now});

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "shard/membership_lease.h"
 #include "wire/message.h"
 
 namespace gimbal {
@@ -12,10 +13,14 @@ namespace gimbal {
 // coordinator cannot reach learns from pings that it is behind, and asks a peer.
 class MapFollower {
  public:
-  MapFollower(const Clock& clock, Outbox& outbox, uint16_t coordinators)
-      : clock_(clock), outbox_(outbox), coordinators_(coordinators) {}
+  MapFollower(NodeId self, const Clock& clock, Outbox& outbox, uint16_t coordinators)
+      : clock_(clock),
+        outbox_(outbox),
+        coordinators_(coordinators),
+        lease_(self, map_, outbox, coordinators, clock.Now()) {}
 
   const ClusterMap& map() const { return map_; }
+  const MembershipLease& lease() const { return lease_; }
 
   // Returns whether the map changed.
   bool Apply(const MapUpdate& update);
@@ -26,8 +31,9 @@ class MapFollower {
   // length of a promise. Each call also has the coordinators asked, for as long as a request may
   // be held.
   bool IsCurrent(Instant since);
-  // Returns whether a call of IsCurrent() that failed may succeed now.
-  bool OnChecked(const MapChecked& checked);
+  void OnCheck(NodeId peer, const MapCheck& check);
+  // Returns whether a call of IsCurrent() that failed may succeed now, or the lease is held again.
+  bool OnChecked(NodeId from, const MapChecked& checked);
   void Advance(Instant now);
 
  private:
@@ -35,6 +41,7 @@ class MapFollower {
   Outbox& outbox_;
   uint16_t coordinators_;
   ClusterMap map_;
+  MembershipLease lease_;
   std::optional<Instant> behind_since_;
   // Those that have not answered.
   Nodes asked_;

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "base/latency_counts.h"
-#include "base/latency_window.h"
 #include "base/time.h"
 
 namespace gimbal {
@@ -39,17 +38,12 @@ struct Meters {
     if (answered_this_turn > 0) {
       unsent.emplace_back(turn_began, std::exchange(answered_this_turn, 0));
     }
-    for (const auto& [arrived, count] : unsent) {
-      immediate.Record(now - arrived, count);
-      recent.Record(now - arrived, count);
-    }
+    for (const auto& [arrived, count] : unsent) immediate.Record(now - arrived, count);
     unsent.clear();
   }
 
-  // Bulk data shortens the wait of a held request, so that is no reason to slow it down.
   void NoteWaited(Duration latency, bool was_held) {
     (was_held ? held : replicated).Record(latency);
-    if (!was_held) recent.Record(latency);
   }
 
   void NoteSlice(Duration took) {
@@ -70,8 +64,6 @@ struct Meters {
   LatencyCounts immediate;
   LatencyCounts replicated;
   LatencyCounts held;
-  // What the flow controller steers by.
-  LatencyWindow recent;
 
   // The time spent in turns whose input was not dealt with within kBacklogAfter of its arrival.
   Duration backlog_time{};

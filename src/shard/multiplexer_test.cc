@@ -227,11 +227,12 @@ TEST_F(ServingTest, NoEntryIsLargerThanAPeerAccepts) {
 
 TEST(ReplyQueue, HoldsNoMoreThanItCounts) {
   ReplyQueue queue;
-  Request& request = queue.Reserve();
-  request.reply.assign(8 * kMiB, 'x');
-  request.reply.clear();
-  queue.Recount(request);
-  EXPECT_LE(request.reply.capacity(), queue.MemoryBytes());
+  std::string output;
+  const uint64_t first = queue.Reserve(output);
+  queue.Complete(queue.Reserve(output), std::string(8 * kMiB, 'x'), output);
+  EXPECT_GE(queue.MemoryBytes(), 8 * kMiB);
+  queue.Complete(first, "+OK\r\n", output);
+  EXPECT_THAT(output.substr(0, 10), StartsWith("+OK\r\nx"));
   EXPECT_LT(queue.MemoryBytes(), 64 * kKiB);
 }
 

@@ -13,7 +13,7 @@ constexpr std::string_view kNamedWrite = "ONCE 7 1 0 INCR n\r\n";
 
 TEST_F(ServingTest, AnOutcomeIsForgottenWhenBothClocksSaySo) {
   ASSERT_EQ(Ask(kNamedWrite), ":1\r\n");
-  wall_ += 1h / 1ms;
+  StepWallClocks(1h);
   Idle(71500ms);
   EXPECT_EQ(Ask(kNamedWrite), ":1\r\n");
   Idle(15s);
@@ -24,7 +24,7 @@ TEST_F(ServingTest, APausedShardForgetsNoOutcome) {
   ASSERT_EQ(Ask(kNamedWrite), ":1\r\n");
   Idle(5s);
   Wait(1h);
-  wall_ += 1h / 1ms;
+  StepWallClocks(1h);
   Idle(10s);
   EXPECT_EQ(Ask(kNamedWrite), ":1\r\n");
 }
@@ -100,7 +100,7 @@ TEST_F(ServingTest, ATransactionDoesNotEndItsOwnWatch) {
 TEST_F(ServingTest, AWatchOfAnExpiredKeyHoldsUntilSomebodyWritesIt) {
   for (const bool is_written : {false, true}) {
     ASSERT_EQ(Ask("SET k v PX 1\r\n"), "+OK\r\n");
-    wall_ += 10;
+    StepWallClocks(10ms);
     Client& client = Connect("WATCH k\r\n");
     Turns(5);
     if (is_written) Connect("SET k v\r\nDEL k\r\n");

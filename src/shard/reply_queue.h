@@ -1,58 +1,61 @@
 #pragma once
 
 #include <cstddef>
-#include <list>
+#include <cstdint>
 #include <string>
-
-#include "shard/request.h"
+#include <vector>
 
 namespace gimbal {
 
-// Puts one connection's replies into the order of its requests.
+// Puts one connection's replies into its output: in the order of the requests or, once it is
+// numbered, as they come, each after its request's number.
 //
-// A reply that is ready at once is appended to Tail(). Any other gets a place from Reserve(), which
-// may be completed at any later time and in any order. Between calls to Flush(), places do not
-// move.
+// Each request calls Begin(), and then either End() or, if its reply is not ready, Reserve().
 class ReplyQueue {
  public:
-  // Where the reply of a request that has just arrived should be written: straight into `output`
-  // if nothing is ahead of it. Call NoteAppended() once it is there.
-  std::string& Tail(std::string& output) {
-    if (places_.empty()) return output;
-    if (behind_.empty()) behind_.reserve(kFirstBytes);
-    return behind_;
+  // Nothing may be reserved, and the next request gets the number 0.
+  void BeginNumbering();
+  bool is_numbered() const { return is_numbered_; }
+
+  // Returns where the reply should be appended: `output`, if nothing must go before it.
+  std::string& Begin(std::string& output) {
+    return is_numbered_ || !empty() ? BeginBehindSomething(output) : output;
   }
-  void NoteAppended() {
-    if (!places_.empty()) CountAppended();
+  void End() {
+    if (!empty()) CountAppended();
   }
+  // Nothing must have been appended. Returns the number to complete it by, at any later time.
+  uint64_t Reserve(std::string& output);
+  void Complete(uint64_t number, std::string&& reply, std::string& output);
 
-  // The place is complete once its state is kAnswered. Call Recount() after changing its contents.
-  Request& Reserve();
-  void Recount(Request& request);
-
-  // Moves the replies at the front that are complete into `output`. Returns whether there were any.
-  bool Flush(std::string& output);
-
-  // Oldest first.
-  std::list<Request>& places() { return places_; }
-  const std::list<Request>& places() const { return places_; }
-  bool empty() const { return places_.empty(); }
-  // These two include the replies that were ready at once.
+  // These three are of the replies that must keep their order, ready or not.
+  bool empty() const { return replies_ == 0; }
   size_t replies() const { return replies_; }
   size_t bytes() const { return bytes_; }
   // All that it has allocated.
   size_t MemoryBytes() const {
-    return bytes_ + places_.size() * sizeof(Request) + behind_.capacity() -
+    return bytes_ + places_.capacity() * sizeof(Place) + behind_.capacity() -
            (behind_.size() - front_);
   }
+  void ReleaseSpareMemory();
 
  private:
-  // A server's part of a typical batch.
-  static constexpr size_t kFirstBytes = 4000;
+  struct Place {
+    std::string reply;
+    bool is_complete = false;
+    // Of the requests that came next and were answered at once.
+    uint32_t later_count = 0;
+    size_t later_bytes = 0;
+  };
 
+  std::string& BeginBehindSomething(std::string& output);
   void CountAppended();
+  void Flush(std::string& output);
 
-  std::list<Request> places_;
+  // Those before `first_place_` have been flushed. The last has the number before the next.
+  std::vector<Place> places_;
+  size_t first_place_ = 0;
+  uint64_t next_number_ = 0;
   // The replies that were ready at once share a buffer, so that a pipeline with writes in it
   // allocates once. Those before `front_` have been flushed, and those before `counted_` belong to
   // a place.
@@ -61,6 +64,9 @@ class ReplyQueue {
   size_t counted_ = 0;
   size_t replies_ = 0;
   size_t bytes_ = 0;
+  // Where in the output the last number begins.
+  size_t number_at_ = 0;
+  bool is_numbered_ = false;
 };
 
 }  // namespace gimbal

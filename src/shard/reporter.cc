@@ -26,16 +26,12 @@ constexpr Duration kNewsSpacingPerReplica = 10us;
 constexpr Duration kTimePerListByte = 1us;
 constexpr size_t kShortListBytesMax = size_t{20} * 1024;
 constexpr Duration kListIntervalMax = 600ms;
-constexpr uint32_t kFirstFormatWithoutLists = 4;
 // A move is not done until the freeing has ended.
 constexpr Duration kFreeingCheckInterval = 5ms;
 
 // A shard is overloaded if it both ran and had a backlog for this share of the time. One whose CPU
 // is taken away has only the backlog.
 constexpr double kOverloadedShare = 0.25;
-
-// What a client may spend on one page of a scan.
-constexpr Duration kScanPauseMax = 10s;
 
 }  // namespace
 
@@ -56,14 +52,14 @@ Reporter::Reporter(Context& context, Tablets& tablets, const Meters& meters,
       latency_reported_at_(context.clock.Now()),
       links_reported_at_(context.clock.Now()) {}
 
-void Reporter::OnScan() {
+void Reporter::OnSweep(Sweep sweep) {
   const Instant now = context_.clock.Now();
-  has_news_ |= std::exchange(scanned_until_, now + kScanPauseMax) <= now;
+  has_news_ |= std::exchange(swept_at_[sweep], now) <= now - kScanPauseMax;
 }
 
 void Reporter::OnMapChanged(std::span<const Tablet> changed) {
   const auto moves_here = [&](const Tablet& tablet) {
-    return tablet.move != MoveId{} && Includes(tablet.members, context_.self);
+    return tablet.IsMoving() && Includes(tablet.members, context_.self);
   };
   if (std::ranges::any_of(changed, moves_here)) moving_until_ = context_.clock.Now() + kAfterAMove;
 }
@@ -123,13 +119,15 @@ void Reporter::SendReport(Instant now) {
                 .freeing = said_freeing_,
                 .leaving = leaving_,
                 .interval = now - std::exchange(reported_at_, now),
-                .scanned = now < scanned_until_,
                 .memory_committed = context_.pool.Committed(),
                 .ahead_of_its_map = tablets_.IsAheadOfItsMap(),
                 .lists_as_of = lists_as_of_,
-                .apart = tablets_.peers().PeersApart(),
-                .torn = tablets_.fills().TornSlots(now),
-                .lists_copies_apart = true};
+                .apart = tablets_.peers().PeersApart()};
+  report.clock_ahead = context_.time.OwnError();
+  if (kernel_ != nullptr) report.coordinators_reached = kernel_->CountCoordinators();
+  for (const Sweep sweep : kSweeps) {
+    if (swept_at_[sweep] != Instant::min()) report.swept_ago[sweep] = now - swept_at_[sweep];
+  }
   if (disk_ != nullptr) report.disk = disk_->Status();
   if (now >= next_lists_at_) {
     AddLists(report);
@@ -139,13 +137,45 @@ void Reporter::SendReport(Instant now) {
     if (bytes > kShortListBytesMax) {
       next_lists_at_ = now + std::min<Duration>(kTimePerListByte * bytes, kListIntervalMax);
     }
-    return Broadcast(std::move(report));
   }
-  for (uint16_t i = 0; i < coordinators_; ++i) {
-    const NodeId coordinator = NodeId::Coordinator(i);
-    Report copy = report;
-    if (context_.outbox.IsBeforeFormat(coordinator, kFirstFormatWithoutLists)) AddLists(copy);
-    context_.outbox.Send(coordinator, std::move(copy));
+  Broadcast(std::move(report));
+}
+
+// An owner may be cut off, so its backups speak too. One that has lost its owner cannot tell which
+// of its pending entries were acknowledged, but its disk gets them all.
+void Reporter::AddCommits(const Replica& replica, SlotRange slots, LoadReport& load) const {
+  // A backup has usually heard of the commits up to then.
+  if (load.commits.empty()) load.commits_at = context_.clock.WallNow() - 2 * kSuspicion / 1ms;
+  const Backup* backup = tablets_.replicas().FindBackup(replica.ref());
+  if (backup != nullptr && tablets_.peers().IsSilent(replica.members().front())) {
+    std::map<Slot, Version> log_ends;
+    for (const Entry& entry : replica.log().entries()) {
+      if (slots.Contains(entry.slot)) log_ends[entry.slot] = entry.version;
+    }
+    for (const auto& [slot, end] : log_ends) load.commits.push_back({{slot, slot}, end});
+  } else if (backup != nullptr && !backup->KnowsCommitsAsOf(load.commits_at) &&
+             !Planted("loss.notes_a_stale_commit")) {
+    return;
+  }
+  if (replica.HasStarted()) {
+    load.commits.push_back({replica.ref().slots.Intersect(slots), replica.commit()});
+  }
+}
+
+// A handover that cannot end leaves no member installed to speak for the log.
+void Reporter::AddSealedLogs(SlotRange slots, LoadReport& load) const {
+  for (const Tablet& tablet : context_.map.Overlapping(slots)) {
+    if (tablet.started) continue;
+    for (const Slot slot : tablet.slots.Intersect(slots).Each()) {
+      const SlotState& state = tablets_.slots()[slot];
+      if (state.replica != nullptr || state.copy == nullptr || state.copy->loaded) continue;
+      const Copy& copy = *state.copy;
+      const Version end = copy.pending.empty() ? copy.through : copy.pending.back().version;
+      const bool goes_on = !load.commits.empty() && load.commits.back().commit == end &&
+                           load.commits.back().slots.last + 1 == slot && slot != tablet.slots.first;
+      if (!goes_on) load.commits.push_back({{slot, slot}, end});
+      load.commits.back().slots.last = slot;
+    }
   }
 }
 
@@ -157,9 +187,10 @@ void Reporter::SendLoad(Instant now) {
 
   LoadReport load{.period = now - std::exchange(stripe_counted_since_[stripe], now)};
   for (const Replica& replica : tablets_.replicas().Overlapping(slots)) {
+    if (disk_ != nullptr) AddCommits(replica, slots, load);
     for (const Slot slot : replica.ref().slots.Intersect(slots).Each()) {
       SlotState& state = tablets_.slots()[slot];
-      const uint32_t reads = std::exchange(state.reads, 0);
+      const uint32_t reads = state.shared.reads.exchange(0, std::memory_order_relaxed);
       const uint32_t writes = std::exchange(state.writes, 0);
       if (!replica.IsOwner()) continue;
       const SlotStore& records = *state.copy->records;
@@ -167,7 +198,8 @@ void Reporter::SendLoad(Instant now) {
                             records.KeyValueBytes(), records.MemoryBytes()});
     }
   }
-  if (!load.slots.empty()) Broadcast(std::move(load));
+  if (disk_ != nullptr) AddSealedLogs(slots, load);
+  if (!load.slots.empty() || !load.commits.empty()) Broadcast(std::move(load));
 }
 
 void Reporter::SendLatency(Instant now) {
@@ -177,20 +209,19 @@ void Reporter::SendLatency(Instant now) {
   const Duration period = now - std::exchange(latency_reported_at_, now);
   const Duration busy = scheduler_.busy_time() - busy_time_reported_;
   busy_time_reported_ += busy;
-  LatencyReport report{
-      .requests = since_last(&LatencyReport::requests, meters_.AllRequests()),
-      .period = period,
-      .load = std::clamp(Seconds(busy) / Seconds(period), 0.0, 1.0),
-      .replicated = since_last(&LatencyReport::replicated, meters_.replicated),
-      .held = since_last(&LatencyReport::held, meters_.held),
-      .round_trips = since_last(&LatencyReport::round_trips, tablets_.peers().round_trips())};
+  LatencyReport report{.requests = since_last(&LatencyReport::requests, meters_.AllRequests()),
+                       .period = period,
+                       .load = std::clamp(Seconds(busy) / Seconds(period), 0.0, 1.0),
+                       .replicated = since_last(&LatencyReport::replicated, meters_.replicated),
+                       .held = since_last(&LatencyReport::held, meters_.held)};
   for (Replica& replica : tablets_.replicas().All()) {
-    TabletTraffic traffic = std::exchange(replica.traffic(), {});
+    TabletTraffic traffic = replica.TakeTraffic();
     if (traffic.reads == 0 && traffic.writes == 0 && traffic.misses == 0) continue;
     traffic.slots = replica.ref().slots;
     report.tablets.push_back(traffic);
     const Tablet* tablet = context_.map.FindTablet(traffic.slots.first);
-    if (tablet != nullptr && tablet->move != MoveId{}) moving_until_ = now + kAfterAMove;
+    if (tablet != nullptr && tablet->IsMoving() && !tablet->IsQueued())
+      moving_until_ = now + kAfterAMove;
   }
   // Reads that other shards ran here are timed there, and counted here.
   if (report.requests.Count() > 0 || !report.tablets.empty()) Broadcast(std::move(report));

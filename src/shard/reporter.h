@@ -21,7 +21,7 @@ class Reporter {
            ShardDisk* disk, const ServerInfo& server, uint16_t coordinators, KernelCounts* kernel);
 
   void OnNews() { has_news_ = true; }
-  void OnScan();
+  void OnSweep(Sweep sweep);
   void OnMapChanged(std::span<const Tablet> changed);
   void SayLeaving() { leaving_ = has_news_ = true; }
   void Advance(Instant now);
@@ -32,6 +32,8 @@ class Reporter {
   bool IsFreeing() const;
   void AddLists(Report& report) const;
   void SendReport(Instant now);
+  void AddCommits(const Replica& replica, SlotRange slots, LoadReport& load) const;
+  void AddSealedLogs(SlotRange slots, LoadReport& load) const;
   void SendLoad(Instant now);
   Instant NextLatencyAt() const;
   void SendLatency(Instant now);
@@ -55,7 +57,7 @@ class Reporter {
   bool said_freeing_ = false;
   Instant reported_at_;
   Instant next_freeing_check_;
-  Instant scanned_until_ = Instant::min();
+  BySweep<Instant> swept_at_{Instant::min(), Instant::min()};
   // The last report that had the lists, and when the next may have them.
   uint64_t lists_as_of_ = 0;
   Instant next_lists_at_ = Instant::min();

@@ -1,13 +1,20 @@
 #pragma once
 
+#include <algorithm>
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <optional>
 #include <string>
 #include <utility>
 
 #include "base/time.h"
 #include "command/command.h"
 #include "shard/held_args.h"
+#include "shard/run_queue.h"
 
 namespace gimbal {
 
@@ -20,6 +27,10 @@ struct Wait {
     // A priority pull, or at a backup the deletion, of the key whose hash is `value`. The request
     // has not run.
     kKey,
+    // Fewer long replies awaiting a commit. The request has not run.
+    kRoomForReplies,
+    // Another server's reply to the read whose id is `value`: see ReadRelay.
+    kRelay,
     // The commit of the entry whose version is `value`. The reply is ready.
     kCommit,
   };
@@ -42,69 +53,133 @@ struct Call {
   Protocol protocol = Protocol::kResp2;
   bool backups_may_read = false;
   bool skips_filling = false;
+  // It is a read that another server is asked for, where it would otherwise get MOVED.
+  bool may_be_relayed = false;
   // It is refused if it turns out to be costly or to have a long reply.
   bool small_only = false;
+  // It is a write whose client is in no hurry; see WritePace.
+  bool can_wait = false;
   // Set once it has waited at a backup for keys to be deleted. An MGET goes on as of that time, or
   // it could for ever meet keys that have expired since.
   WallMs reads_as_of = 0;
+  // How often it has been held for a key.
+  uint32_t key_waits = 0;
+  // Its connection is not multiplexed.
+  bool keeps_order = true;
+  // An earlier request that it may have to follow was unanswered when it was sent to its shard.
+  bool follows = false;
+  // How many others its connection had in flight then.
+  uint32_t ahead = 0;
+
+  WorkBudget Limit(WorkBudget budget) const {
+    constexpr size_t kSmallReplyBytesMax = size_t{64} * 1024;
+    if (small_only) budget.reply_bytes = std::min(budget.reply_bytes, kSmallReplyBytesMax);
+    budget.small_only = small_only;
+    return budget;
+  }
 };
 
 struct Request;
+class RequestRunner;
 
-// Is told by the waitlist when a request of its own has no more to wait for.
-class Waiter {
+// Gets its requests back, on its own thread.
+class Requester {
  public:
-  enum class End : uint8_t {
-    // What held it may have gone, so it should be run again.
-    kWoken,
-    // After any of these it must leave the waitlist.
-    kCommitted,
-    kAbandoned,
-    kTimedOut,
-  };
+  // The request's state is kAnswered or kUnsent.
+  virtual void OnReturned(std::unique_ptr<Request> request) = 0;
+  // The connection's own shard has run a costly request, which now awaits its commit.
+  virtual void OnCostlyRequestRan(Request& request) = 0;
 
-  virtual ~Waiter() = default;
-  virtual void OnWaitEnded(Request& request, End end) = 0;
+ protected:
+  ~Requester() = default;
 };
 
-// A request whose reply could not be sent at once.
-struct Request {
-  enum class State : uint8_t { kHeld, kAwaitingCommit, kAnswered };
+// What the shards know of a connection that has sent them requests. It outlives the connection.
+struct ReturnAddress {
+  const uint16_t shard;
+  // Only that shard's thread uses this, and only until `closed` is set.
+  Requester& requester;
+  // If not, its requests are all for its own shard.
+  const bool reaches_siblings;
+  std::atomic<bool> closed = false;
+  // A shard has returned a request without running it. So that none overtakes it, all that have
+  // not run must be returned too. The connection clears this once none is in flight.
+  std::atomic<bool> recalled = false;
+  // Of replies that have not reached the connection, and of those that it has not sent.
+  std::atomic<size_t> bytes_on_the_way = 0;
+  std::atomic<size_t> bytes_unsent = 0;
+  // Held to run a step of the connection's procedure, and to set `closed`.
+  std::mutex procedure_mutex;
+};
 
-  Waiter* waiter = nullptr;
-  // In order of arrival at the shard.
-  uint64_t serial = 0;
+// A request whose reply could not be sent at once. One thread owns it at a time: first its
+// connection's, then that of the shard which holds its slot, and then the connection's again.
+struct Request final : RunQueue::Task {
+  // One that is kHurry only has its shard call Executor::Hurry(), and never returns.
+  enum class State : uint8_t { kUnsent, kHeld, kAwaitingCommit, kAnswered, kHurry };
+
+  Request(std::shared_ptr<ReturnAddress> address, const Call& call)
+      : from(std::move(address)), call(call) {
+    ShareTurnsWith(from.get());
+  }
+  void RunSlice() override;
+
+  const std::shared_ptr<ReturnAddress> from;
+  Call call;
+  State state = State::kUnsent;
   // When it reached this machine.
   Instant arrived;
   Instant deadline;
-  Call call;
-  State state = State::kHeld;
-  // Nothing while held means that it should be run again, once earlier requests allow.
-  Wait wait;
-  // Its places in the waitlist.
-  struct Ring {
-    Request* next = nullptr;
-    Request* previous = nullptr;
-  } same_wait;
-  size_t index = 0;
-  // It has an entry in the log, so it can no longer be refused.
-  bool ordered = false;
-  // It could not run when it arrived.
-  bool was_held = false;
-  // It needs more than a turn's budget, and so runs only from the run queue's costly lane.
-  bool costly = false;
-  // It has waited in that lane, or for room in the log.
-  bool delayed_by_load = false;
-  // It was last held for a whole slot to arrive.
-  bool awaits_fill = false;
-  // While held.
+  // Until it has run.
   HeldArgs args;
   std::string reply;
-  // Of the requests that came next and were answered at once.
-  size_t later_bytes = 0;
-  size_t later_count = 0;
-  // As counted against the limits.
-  size_t bytes = 0;
+  // It needs more than a turn's budget, and so runs only from the run queue's costly lane.
+  bool costly = false;
+  bool timed_out = false;
+  // From its arrival to its reply, if its shard could not answer it at once.
+  std::optional<Duration> waited;
+  // What a later WAITAOF must cover.
+  std::optional<WrittenSlots::Write> written;
+
+  struct AtConnection {
+    // Its place among the replies.
+    uint64_t number = 0;
+    Instant sent_at;
+    // It keeps its deadline if it is sent again.
+    bool has_waited = false;
+    // As counted against the limits.
+    size_t bytes = 0;
+    SlowLog::KeyExcerpt key;
+  } at_connection;
+
+  struct AtShard {
+    RequestRunner* runner = nullptr;
+    // Nothing while held means that it is in the run queue, or has a `leader`.
+    Wait wait;
+    // Its places in the waitlist. Serials are in order of arrival.
+    uint64_t serial = 0;
+    size_t index = 0;
+    struct Ring {
+      Request* next = nullptr;
+      Request* previous = nullptr;
+    } same_wait;
+    // Its place among its connection's held requests, the one of those that must run before it,
+    // and how many have this one for that.
+    std::optional<std::list<Request*>::iterator> among_held;
+    Request* leader = nullptr;
+    uint32_t followers = 0;
+    // It has an entry in the log, so it can no longer be refused.
+    bool ordered = false;
+    // It could not run when it arrived.
+    bool was_held = false;
+    // It has waited in the costly lane, or for room in the log.
+    bool delayed_by_load = false;
+    // It was last held for a whole slot to arrive.
+    bool awaits_fill = false;
+    // As counted by the waitlist, and the part of that which its connection is not charged for.
+    size_t bytes = 0;
+    size_t uncharged_bytes = 0;
+  } at_shard;
 };
 
 }  // namespace gimbal

@@ -19,6 +19,9 @@ namespace gimbal {
 // but refuses nothing by itself: a server that has been paused runs all that it finds waiting.
 class RequestDeadlines {
  public:
+  // For a commit or a priority pull.
+  static constexpr Duration kOrdinaryWaitMax = 100ms;
+
   // For input that is offered for the first time, and reached this machine at `arrived`. While the
   // connection's earlier input was being read, it was waiting for that and not for the shard.
   void NoteInput(Instant arrived, Instant now) {
@@ -60,8 +63,6 @@ class RequestDeadlines {
   }
 
  private:
-  // For a commit or a priority pull.
-  static constexpr Duration kOrdinaryWaitMax = 100ms;
   // To read what piled up during a block.
   static constexpr Duration kBacklogTime = 200ms;
 

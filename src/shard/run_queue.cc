@@ -34,6 +34,7 @@ void RunQueue::BeginTurn() {
   Restart();
   if (Has(Lane::kCostly) && !memory_.IsExceeded() && CostlyIsDue()) {
     turns_given_to_ready_ = 0;
+    expects_input_ = false;
     serving_costly_ = true;
     Serve(Lane::kCostly);
     serving_costly_ = false;
@@ -49,7 +50,7 @@ void RunQueue::BeginTurn() {
 bool RunQueue::CostlyIsDue() {
   // Woken writes go first, or a costly one would fill the log again each time that it had room.
   if (Has(Lane::kReady) && ++turns_given_to_ready_ <= kTurnsGivenToReadyMax) return false;
-  return requests_ == requests_before_ || clock_.Now() >= costly_due_at_;
+  return (requests_ == requests_before_ && !expects_input_) || clock_.Now() >= costly_due_at_;
 }
 
 bool RunQueue::BeginSlice() {
@@ -67,16 +68,24 @@ void RunQueue::Restart() {
 }
 
 void RunQueue::Serve(Lane lane) {
-  std::list<Line>& lines = lanes_[static_cast<size_t>(lane)].in_order;
-  while (!lines.empty() && !memory_.IsExceeded() && BeginSlice()) {
-    Task& task = *lines.front().tasks.front();
-    lines.splice(lines.end(), lines, lines.begin());
-    Remove(task);
-    serving_ = true;
-    task.RunSlice();
-    serving_ = false;
-    // A slice that ran nothing still took time.
-    Charge({});
+  Lines& lines = lanes_[static_cast<size_t>(lane)];
+  while (!lines.in_order.empty() && !memory_.IsExceeded() && BeginSlice()) {
+    Task* task = lines.in_order.front().tasks.front();
+    lines.in_order.splice(lines.in_order.end(), lines.in_order, lines.in_order.begin());
+    const void* const connection = task->connection_;
+    const bool shares_its_slice = connection != task;
+    while (true) {
+      Remove(*task);
+      serving_ = true;
+      task->RunSlice();
+      serving_ = false;
+      // A slice that ran nothing still took time.
+      Charge({});
+      if (!shares_its_slice || SliceIsSpent() || memory_.IsExceeded()) break;
+      const auto line = lines.by_connection.find(connection);
+      if (line == lines.by_connection.end()) break;
+      task = line->second->tasks.front();
+    }
   }
 }
 

@@ -60,7 +60,7 @@ class RunQueue {
     virtual void RunSlice() = 0;
 
    protected:
-    // The tasks that work for one connection together get the turns that one task would.
+    // The tasks that work for one connection together get the slices that one task would.
     void ShareTurnsWith(const void* connection) { connection_ = connection; }
 
    private:
@@ -114,6 +114,10 @@ class RunQueue {
   bool IsServing() const { return serving_; }
   bool IsServingCostly() const { return serving_costly_; }
 
+  // A connection has sent so much that more is likely to be in its socket. A turn without requests
+  // then does not show that nothing waits, so the next costly request is not brought forward.
+  void ExpectMoreInput() { expects_input_ = true; }
+
   // For each request that was run, whatever became of it.
   void Charge(Duration estimate) {
     used_ += kWorkPerRequest + estimate;
@@ -135,7 +139,7 @@ class RunQueue {
 
   const Clock& clock_;
   const ClientMemory& memory_;
-  // Each has at most one entry for each connection, and for each request that was forwarded.
+  // Each has at most one entry for each connection, and for each request that is held.
   std::array<Lines, 4> lanes_;
   // Of the present budget; the clock is not read until its first slice begins.
   Instant began_ = Instant::max();
@@ -153,6 +157,7 @@ class RunQueue {
   bool input_was_shut_out_ = false;
   // Since the last costly request.
   uint64_t turns_given_to_ready_ = 0;
+  bool expects_input_ = false;
 };
 
 }  // namespace gimbal

@@ -185,14 +185,14 @@ TEST_F(ServingTest, AClientThatWaitsForEachReplyIsNeverTakenForLate) {
   }
 }
 
-// The first slot is flushed last, and its step is costly.
+// The step of the last slot is costly, and comes late.
 TEST_F(ServingTest, AFlushMayUseAllItsTimeThoughAStepIsCostly) {
   std::vector<std::string> words{"MSET"};
   for (int i = 0; i < 2000; ++i) {
-    words.insert(words.end(), {fmt::format("{{{}}}{}", ShortKeyOf(0), i), "v"});
+    words.insert(words.end(), {fmt::format("{{{}}}{}", ShortKeyOf(kAllSlots.last), i), "v"});
   }
   ASSERT_EQ(Ask(Encode(words)), "+OK\r\n");
-  ASSERT_EQ(Ask(Encode({"SET", std::string(ShortKeyOf(kAllSlots.last)), "v"})), "+OK\r\n");
+  ASSERT_EQ(Ask(Encode({"SET", std::string(ShortKeyOf(0)), "v"})), "+OK\r\n");
   backups_acknowledge_ = false;
   const Client& client = Connect("FLUSHALL\r\n");
   Turns(22, 50ms);

@@ -9,9 +9,7 @@
 #include <algorithm>
 #include <deque>
 #include <memory>
-#include <mutex>
 #include <string>
-#include <thread>
 #include <utility>
 #include <vector>
 
@@ -69,6 +67,7 @@ class Client final : private ClientLink {
 class ServingTest : public testing::Test, Clock, Outbox {
  protected:
   static constexpr size_t kFields = 20'000;
+  static constexpr Room kRoomy{1024 * kMiB, 64 * kMiB};
 
   ServingTest() {
     const Nodes members{shard_.id(), {ServerId{2}}, {ServerId{3}}};
@@ -81,8 +80,9 @@ class ServingTest : public testing::Test, Clock, Outbox {
     shard_.OnMessage(NodeId::Coordinator(0), map);
     neighbour_.OnMessage(NodeId::Coordinator(0), map);
     for (Shard* shard : {&shard_, &neighbour_}) shard->inbox().Open([] {});
-    std::vector<std::string> words{"HSET", "h"};
-    for (size_t i = 0; i < kFields; ++i) words.insert(words.end(), {fmt::format("{:020}", i), "0"});
+    // A name too long for a page keeps the hash in one record, so any use of it is costly.
+    std::vector<std::string> words{"HSET", "h", std::string(65 * 1024, 'n'), "0"};
+    for (size_t i = 1; i < kFields; ++i) words.insert(words.end(), {fmt::format("{:020}", i), "0"});
     EXPECT_EQ(Ask(Encode(words)), fmt::format(":{}\r\n", kFields));
   }
 
@@ -98,6 +98,11 @@ class ServingTest : public testing::Test, Clock, Outbox {
     shard_.meters().EndInput();
   }
 
+  Client& ConnectToNeighbour(std::string_view requests) {
+    clients_.emplace_back(neighbour_).Send(requests);
+    return clients_.back();
+  }
+
   Client& Multiplex(std::string_view requests) {
     Client& client = clients_.emplace_back(neighbour_);
     client.Send("GIMBAL MULTIPLEX\r\n");
@@ -108,10 +113,22 @@ class ServingTest : public testing::Test, Clock, Outbox {
 
   void CloseAll() { clients_.clear(); }
   void Wait(Duration time) { now_ += time; }
+  // On all three servers.
+  void StepWallClocks(Duration by) {
+    wall_ += by / 1ms;
+    for (auto& [peer, answer] : answers_) {
+      if (auto* pong = std::get_if<Pong>(&answer)) pong->wall = wall_;
+    }
+    for (const ServerId peer : {ServerId{2}, ServerId{3}}) {
+      shard_.OnMessage({peer}, Pong{.ping_sent_at = now_, .room = kRoomy, .wall = wall_});
+    }
+  }
   size_t RequestsWaiting() const { return shard_.TakeVitals().requests_waiting; }
   void SendWhileTheOwnerIsBusy(Client& client, std::string_view requests) {
-    const std::lock_guard lock(group_->lock(0));
-    std::jthread([&] { client.Send(requests); }).join();
+    SlotTable& slots = *group_->slots(0);
+    for (const Slot slot : kAllSlots.Each()) slots[slot].shared.latch.lock();
+    client.Send(requests);
+    for (const Slot slot : kAllSlots.Each()) slots[slot].shared.latch.unlock();
   }
 
   std::string Ask(std::string_view request) {
@@ -162,22 +179,27 @@ class ServingTest : public testing::Test, Clock, Outbox {
 
   bool backups_acknowledge_ = true;
   bool is_cut_off_ = false;
-  WallMs wall_ = 1;
+  bool last_append_can_wait_ = false;
 
  private:
   Instant Now() const override { return now_; }
   WallMs WallNow() const override { return wall_; }
 
   void Send(NodeId to, const Message& message) override {
-    constexpr Room kRoomy{1024 * kMiB, 64 * kMiB};
     if (is_cut_off_) return;
     if (const auto* ping = std::get_if<Ping>(&message)) {
+      answers_.emplace_back(to, Pong{.ping_sent_at = ping->sent_at,
+                                     .room = kRoomy,
+                                     .promised = ping->tablets,
+                                     .wall = wall_});
+    } else if (const auto* check = std::get_if<MapCheck>(&message)) {
       answers_.emplace_back(
-          to, Pong{.ping_sent_at = ping->sent_at, .room = kRoomy, .promised = ping->tablets});
+          to, MapChecked{.check_sent_at = check->sent_at, .version = 1, .lists_asker = true});
     } else if (const auto* install = std::get_if<Install>(&message)) {
       acks_.emplace_back(
           to, Ack{.tablet = install->tablet, .through = StartOf(Epoch{1}), .room = kRoomy});
     } else if (const auto* append = std::get_if<Append>(&message)) {
+      last_append_can_wait_ = append->can_wait;
       const Version through =
           append->entries.empty() ? append->previous : append->entries.back().version;
       acks_.emplace_back(to, Ack{.tablet = append->tablet,
@@ -188,6 +210,7 @@ class ServingTest : public testing::Test, Clock, Outbox {
   }
 
   Instant now_{1h};
+  WallMs wall_ = 1;
   std::vector<std::pair<NodeId, Message>> answers_;
   std::vector<std::pair<NodeId, Ack>> acks_;
   MemoryPool pool_{1024 * kMiB, MemoryPool::Backing::kHeap};

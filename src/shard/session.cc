@@ -6,43 +6,37 @@
 #include <utility>
 
 #include "base/marks.h"
-#include "shard/session_pool.h"
+#include "shard/forwarder.h"
+#include "shard/read_relay.h"
+#include "shard/request_runner.h"
+#include "shard/shared_reader.h"
+#include "shard/standstill_watch.h"
 
 namespace gimbal {
 namespace {
-
-using State = Request::State;
 
 // Deep enough for a pipeline of writes to fill a round trip to the backups.
 constexpr size_t kQueuedRequestsMax = 512;
 // No more requests are read while this much is unsent. One reply of any size is let past.
 constexpr size_t kBufferedBytesMax = size_t{1} * 1024 * 1024;
-// Requests that were already read and held may go further, but not without end.
-constexpr size_t kBufferedBytesHardMax = kReplyBytesMax;
+// The writes that a busy client sends one server during a failover. Only beyond these do held
+// requests keep a multiplexed connection's other requests waiting.
+constexpr size_t kMultiplexedRequestsMax = 4096;
+constexpr size_t kMultiplexedBytesMax = size_t{8} * 1024 * 1024;
+// After this much input at once, other users of a shared connection are likely to wait behind it.
+constexpr size_t kFullReadBytes = size_t{16} * 1024;
+// Requests are forwarded far faster than costly ones run, and those that time out or lose their
+// connections together are dropped in one turn. So once a thread's connections have as many in
+// flight as a waitlist holds, each may have only a few.
+constexpr size_t kInFlightOfThreadMax = 65536;
+constexpr size_t kInFlightAssured = 16;
 
-constexpr size_t kSmallRequestBytes = 4096;
 constexpr size_t kLargeRequestBytes = size_t{256} * 1024;
-
-// Most replies fit, and would otherwise grow to their size in two steps.
-constexpr size_t kUsualReplyBytes = 319;
+// The transport must count a longer reply at once, even if it cannot be sent yet.
+constexpr size_t kUncountedReplyBytesMax = 4096;
 
 // For a procedure's last round to commit.
 constexpr Duration kLastRoundTime = 100ms;
-
-constexpr Duration kCommitTimeUnderLoad = kHoldMax / 3;
-constexpr std::string_view kOverloaded = "too many requests are ahead of this one";
-
-std::string_view WhyTimedOut(const Request& request) {
-  if (request.wait.what == Wait::For::kKey) return "the key has not arrived yet";
-  if (request.awaits_fill) return kSlotIsFilling;
-  if (request.wait.what == Wait::For::kNothing && request.costly) return kOverloaded;
-  return "the tablet's members are not all reachable";
-}
-
-bool MayShareASlot(const Route& one, const Route& other) {
-  return one.slot == other.slot ||
-         (one.slot && other.slot && (one.spans_slots || other.spans_slots));
-}
 
 // An EXEC has used up its watches, so a client that did as these errors say would send it again
 // without them. Both mean that it was not applied. Told of a change, the client starts over.
@@ -50,59 +44,66 @@ bool InvitesARepeatWithoutWatches(const Route& route, std::string_view reply) {
   return route.watches && (reply.starts_with("-TRYAGAIN") || reply.starts_with("-CLUSTERDOWN"));
 }
 
-void NoteIfExecFailed(const Route& route, std::string_view reply, MultiState& multi) {
-  if (reply.starts_with('-') && route.command != nullptr && NameOf(*route.command) == "exec") {
-    multi.exec_failed = true;
-  }
-}
-
-// A count waits only for the last of the entries that it read. In their own epoch that commits them
-// all, but a handover that splits the tablet decides on each part's log by itself.
-bool OutlivedItsEpoch(const Request& request, const SlotTable& slots) {
-  if (!request.call.route.spans_slots) return false;
-  const Replica* replica = slots[request.wait.slot].replica;
-  return replica == nullptr || replica->ref().epoch != EpochOf(Version{request.wait.value});
+// Other commands without keys either change the connection, or wait for its earlier requests.
+bool MayBeMultiplexed(const Command& without_keys) {
+  return NameOf(without_keys) == "ping" || NameOf(without_keys) == "gimbal|map";
 }
 
 }  // namespace
 
-Session::Session(SessionServices& services, ClientLink& link, Role role)
+Session::Session(SessionServices& services, ClientLink& link, PortOffset port)
     : services_(services), link_(link) {
-  client_.role = role;
-  client_.id = ++services_.sessions_opened;
+  client_.port = port;
+  client_.id = ++services_.commands.shared().last_client_id;
+  ++services_.sessions_opened;
   client_.rights = services_.commands.FirstRights();
-  client_.known_losses = services_.commands.sweep_guard().KnownToANewConnection(link.PeerHost());
+  client_.address = link.PeerAddress();
+  client_.connected_at = services_.clock.Now();
+  services_.commands.clients()[client_.id] = {&client_, [&link] { link.Disconnect(); }};
   ++services_.sessions;
 }
 
 Session::~Session() {
-  for (Request& request : replies_.places()) {
-    if (request.state != State::kAnswered) services_.waitlist.Leave(request);
+  if (in_flight_.size() > 0) {
+    const std::lock_guard lock(address_->procedure_mutex);
+    address_->closed = true;
+    services_.requests_in_flight -= in_flight_.size();
+    services_.forwarder.AnnounceClosing();
   }
-  services_.waitlist.AddBytes(-static_cast<ptrdiff_t>(counted_bytes_));
   services_.run_queue.Remove(*this);
+  services_.commands.clients().erase(client_.id);
   if (client_.id != 0) --services_.sessions;
 }
 
 bool Session::Ready() const {
-  // Numbered replies must not pass the ordered ones from before the switch.
-  if (multiplexer_ && (!replies_.empty() || multiplexer_->IsFull())) return false;
-  return !client_.quit && !client_.procedure && !yielded_ &&
-         replies_.replies() < kQueuedRequestsMax &&
-         replies_.bytes() + link_.Output().size() < kBufferedBytesMax;
+  if (client_.quit || client_.procedure || yielded_) return false;
+  const size_t unsent = link_.Output().size();
+  if (in_flight_.IsIdle()) return unsent < kBufferedBytesMax;
+  if (in_flight_.HasUnsent() || in_flight_.HasCostly()) return false;
+  if (services_.requests_in_flight >= kInFlightOfThreadMax &&
+      in_flight_.size() >= kInFlightAssured) {
+    return false;
+  }
+  if (client_.multiplexed) {
+    // Numbered replies must not pass the ordered ones from before the switch.
+    return replies_.empty() && unsent < kBufferedBytesMax &&
+           in_flight_.size() < kMultiplexedRequestsMax && in_flight_.bytes() < kMultiplexedBytesMax;
+  }
+  return replies_.replies() < kQueuedRequestsMax &&
+         in_flight_.bytes() + replies_.bytes() + unsent < kBufferedBytesMax;
 }
 
 size_t Session::Receive(std::string_view input) {
-  // A multiplexer locks a shard for each read, so that two threads can read each other's records.
-  std::unique_lock lock(services_.group.lock(services_.self.shard), std::defer_lock);
-  multiplexer_ ? multiplexer_->BeginInput() : lock.lock();
+  const Instant now = services_.clock.Now();
+  client_.clock_doubted_at = std::max(client_.clock_doubted_at, services_.standstills.Check(now));
+  received_at_ = now;
   const size_t offered = input.size();
   size_t unforeseen = offered;
   if (const std::optional<Instant> arrived = services_.meters.input_arrived) {
-    const Instant now = services_.clock.Now();
     if (!input_waits_) deadlines_.NoteInput(*arrived, now);
     deadlines_.NoteOffered(now);
   }
+  if (client_.multiplexed && offered >= kFullReadBytes) services_.run_queue.ExpectMoreInput();
   if (Ready() && !services_.run_queue.BeginSlice()) Yield(Lane::kReady);
   while (!input.empty() && Ready()) {
     if (services_.run_queue.SliceIsSpent()) {
@@ -111,7 +112,6 @@ size_t Session::Receive(std::string_view input) {
     }
     if (input.size() <= unforeseen) {
       unforeseen = input.size() - services_.lookahead.Note(input);
-      if (multiplexer_) services_.group.Prefetch(services_.self.shard, services_.lookahead.noted());
       services_.lookahead.Fetch();
     }
     const auto status = parser_.Parse(input);
@@ -120,8 +120,10 @@ size_t Session::Receive(std::string_view input) {
       break;
     }
     if (status == RequestParser::Status::kError) {
-      Reply(replies_.Tail(link_.Output()), client_.protocol).Error(parser_.error());
-      NoteAnsweredAtOnce();
+      // It answers no request, and so has no number.
+      std::string& out = replies_.is_numbered() ? link_.Output() : replies_.Begin(link_.Output());
+      Reply(out, client_.protocol).Error(parser_.error());
+      replies_.End();
       client_.quit = true;
       input = {};
     } else {
@@ -131,6 +133,23 @@ size_t Session::Receive(std::string_view input) {
   input_waits_ = !input.empty() && !Ready();
   Settle();
   return offered - input.size();
+}
+
+void Session::NoteOutputTaken() {
+  if (address_ == nullptr) return;
+  const size_t unsent = link_.Output().size() + replies_.bytes();
+  // Other threads read it for each request, so a small change is not worth a write.
+  const size_t rounded = unsent - unsent % kLargeRequestBytes;
+  if (std::exchange(published_bytes_, rounded) != rounded) {
+    address_->bytes_unsent.store(rounded, std::memory_order_relaxed);
+  }
+  if (MayResend()) services_.run_queue.Enqueue(*this, Lane::kReady);
+}
+
+void Session::ReleaseSpareMemory() {
+  parser_.ReleaseMemory();
+  replies_.ReleaseSpareMemory();
+  in_flight_.ReleaseSpareMemory();
 }
 
 // Growing a buffer of megabytes is work too. So each further piece is read only after a slice in
@@ -149,280 +168,320 @@ void Session::Yield(Lane lane) {
 
 void Session::Settle() {
   // A client that does not read its replies is not kept waiting by the shard.
-  deadlines_.SetBlocked(input_waits_ && !Ready() && AwaitsTheShard(), services_.clock);
-  const size_t before = std::exchange(counted_bytes_, replies_.bytes());
-  services_.waitlist.AddBytes(static_cast<ptrdiff_t>(counted_bytes_ - before));
+  const bool is_by_choice =
+      client_.procedure && in_flight_.IsIdle() && client_.procedure->HasItsOwnTimeout();
+  const bool has_more = input_waits_ || in_flight_.HasUnsent();
+  deadlines_.SetBlocked(has_more && !Ready() && AwaitsTheShard() && !is_by_choice, services_.clock);
+  NoteOutputTaken();
 }
 
 void Session::Dispatch(Args args) {
   if (args.empty()) return services_.run_queue.Charge({});
-  if (multiplexer_) return multiplexer_->Dispatch(args, client_);
   ++services_.requests;
-  std::string& out = replies_.Tail(link_.Output());
+  if (unhurried_slot_) HurryTheLastWrite();
+  if (client_.multiplexed && !replies_.is_numbered()) replies_.BeginNumbering();
+  std::string& out = replies_.Begin(link_.Output());
+  const size_t begin = out.size();
   Reply reply(out, client_.protocol);
-  const Call call{services_.commands.Resolve(args, client_, reply), client_.protocol,
-                  client_.read_only, client_.skips_filling};
+  Call call{.route = services_.commands.Resolve(args, client_, reply),
+            .protocol = client_.protocol,
+            .backups_may_read = client_.read_only,
+            .skips_filling = client_.skips_filling,
+            .small_only = client_.multiplexed && client_.keeps_large_apart,
+            .keeps_order = !client_.multiplexed};
+  call.may_be_relayed = services_.read_relay.IsExpected(client_, call.route);
   if (call.route.command == nullptr) {
     services_.run_queue.Charge({});
-  } else if (!Start(call, args, out)) {
+  } else if (call.route.slot) {
+    if (call.route.writes) ChooseHaste(call);
+    if (!StartOnSlot(call, args, out)) return;
+  } else if (client_.multiplexed && !MayBeMultiplexed(*call.route.command)) {
+    services_.run_queue.Charge({});
+    reply.Error(fmt::format("ERR '{}' is not allowed on a multiplexed connection",
+                            NameOf(*call.route.command)));
+  } else if (!StartOnNode(call, args, out)) {
     return;
   }
-  if (InvitesARepeatWithoutWatches(call.route, reply.Written())) {
-    reply.Discard();
-    reply.NilArray();
+  NoteReply(call, out, begin);
+  if (!client_.procedure) {
+    ++services_.meters.answered_this_turn;
+    return replies_.End();
   }
-  NoteIfExecFailed(call.route, reply.Written(), client_.multi);
-  if (!client_.procedure) return NoteAnsweredAtOnce();
   procedure_deadline_ = DeadlineAt(services_.clock.Now());
   AdvanceProcedure();
 }
 
-void Session::RunForwarded(const ForwardedRequest& forwarded) {
-  ++services_.requests;
-  client_.protocol = forwarded.call.protocol;
-  forwarded_ = &forwarded;
-  ShareTurnsWith(forwarded.from.get());
-  if (Start(forwarded.call, forwarded.args.args(), link_.Output())) NoteAnsweredAtOnce();
-  Settle();
+void Session::ChooseHaste(Call& write) {
+  const bool is_pipelined = !client_.multiplexed && !in_flight_.IsIdle();
+  write.can_wait = pace_.NoteWrite(received_at_) && !is_pipelined;
+  if (write.can_wait && !client_.multiplexed) unhurried_slot_ = write.route.slot;
 }
 
-void Session::OnLateReply() {
-  Settle();
-  link_.Wake();
+void Session::HurryTheLastWrite() {
+  const Slot slot = *std::exchange(unhurried_slot_, std::nullopt);
+  if (in_flight_.IsIdle()) return;
+  Mark("write.hurried_for_a_reply_behind_it");
+  services_.forwarder.Hurry(ShardOf(slot), slot);
 }
 
-bool Session::Start(const Call& call, Args args, std::string& out) {
-  Reply reply(out, call.protocol);
-  const bool is_step = call.route.procedure != nullptr;
-  const bool may_wait = MayWait(args);
-  if (call.route.slot && deadlines_.HavePassed(services_.clock)) {
-    Mark("request.refused_behind_a_time_out");
-    services_.run_queue.Charge({});
-    ReplyTryAgain(reply, "earlier requests on this connection have timed out");
-    return true;
+void Session::NoteReply(const Call& call, std::string& out, size_t begin) {
+  const Route& route = call.route;
+  if (InvitesARepeatWithoutWatches(route, std::string_view(out).substr(begin))) {
+    out.resize(begin);
+    Reply(out, call.protocol).NilArray();
   }
-  if (is_step && services_.run_queue.SliceIsSpent()) {
-    Yield(Lane::kPipelines);
-    Queue(call, args, {}, reply);
-  } else if (held_ > 0 && MustFollowHeld(call, args, nullptr)) {
-    Mark("request.followed_a_held_one");
-    services_.run_queue.Charge({});
-    if (!may_wait) return Executor::ReplyOverloaded(reply).IsAnswered();
-    Queue(call, args, {}, reply);
-  } else {
-    const Executor::Result result = Run(call, args, may_wait, out);
-    if (result.IsAnswered()) return true;
-    Queue(call, args, result, reply);
+  const std::string_view reply = std::string_view(out).substr(begin);
+  if (reply.starts_with('-') && route.command != nullptr && NameOf(*route.command) == "exec") {
+    client_.multi.exec_failed = true;
   }
+  services_.commands.counts().NoteReply(route.counted_as, reply);
+}
+
+bool Session::StartOnNode(const Call& call, Args args, std::string& out) {
+  if (RunOnNode(call, args, out)) return true;
+  in_flight_.KeepUnsent(ReserveUnrun(call, args));
   return false;
 }
 
-void Session::Queue(const Call& call, Args args, const Executor::Result& result, Reply& reply) {
+bool Session::RunOnNode(const Call& call, Args args, std::string& out) {
+  const MeteredRun run = services_.commands.RunOnNode(*call.route.command, args, client_, out,
+                                                      services_.run_queue.RequestBudget());
+  services_.run_queue.Charge(run.work);
+  services_.commands.counts().NoteWork(call.route.counted_as, run.work);
+  return !run.stopped;
+}
+
+uint16_t Session::ShardOf(Slot slot) const {
+  const uint16_t self = services_.self.shard;
+  return client_.id == 0 ? self : services_.group.directory().ShardOf(slot, self);
+}
+
+bool Session::IsRefusedForLateness(const Call& call, std::string& out) {
+  if (!deadlines_.HavePassed(services_.clock)) return false;
+  Mark("request.refused_behind_a_time_out");
+  services_.run_queue.Charge({});
+  Reply reply(out, call.protocol);
+  ReplyTryAgain(reply, "earlier requests on this connection have timed out");
+  return true;
+}
+
+bool Session::StartOnSlot(Call& call, Args args, std::string& out) {
+  if (IsRefusedForLateness(call, out)) return true;
+  const uint16_t shard = ShardOf(*call.route.slot);
+  if (!in_flight_.Prepare(call, shard)) {
+    Mark("request.awaited_those_at_a_former_shard");
+    in_flight_.KeepUnsent(ReserveUnrun(call, args));
+    return false;
+  }
+  using Outcome = SharedReader::Outcome;
+  Outcome outcome = Outcome::kDeclined;
+  if (!call.route.writes && (!call.follows || Planted("read.overtakes_a_forwarded_write"))) {
+    outcome = services_.reader.TryRead(shard, call, args, out);
+    services_.run_queue.Charge(services_.reader.work());
+    services_.commands.counts().NoteWork(call.route.counted_as, services_.reader.work());
+    if (outcome == Outcome::kAnswered) return true;
+  }
+  if (shard == services_.self.shard && outcome != Outcome::kCostly) {
+    return StartHere(call, args, out);
+  }
+  services_.run_queue.Charge({});
+  std::unique_ptr<Request> request = ReserveUnrun(call, args);
+  request->costly = outcome == Outcome::kCostly;
+  Send(shard, std::move(request));
+  return false;
+}
+
+bool Session::StartHere(const Call& call, Args args, std::string& out) {
+  RequestRunner& runner = services_.runner;
   const bool is_step = call.route.procedure != nullptr;
-  Request& request = replies_.Reserve();
-  request.waiter = this;
-  request.call = call;
-  request.reply = reply.Written();
-  reply.Discard();
-  request.was_held = result.wait.what != Wait::For::kCommit;
-  if (request.was_held) request.args.Assign(args);
-  ++held_;
+  // Another thread may be running an earlier step.
+  const bool step_may_wait = is_step && (call.ahead > 0 || services_.run_queue.SliceIsSpent());
+  if (step_may_wait || (call.follows && (call.may_be_relayed || runner.HoldsAnyOf(*address_)))) {
+    Send(services_.self.shard, ReserveUnrun(call, args));
+    return false;
+  }
+  const size_t begin = out.size();
+  const Executor::Result result = runner.RunAtOnce(call, args, out);
+  if (result.IsAnswered()) {
+    if (call.route.writes && !is_step) WrittenThrough({*call.route.slot, *call.route.slot});
+    return true;
+  }
+  std::string reply = out.substr(begin);
+  out.resize(begin);
+  std::unique_ptr<Request> request =
+      result.wait.what == Wait::For::kCommit ? Reserve(call, args) : ReserveUnrun(call, args);
+  request->reply = std::move(reply);
+  if (result.costly && (call.keeps_order || !call.route.writes)) in_flight_.NoteCostly(*request);
+  in_flight_.NoteSent(*request, services_.self.shard);
+  ++services_.requests_in_flight;
+  runner.Keep(std::move(request), result);
+  return false;
+}
+
+std::unique_ptr<Request> Session::Reserve(const Call& call, Args args) {
+  if (address_ == nullptr) {
+    address_ = std::make_shared<ReturnAddress>(services_.self.shard, static_cast<Requester&>(*this),
+                                               client_.id != 0);
+  }
+  auto request = std::make_unique<Request>(address_, call);
   const Instant now = services_.clock.Now();
-  request.arrived = services_.meters.input_arrived.value_or(now);
-  const Instant deadline = is_step ? procedure_deadline_ : DeadlineAt(now);
-  services_.waitlist.Enter(request, forwarded_ != nullptr ? forwarded_->deadline : deadline);
-  Advance(request, result);
+  request->arrived = services_.meters.input_arrived.value_or(now);
+  request->deadline = call.route.procedure != nullptr ? procedure_deadline_ : DeadlineAt(now);
+  request->at_connection.number = replies_.Reserve(link_.Output());
+  request->at_connection.sent_at = now;
+  if (call.route.key_at != 0) request->at_connection.key.Assign(args[call.route.key_at]);
+  return request;
+}
+
+std::unique_ptr<Request> Session::ReserveUnrun(const Call& call, Args args) {
+  std::unique_ptr<Request> request = Reserve(call, args);
+  request->args.Assign(args);
+  return request;
+}
+
+void Session::Send(uint16_t shard, std::unique_ptr<Request> request) {
+  if (request->costly && !request->call.route.writes) in_flight_.NoteCostly(*request);
+  in_flight_.NoteSent(*request, shard);
+  ++services_.requests_in_flight;
+  services_.forwarder.Send(shard, std::move(request));
 }
 
 Instant Session::DeadlineAt(Instant now) const {
   return deadlines_.ForNewRequest(now, services_.executor.CutOffFor(now));
 }
 
-WorkBudget Session::Budget() const {
-  WorkBudget budget = services_.run_queue.RequestBudget();
-  if (forwarded_ != nullptr) services_.pool.LimitReply(*forwarded_, budget);
-  return budget;
+bool Session::MayResend() const {
+  return in_flight_.MayResend() && link_.Output().size() < kBufferedBytesMax;
 }
 
-Executor::Result Session::RunOnSlot(const Call& call, Args args, bool may_wait, std::string& out) {
-  const Executor::Attempt attempt{Budget(), awaiting_commit_ > 0, may_wait};
-  const Executor::Result result = services_.executor.Run(call, args, attempt, out);
-  services_.run_queue.Charge(services_.executor.work());
-  return result;
-}
-
-Executor::Result Session::RunOnNode(const Call& call, Args args, bool may_wait, std::string& out) {
-  Reply reply(out, call.protocol);
-  const MeteredRun run =
-      services_.commands.RunOnNode(*call.route.command, args, client_, out, Budget());
-  services_.run_queue.Charge(run.work);
-  if (client_.multiplexed && !multiplexer_) {
-    multiplexer_ = std::make_unique<Multiplexer>(services_, static_cast<Multiplexer::Owner&>(*this),
-                                                 deadlines_);
-  }
-  if (run.stopped && !may_wait) return Executor::ReplyOverloaded(reply);
-  return {.costly = run.stopped};
-}
-
-// Other connections cannot fill the waitlist so far that one small request at a time is refused.
-bool Session::MayWait(Args args) const {
-  if (!services_.waitlist.IsFull()) return true;
-  if (forwarded_ != nullptr ? !forwarded_->is_alone : !replies_.empty()) return false;
-  size_t bytes = 0;
-  for (const std::string_view arg : args) bytes += sizeof arg + arg.size();
-  return bytes <= kSmallRequestBytes;
-}
-
-bool Session::MustFollowHeld(const Call& call, Args args, const Request* self) const {
-  for (const Request& earlier : replies_.places()) {
-    if (&earlier == self) break;
-    if (earlier.state != State::kHeld || !MayShareASlot(earlier.call.route, call.route)) continue;
-    if (earlier.call.route.writes || call.route.writes) return true;
-    if (MayShareAKey(earlier.call.route, earlier.args.args(), call.route, args) &&
-        !Planted("read.overtakes_a_held_read")) {
-      return true;
+// A request that has come back at once is like input that has not been read yet.
+void Session::Resend() {
+  address_->recalled = false;
+  while (in_flight_.HasUnsent() && !in_flight_.HasCostly() && !address_->recalled) {
+    if (services_.run_queue.SliceIsSpent() && MayResend()) return Yield(Lane::kPipelines);
+    Request& request = in_flight_.FirstUnsent();
+    Call& call = request.call;
+    if (!call.route.slot) {
+      if (!services_.run_queue.IsServingCostly()) return Yield(Lane::kCostly);
+      RunOnNode(call, request.args.args(), request.reply);
+      Complete(*in_flight_.TakeFirstUnsent());
+    } else if (IsRefusedForLateness(call, request.reply)) {
+      Complete(*in_flight_.TakeFirstUnsent());
+    } else if (const uint16_t shard = ShardOf(*call.route.slot); in_flight_.Prepare(call, shard)) {
+      const Instant now = services_.clock.Now();
+      request.at_connection.sent_at = now;
+      request.deadline = request.at_connection.has_waited || call.route.procedure != nullptr
+                             ? std::max(request.deadline, now + RequestDeadlines::kOrdinaryWaitMax)
+                             : DeadlineAt(now);
+      services_.run_queue.Charge({});
+      Send(shard, in_flight_.TakeFirstUnsent());
+    } else {
+      return;
     }
   }
-  return false;
+}
+
+void Session::OnReturned(std::unique_ptr<Request> request) {
+  RunQueue& run_queue = services_.run_queue;
+  const bool was_ready = Ready();
+  const size_t output_before = link_.Output().size();
+  const bool is_long = request->reply.size() > kUncountedReplyBytesMax;
+  in_flight_.NoteReturned(*request);
+  --services_.requests_in_flight;
+  if (request->timed_out) {
+    deadlines_.NoteTimeOut();
+    // The session may be queued behind many others.
+    run_queue.Remove(*this);
+    Yield(Lane::kOverdue);
+  } else if (request->costly && input_waits_) {
+    Yield(Lane::kPipelines);
+  }
+  if (request->state == Request::State::kAnswered) {
+    Complete(*request);
+  } else {
+    const Duration away = services_.clock.Now() - request->at_connection.sent_at;
+    request->at_connection.has_waited |= away >= RequestDeadlines::kOrdinaryWaitMax;
+    in_flight_.KeepUnsent(std::move(request));
+  }
+  if (client_.procedure && in_flight_.IsIdle()) run_queue.Enqueue(*this, Lane::kReady);
+  Settle();
+  if (is_long || link_.Output().size() != output_before || Ready() != was_ready) link_.Wake();
+}
+
+void Session::OnCostlyRequestRan(Request& request) {
+  in_flight_.NoteRan(request);
+  if (input_waits_) Yield(Lane::kPipelines);
+}
+
+void Session::Complete(Request& request) {
+  const Route& route = request.call.route;
+  if (request.written) client_.written.Add(*request.written);
+  if (route.procedure != nullptr) {
+    // A step has no reply of its own. What it wrote is an error, for its procedure.
+    if (!request.reply.empty()) round_.error = std::exchange(request.reply, {});
+    round_.waited |= request.waited.has_value();
+  } else {
+    NoteReply(request.call, request.reply, 0);
+    if (request.waited >= SlowLog::kThreshold) {
+      services_.commands.slow_log().Add({services_.clock.WallNow(),
+                                         *request.waited,
+                                         NameOf(*route.counted_as),
+                                         request.at_connection.key,
+                                         *route.slot,
+                                         {client_.address, client_.name}});
+    }
+  }
+  replies_.Complete(request.at_connection.number, std::move(request.reply), link_.Output());
 }
 
 void Session::RunSlice() {
   const bool had_yielded = std::exchange(yielded_, false);
-  const bool had_procedure = client_.procedure != nullptr;
-  if (held_ > 0) RunHeldRequests();
-  // The transport must count large replies, also those that cannot be sent yet.
-  const bool grew = replies_.bytes() > counted_bytes_ + kSmallRequestBytes;
-  const bool flushed = replies_.Flush(link_.Output());
+  if (MayResend()) {
+    deadlines_.SetBlocked(false, services_.clock);
+    Resend();
+  }
   AdvanceProcedure();
   Settle();
   if (had_yielded && Ready()) link_.Reoffer();
-  if (had_yielded || had_procedure || flushed || grew) link_.Wake();
+  link_.Wake();
 }
 
-void Session::RunHeldRequests() {
-  RunQueue& run_queue = services_.run_queue;
-  bool any_still_held = false;
-  for (Request& request : replies_.places()) {
-    if (request.state != State::kHeld) continue;
-    if (request.wait.what == Wait::For::kNothing &&
-        !(any_still_held && MustFollowHeld(request.call, request.args.args(), &request))) {
-      if (request.costly && !run_queue.IsServingCostly()) return Yield(Lane::kCostly);
-      if (run_queue.SliceIsSpent()) return Yield(Lane::kPipelines);
-      RunAgain(request);
-    }
-    any_still_held |= request.state == State::kHeld;
-  }
+void Session::RunProcedure(std::unique_ptr<Procedure> procedure) {
+  client_.procedure = std::move(procedure);
+  procedure_deadline_ = DeadlineAt(services_.clock.Now());
+  services_.run_queue.Enqueue(*this, Lane::kReady);
 }
 
-void Session::RunAgain(Request& request) {
-  if (replies_.bytes() - request.bytes + link_.Output().size() > kBufferedBytesHardMax) {
-    return GiveUp(request, "too many replies are unread");
+const WrittenSlots& Session::WrittenThrough(SlotRange slots) {
+  for (const Slot slot : slots.Each()) {
+    if (const auto write = services_.runner.EarlierWrites(slot)) client_.written.Add(*write);
   }
-  // Under overload every write is run near its deadline, and would end as UNCERTAIN. A
-  // procedure decides for itself when to stop, since refusing a step does not undo the others.
-  if (request.delayed_by_load && request.call.route.writes &&
-      request.call.route.procedure == nullptr &&
-      services_.clock.Now() > request.deadline - kCommitTimeUnderLoad) {
-    return GiveUp(request, kOverloaded);
-  }
-  request.reply.reserve(kUsualReplyBytes);
-  const auto result = Run(request.call, request.args.args(), /*may_wait=*/true, request.reply);
-  result.IsAnswered() ? Complete(request) : Advance(request, result);
+  return client_.written;
 }
 
 void Session::AdvanceProcedure() {
-  while (client_.procedure && replies_.empty()) {
+  while (client_.procedure && in_flight_.IsIdle()) {
+    has_steps_out_ = false;
     const Instant now = services_.clock.Now();
     services_.run_queue.NoteTime(now);
     if (services_.run_queue.SliceIsSpent()) return Yield(Lane::kPipelines);
     services_.run_queue.Charge({});
     round_.late = now >= procedure_deadline_ - kLastRoundTime;
-    for (const Slot slot :
-         Commands::NextRound(client_, std::exchange(round_, {}), link_.Output())) {
-      const Call step{{.slot = slot, .writes = true, .procedure = client_.procedure.get()}};
+    const std::vector<Slot> slots =
+        Commands::NextRound(client_, std::exchange(round_, {}), link_.Output());
+    const auto wake = [this] { services_.run_queue.Enqueue(*this, Lane::kReady); };
+    if (slots.empty() && client_.procedure && client_.procedure->Sleep(wake)) return;
+    bytes_before_steps_ = client_.MemoryBytes();
+    has_steps_out_ = !slots.empty();
+    for (const Slot slot : slots) {
+      Call step{{.slot = slot,
+                 .writes = true,
+                 .procedure = client_.procedure.get(),
+                 .clock_doubted_at = client_.clock_doubted_at}};
       std::string error;
-      round_.waited |= !Start(step, {}, error);
-      if (!error.empty()) round_.error = std::move(error);
+      if (StartOnSlot(step, {}, error) && !error.empty()) round_.error = std::move(error);
     }
   }
-}
-
-void Session::NoteAnsweredAtOnce() {
-  ++services_.meters.answered_this_turn;
-  replies_.NoteAppended();
-}
-
-void Session::Advance(Request& request, const Executor::Result& result) {
-  request.ordered = result.ordered;
-  request.awaits_fill = result.awaits_fill;
-  if (result.read_as_of != 0) request.call.reads_as_of = result.read_as_of;
-  request.costly |= result.costly;
-  request.delayed_by_load |= result.costly || result.lacks_room;
-  services_.waitlist.Await(request, result.wait);
-  if (result.wait.what == Wait::For::kCommit) SetState(request, State::kAwaitingCommit);
-  if (result.costly) Yield(Lane::kCostly);
-  replies_.Recount(request);
-}
-
-void Session::SetState(Request& request, State state) {
-  --(request.state == State::kHeld ? held_ : awaiting_commit_);
-  request.state = state;
-  request.args.Clear();
-  if (state == State::kAwaitingCommit) ++awaiting_commit_;
-}
-
-void Session::Complete(Request& request) {
-  SetState(request, State::kAnswered);
-  services_.waitlist.Leave(request);
-  const Route& route = request.call.route;
-  if (InvitesARepeatWithoutWatches(route, request.reply)) {
-    request.reply.clear();
-    Reply(request.reply, request.call.protocol).NilArray();
-  }
-  NoteIfExecFailed(route, request.reply, client_.multi);
-  if (route.procedure != nullptr) {
-    // A step has no reply of its own. What it wrote is an error, for its procedure.
-    if (!request.reply.empty()) round_.error = std::exchange(request.reply, {});
-  } else {
-    const Duration waited = services_.clock.Now() - request.arrived;
-    services_.meters.NoteWaited(waited, request.was_held);
-    if (waited >= SlowLog::kThreshold && route.slot) {
-      services_.commands.slow_log().Add(
-          {services_.clock.WallNow(), waited, NameOf(*route.command), *route.slot, client_.name});
-    }
-  }
-  replies_.Recount(request);
-}
-
-void Session::GiveUp(Request& request, std::string_view why) {
-  request.reply.clear();
-  Reply reply(request.reply, request.call.protocol);
-  if (request.ordered && request.call.route.writes && !Planted("write.refused_after_ordering")) {
-    reply.Error(fmt::format("UNCERTAIN the write may or may not be applied: {}", why));
-  } else {
-    ReplyTryAgain(reply, why);
-  }
-  Complete(request);
-}
-
-void Session::OnWaitEnded(Request& request, End end) {
-  RunQueue& run_queue = services_.run_queue;
-  if (end == End::kWoken) return run_queue.Enqueue(*this, Lane::kReady);
-  if (end == End::kTimedOut) {
-    deadlines_.NoteTimeOut();
-    // The session may have been queued for this request, behind many others.
-    run_queue.Remove(*this);
-    GiveUp(request, WhyTimedOut(request));
-    run_queue.Enqueue(*this, Lane::kOverdue);
-  } else {
-    const bool holds =
-        end == End::kCommitted && !OutlivedItsEpoch(request, services_.executor.slots());
-    holds ? Complete(request) : GiveUp(request, "the tablet changed hands");
-  }
-  const bool flushed = replies_.Flush(link_.Output());
-  if (client_.procedure && replies_.empty()) run_queue.Enqueue(*this, Lane::kReady);
-  Settle();
-  if (flushed) link_.Wake();
 }
 
 }  // namespace gimbal

@@ -6,17 +6,14 @@
 #include <string_view>
 
 #include "command/command.h"
-#include "shard/executor.h"
-#include "shard/forwarded_request.h"
-#include "shard/lookahead.h"
-#include "shard/meters.h"
-#include "shard/multiplexer.h"
 #include "shard/reply_queue.h"
 #include "shard/request.h"
 #include "shard/request_deadlines.h"
+#include "shard/requests_in_flight.h"
 #include "shard/run_queue.h"
+#include "shard/session_services.h"
 #include "shard/shard_group.h"
-#include "shard/waitlist.h"
+#include "shard/write_pace.h"
 
 namespace gimbal {
 
@@ -35,42 +32,25 @@ class ClientLink {
   // Calls Session::Receive() now with the input that it left last time, if there is any.
   virtual void Reoffer() = 0;
 
-  // The same for all connections from one address.
-  virtual uint64_t PeerHost() { return 0; }
+  // The client's, as host:port.
+  virtual std::string PeerAddress() { return {}; }
+  // Ends the connection. Must only take note, like Wake().
+  virtual void Disconnect() {}
 };
 
-class SessionPool;
-
-// What the sessions of one shard share.
-struct SessionServices {
-  NodeId self;
-  const Clock& clock;
-  const ClusterMap& map;
-  Commands& commands;
-  Executor& executor;
-  Waitlist& waitlist;
-  RunQueue& run_queue;
-  Meters& meters;
-  SessionPool& pool;
-  ShardGroup& group;
-  Lookahead lookahead;
-  size_t sessions = 0;
-  uint64_t sessions_opened = 0;
-  uint64_t requests = 0;
-  // Of all its multiplexed connections together.
-  size_t forwarded_unanswered = 0;
-};
-
-// The shard's side of one client connection. Destroying it disconnects, at any moment.
+// One client connection, on the thread that reads it. It reaches every slot that the server holds.
+// Destroying it disconnects, at any moment. See journal/one-request-path.md.
 //
-// Replies go out in order, but a request that must wait does not stop later ones from running, so
-// a pipeline's misses are pulled together. Two requests run in the order sent if they may share a
-// key, or if they are for one slot and either of them writes. After GIMBAL MULTIPLEX the session
-// only reads the requests, and its Multiplexer does the rest.
-class Session final : private Waiter, private RunQueue::Task, private Multiplexer::Owner {
+// A request runs on this thread if its slot is this shard's, or if the SharedReader answers it.
+// Any other is forwarded to the shard that holds its slot. One that waits does not stop later ones
+// from running; HeldOrder and RequestsInFlight keep the order of those that may share a key.
+//
+// After GIMBAL MULTIPLEX, replies are numbered and requests keep no order. Those that would change
+// the connection's state are then refused.
+class Session final : private Requester, private RunQueue::Task {
  public:
-  Session(SessionServices& services, ClientLink& link, Role role);
-  // One for the SessionPool, which is not counted as a connection.
+  Session(SessionServices& services, ClientLink& link, PortOffset port);
+  // One for RunProcedure(). It is not counted as a connection, and reaches only this shard.
   Session(SessionServices& services, ClientLink& link) : services_(services), link_(link) {}
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
@@ -80,10 +60,13 @@ class Session final : private Waiter, private RunQueue::Task, private Multiplexe
   // took. The transport keeps the rest, and offers it again with what follows.
   size_t Receive(std::string_view input);
 
-  // Runs a request that a multiplexed connection has sent. The session must be idle.
-  void RunForwarded(const ForwardedRequest& forwarded);
+  // The transport has taken replies from the output.
+  void NoteOutputTaken();
 
-  size_t BytesAwaitingCommit() const { return awaiting_commit_ > 0 ? replies_.bytes() : 0; }
+  // Runs a request that no client has sent, from the run queue. The session must be idle.
+  void RunProcedure(std::unique_ptr<Procedure> procedure);
+  // What a WAITAOF would have to cover, for its writes and for all earlier ones to `slots`.
+  const WrittenSlots& WrittenThrough(SlotRange slots);
 
   // A hint that this will soon be given to Receive().
   void Expect(std::string_view input) { services_.lookahead.Note(input); }
@@ -92,90 +75,93 @@ class Session final : private Waiter, private RunQueue::Task, private Multiplexe
   // Once it has left some input for that reason, stop reading the socket.
   bool Ready() const;
 
+  // The client has closed the connection, or its sending half.
+  void NoteEndOfInput() { client_.input_ended = true; }
+
   bool Authenticated() const { return client_.rights != Rights::kNone; }
 
   // Every request received has its reply in the output.
-  bool Idle() const {
-    return replies_.empty() && !client_.procedure && (!multiplexer_ || multiplexer_->IsIdle());
-  }
+  bool Idle() const { return in_flight_.IsIdle() && !client_.procedure; }
 
   // It is in the run queue, or has a request that waits.
-  bool AwaitsTheShard() const { return yielded_ || !Idle(); }
-
-  // More replies are due within a round trip to the backups or to a donor.
-  bool ExpectsRepliesSoon() const {
-    return !replies_.empty() &&
-           (held_ == 0 || replies_.places().front().wait.what == Wait::For::kKey) && Ready();
+  bool AwaitsTheShard() const {
+    return yielded_ || in_flight_.size() > 0 || (in_flight_.HasUnsent() ? MayResend() : !Idle());
   }
+
+  // More replies are likely within a round trip to the backups or to a donor.
+  bool ExpectsRepliesSoon() const { return !replies_.empty() && Ready(); }
 
   // Close the connection once the output is sent.
   bool Finished() const { return client_.quit && Idle(); }
 
   // All that it has allocated, but for the link's output.
   size_t MemoryBytes() const {
-    return parser_.MemoryBytes() + client_.MemoryBytes() + replies_.MemoryBytes() +
-           (multiplexer_ ? multiplexer_->MemoryBytes() : 0);
+    return parser_.MemoryBytes() + ClientBytes() + replies_.MemoryBytes() +
+           in_flight_.MemoryBytes();
   }
-  void ReleaseSpareMemory() { parser_.ReleaseMemory(); }
+  void ReleaseSpareMemory();
   bool HasOpenTransaction() const { return client_.multi.bytes > 0; }
 
  private:
   using Lane = RunQueue::Lane;
 
-  void OnWaitEnded(Request& request, End end) override;
+  void OnReturned(std::unique_ptr<Request> request) override;
+  void OnCostlyRequestRan(Request& request) override;
   void RunSlice() override;
-  std::string& Output() override { return link_.Output(); }
-  void OnLateReply() override;
   // Reads no more input until the run queue gives it a slice.
   void Yield(Lane lane);
   void PaceLargeRequest(size_t bytes);
-  // Brings the deadline rule and the waitlist's count up to date.
+  // Brings the deadline rule and the return address up to date.
   void Settle();
+  size_t ClientBytes() const {
+    return client_.procedure && has_steps_out_ ? bytes_before_steps_ : client_.MemoryBytes();
+  }
 
   void Dispatch(Args args);
-  // Runs a new request. If it must wait, it is given a place in the queue and false is returned.
-  bool Start(const Call& call, Args args, std::string& out);
-  // Takes whatever `reply` has written out of the output, until the request is complete.
-  void Queue(const Call& call, Args args, const Executor::Result& result, Reply& reply);
-  Executor::Result Run(const Call& call, Args args, bool may_wait, std::string& out) {
-    return call.route.slot ? RunOnSlot(call, args, may_wait, out)
-                           : RunOnNode(call, args, may_wait, out);
-  }
-  Executor::Result RunOnSlot(const Call& call, Args args, bool may_wait, std::string& out);
-  Executor::Result RunOnNode(const Call& call, Args args, bool may_wait, std::string& out);
+  // These return whether the reply is in `out`. If not, the request has a place among the replies.
+  bool StartOnNode(const Call& call, Args args, std::string& out);
+  bool IsRefusedForLateness(const Call& call, std::string& out);
+  bool StartOnSlot(Call& call, Args args, std::string& out);
+  bool StartHere(const Call& call, Args args, std::string& out);
+  // Returns false if it needs more than the present budget.
+  bool RunOnNode(const Call& call, Args args, std::string& out);
+  std::unique_ptr<Request> Reserve(const Call& call, Args args);
+  // Reserve(), with a copy of the arguments.
+  std::unique_ptr<Request> ReserveUnrun(const Call& call, Args args);
+  uint16_t ShardOf(Slot slot) const;
+  void Send(uint16_t shard, std::unique_ptr<Request> request);
+  bool MayResend() const;
+  void Resend();
   Instant DeadlineAt(Instant now) const;
-  WorkBudget Budget() const;
-  bool MayWait(Args args) const;
-  bool MustFollowHeld(const Call& call, Args args, const Request* self) const;
-  void RunHeldRequests();
-  void RunAgain(Request& request);
   // Runs the rounds of the client's procedure, if it has one, for as long as nothing is waiting.
   void AdvanceProcedure();
-  void NoteAnsweredAtOnce();
-
-  void Advance(Request& request, const Executor::Result& result);
-  void SetState(Request& request, Request::State state);
+  void ChooseHaste(Call& write);
+  void HurryTheLastWrite();
+  // For every reply, before it is final.
+  void NoteReply(const Call& call, std::string& out, size_t begin);
   void Complete(Request& request);
-  // With UNCERTAIN if it may have been applied, and otherwise with TRYAGAIN.
-  void GiveUp(Request& request, std::string_view why);
 
   SessionServices& services_;
   ClientLink& link_;
   RequestParser parser_;
   ClientState client_;
   ReplyQueue replies_;
+  RequestsInFlight in_flight_;
   RequestDeadlines deadlines_;
-  std::unique_ptr<Multiplexer> multiplexer_;
-  // In a session of the pool, the request that it is running. Not to be used while it is idle.
-  const ForwardedRequest* forwarded_ = nullptr;
+  Instant received_at_;
+  WritePace pace_;
+  // That of the last request, if it was a write that can wait, and later replies would wait for it.
+  std::optional<Slot> unhurried_slot_;
+  // Null until a request has had to wait.
+  std::shared_ptr<ReturnAddress> address_;
+  // As `address_->bytes_unsent` has them.
+  size_t published_bytes_ = 0;
   // A procedure's steps share one deadline, so that it is answered as soon as any request is.
   Instant procedure_deadline_;
   Procedure::RoundOutcome round_;
-  // How many of the queue's places are in each state.
-  size_t held_ = 0;
-  size_t awaiting_commit_ = 0;
-  // The queue's bytes, as the waitlist has them.
-  size_t counted_bytes_ = 0;
+  // Other threads may be running the procedure's steps, so it must not be asked for its size.
+  bool has_steps_out_ = false;
+  size_t bytes_before_steps_ = 0;
   // If set, it is in the run queue.
   bool yielded_ = false;
   // The last Receive() left input that it was not ready for.

@@ -11,7 +11,9 @@ namespace {
 
 bool IsOnBehalfOfAClient(const Message& message) {
   const auto* append = std::get_if<Append>(&message);
-  return append != nullptr ? !append->entries.empty() : std::holds_alternative<KeyPull>(message);
+  return append != nullptr ? !append->entries.empty()
+                           : std::holds_alternative<KeyPull>(message) ||
+                                 std::holds_alternative<RelayedRead>(message);
 }
 
 // A ping that lists tablets is meant for a member. It goes unanswered, so that a shard which is
@@ -20,7 +22,7 @@ bool IsForADonor(const Message& message) {
   if (const auto* ping = std::get_if<Ping>(&message)) return ping->tablets.empty();
   return std::holds_alternative<Seal>(message) || std::holds_alternative<KeyPull>(message) ||
          std::holds_alternative<SlotPull>(message) || std::holds_alternative<Probe>(message) ||
-         std::holds_alternative<SizeQuery>(message);
+         std::holds_alternative<SizeQuery>(message) || std::holds_alternative<SpanQuery>(message);
 }
 
 }  // namespace
@@ -30,40 +32,38 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
     : options_(options),
       group_(options.group ? options.group : std::make_shared<ShardGroup>(options.server.shards)),
       started_at_(clock.Now()),
-      map_follower_(clock, outbox, options.coordinators),
+      map_follower_({options.server.id, options.index}, clock, outbox, options.coordinators),
       store_(pool),
       context_{{options.server.id, options.index}, clock, outbox, pool, store_, map(), *this},
       client_memory_(pool, options.server.shards),
-      waitlist_(client_memory_),
+      waitlist_(client_memory_, runner_),
       run_queue_(clock, client_memory_),
       tablets_(context_, options.server.shards, options.chunk_bytes),
       disk_(disk == nullptr
                 ? nullptr
                 : std::make_unique<ShardDisk>(context_, tablets_, options.server.name, *disk)),
+      disk_counts_(context_, disk != nullptr),
       scheduler_(clock, options.busy_poll),
       reporter_(context_, tablets_, meters_, scheduler_, disk_.get(), options_.server,
                 options.coordinators, options.kernel),
+      standstills_(clock, [this] { tablets_.peers().OnStandstill(); }),
       expirer_(context_, tablets_),
       expiry_waits_(context_, tablets_.slots(), waitlist_),
-      commands_(*this, options.users),
-      executor_(context_, options_.server, tablets_, map_follower_, expiry_waits_),
-      services_{context_.self,
-                clock,
-                map(),
-                commands_,
-                executor_,
-                waitlist_,
-                run_queue_,
-                meters_,
-                pool_,
-                *group_,
-                Lookahead(tablets_.slots())},
-      pool_(services_, *group_, options.index) {
+      commands_(*this, options.users, group_->node_state()),
+      executor_(context_, options_.server, tablets_, map_follower_, expiry_waits_, expirer_,
+                group_->hot_keys(options.index)),
+      services_{context_.self, clock,
+                commands_,     executor_,
+                waitlist_,     run_queue_,
+                meters_,       runner_,
+                forwarder_,    read_relay_,
+                *group_,       standstills_,
+                reader_,       Lookahead(*group_, options.index, tablets_.slots())},
+      forwarder_(services_) {
+  context_.disk_counts = &disk_counts_;
+  if (options.scripts_are_off) commands_.TurnScriptsOff();
   AddBackgroundTasks();
-  if (disk_ != nullptr && disk_->expected_slots()) {
-    commands_.sweep_guard().Inherit(*disk_->expected_slots());
-  }
-  group_->SetExecutor(options.index, &executor_);
+  group_->SetSlots(options.index, &tablets_.slots());
 }
 
 // Whatever gives memory back has the largest shares, since writes and moves may be waiting for it.
@@ -78,11 +78,13 @@ void Shard::AddBackgroundTasks() {
                         store_.WorkUrgently();
                         store_.Work();
                       },
-                  .is_urgent = [this] { return store_.HasUrgentWork(); }});
+                  .is_urgent = [this] { return store_.HasUrgentWork(); },
+                  .is_bulk = [this] { return store_.DiscardedBytesLeft() > 0; }});
   scheduler_.Add(
       {.shares = 4,
        .has_work = [this] { return (!stopped_ || CannotSave()) && tablets_.donor().HasWork(); },
-       .run_slice = [this] { tablets_.donor().Work(); }});
+       .run_slice = [this] { tablets_.donor().Work(); },
+       .is_bulk = [] { return true; }});
   scheduler_.Add({.shares = 4,
                   .has_work = [this] { return !stopped_ && tablets_.slots().IsAbsorbing(); },
                   .run_slice = [this] { tablets_.fills().AbsorbSome(); }});
@@ -94,11 +96,12 @@ void Shard::AddBackgroundTasks() {
   scheduler_.Add({.shares = 4,
                   .has_work = [this] { return disk_->HasWork(); },
                   .run_slice = [this] { disk_->Work(); },
-                  .is_urgent = [this] { return disk_->HasUrgentWork(); }});
+                  .is_urgent = [this] { return disk_->HasUrgentWork(); },
+                  .is_bulk = [this] { return !stopped_ && disk_->IsSavingPulledCopies(); }});
 }
 
-std::unique_ptr<Session> Shard::Connect(ClientLink& link, Role role) {
-  return std::make_unique<Session>(services_, link, role);
+std::unique_ptr<Session> Shard::Connect(ClientLink& link, PortOffset port) {
+  return std::make_unique<Session>(services_, link, port);
 }
 
 bool Shard::CannotSave() const {
@@ -109,7 +112,6 @@ bool Shard::CannotSave() const {
 bool Shard::FollowsTheMap() const { return !stopped_ || CannotSave(); }
 
 void Shard::OnMessage(NodeId from, const Message& message) {
-  const auto lock = Lock();
   const bool heeds = TakesPart() || std::holds_alternative<StopAnyway>(message) ||
                      (FollowsTheMap() && std::holds_alternative<MapUpdate>(message));
   const bool donates = CannotSave() && IsForADonor(message) && !Planted("departure.gives_nothing");
@@ -130,12 +132,13 @@ void Shard::OnMessage(NodeId from, const Message& message) {
 void Shard::On(NodeId from, const MapUpdate& update) {
   if (departure_ && from.IsCoordinator()) departure_->OnCoordinatorHeard(context_.clock.Now());
   if (!map_follower_.Apply(update)) return;
-  // A change to a server can change who is shown as the primary of any tablet.
-  const bool only_tablets = update.servers.empty() && update.servers_removed.empty();
-  commands_.sweep_guard().OnMapChanged(
-      context_.self, map(), only_tablets ? update.tablets : map().tablets(), context_.clock.Now());
-  commands_.sweep_guard().LookForPredecessor(options_.server, map(), context_.clock.Now());
-  if (stopped_) return;
+  group_->directory().Follow(map().version(), update.tablets, options_.server.id);
+  map_confirmer_.OnMapChanged();
+  commands_.sweep_relay().WakeAll();
+  if (stopped_) {
+    for (const Tablet& tablet : update.tablets) tablets_.LimitCopies(tablet);
+    return;
+  }
   if (!has_seen_full_replication_ && map().IsLive(options_.server.id)) {
     has_seen_full_replication_ = IsFullyReplicated(map()) || Planted("ready.ignores_repairs");
   }
@@ -151,15 +154,22 @@ void Shard::On(NodeId from, const MapUpdate& update) {
   reporter_.OnMapChanged(update.tablets);
   // A move is done when its former members say, of the new map, that they have nothing to free.
   if (tablets_.slots().HasFreeingWork()) reporter_.OnNews();
+  if (IsInALoss(update)) reporter_.OnNews();
+}
+
+// The coordinator waits for a report from every shard of both servers before it lets an address
+// stop covering the slots that it has lost.
+bool Shard::IsInALoss(const MapUpdate& update) const {
+  const auto is_own = [&](const Tablet& tablet) { return tablet.Owner().server == id().server; };
+  return !update.coverage.empty() &&
+         (std::ranges::count(update.coverage, server().AddressForClients(), &Coverage::address) >
+              0 ||
+          std::ranges::any_of(update.tablets, is_own));
 }
 
 void Shard::On(NodeId from, const MapChecked& checked) {
-  if (from.IsCoordinator() && map_follower_.OnChecked(checked)) waitlist_.OnChanged(kAllSlots);
-}
-
-void Shard::On(NodeId from, const ScansGoOn& news) {
-  if (!from.IsCoordinator()) return;
-  commands_.sweep_guard().OnScansGoOn(news.scanned_for, context_.clock.Now());
+  if (map_follower_.OnChecked(from, checked)) waitlist_.OnChanged(kAllSlots);
+  if (map_confirmer_.OnChecked(from, checked)) commands_.sweep_relay().WakeAll();
 }
 
 void Shard::On(NodeId from, const StopAnyway& order) {
@@ -175,7 +185,9 @@ void Shard::On(NodeId from, const Append& append) {
 
 void Shard::On(NodeId from, const ExpiryWanted& wanted) {
   if (!expirer_.Expire(wanted.slot, {wanted.key})) return;
-  context_.outbox.Send(from, ExpiryRefused{wanted, context_.clock.WallNow()});
+  if (const std::optional<ClusterClock::Time> time = context_.time.Now()) {
+    context_.outbox.Send(from, ExpiryRefused{wanted, time->earliest});
+  }
 }
 
 void Shard::On(NodeId from, const Ping& ping) {
@@ -183,9 +195,17 @@ void Shard::On(NodeId from, const Ping& ping) {
   tablets_.On(from, ping);
 }
 
+void Shard::On(NodeId from, const SyncQuery& query) {
+  if (disk_ != nullptr) disk_->On(from, query);
+}
+
+void Shard::On(NodeId from, const SyncReply& reply) {
+  disk_counts_.OnReply(from, reply);
+  if (disk_ != nullptr) disk_->On(reply);
+}
+
 void Shard::On(NodeId from, const Seal& seal) {
   if (stopped_) return tablets_.AnswerAfterSealingAll(from, seal);
-  commands_.sweep_guard().OnSeal(seal, context_.clock.Now());
   tablets_.On(from, seal);
 }
 
@@ -224,15 +244,13 @@ bool Shard::IsShuttingDown() const {
 }
 
 void Shard::Stop() {
-  const auto lock = Lock();
   if (std::exchange(stopped_, true)) return;
   tablets_.SealAll();
-  if (disk_ != nullptr) disk_->Close(commands_.sweep_guard().ExpectedSlots());
+  if (disk_ != nullptr) disk_->Close();
 }
 
 bool Shard::RunQueuedRequests() {
   if (run_queue_.HasAny()) found_queued_at_ = context_.clock.Now();
-  const auto lock = Lock();
   run_queue_.BeginTurn();
   return found_queued_at_.has_value();
 }
@@ -248,10 +266,7 @@ void Shard::FinishTurn(std::optional<Instant> input_found_at, absl::FunctionRef<
       std::exchange(requests_noted_, services_.requests) != services_.requests;
   scheduler_.EndForeground(now, std::exchange(served_a_peer_, false) || had_requests);
 
-  const std::optional<Duration> worked = [this] {
-    const auto lock = Lock();
-    return scheduler_.RunBackground();
-  }();
+  const std::optional<Duration> worked = scheduler_.RunBackground();
   if (!worked) return;
   meters_.NoteSlice(*worked);
   Advance();
@@ -259,33 +274,47 @@ void Shard::FinishTurn(std::optional<Instant> input_found_at, absl::FunctionRef<
 }
 
 void Shard::Advance() {
-  const auto lock = Lock();
-  pool_.Receive();
+  standstills_.Check(context_.clock.Now());
+  served_a_peer_ |= forwarder_.Receive();
+  if (inbox().HasTasks()) RunPostedTasks();
   const Instant now = context_.clock.Now();
-  tablets_.flow().Advance(now, meters_.recent, scheduler_.IsNeverIdle());
-  context_.unswept = commands_.sweep_guard().Advance(now);
+  scheduler_.SetRepairing(tablets_.IsRepairing());
+  commands_.sweep_relay().Advance(now);
   if (!stopped_) tablets_.Advance(now);
   expiry_waits_.Advance(now);
   waitlist_.Expire(now);
+  read_relay_.Advance(now);
+  disk_counts_.Advance(now);
   run_queue_.EndTurn([this] {
     if (!stopped_) tablets_.Flush();
   });
   tablets_.key_puller().EndGlimpses(/*requests_are_queued=*/run_queue_.HasAny());
+  disk_counts_.Flush();
   if (disk_ != nullptr) disk_->Advance(now);
+  sweep_responder_.Advance(now);
   map_follower_.Advance(now);
+  map_confirmer_.Advance(now);
   reporter_.Advance(now);
-  expirer_.Advance(now, [this](SlotRange slots, Version through) {
-    if (disk_ != nullptr) disk_->NoteOld(slots, through);
-  });
-  if (departure_) departure_->Advance(now);
-  pool_.Flush();
+  expirer_.Advance(now);
+  if (departure_) departure_->Advance(now, /*has_clients=*/services_.sessions > 0);
+  forwarder_.Flush();
+}
+
+void Shard::RunPostedTasks() {
+  const Instant until = context_.clock.Now() + Scheduler::kTurnBudget;
+  do {
+    inbox().TakeTask()(commands_);
+  } while (inbox().HasTasks() && context_.clock.Now() < until);
 }
 
 // Requests time out on the tablets' ticks, which are frequent enough.
 Instant Shard::NextDeadline() const {
-  if (run_queue_.HasAny()) return context_.clock.Now();
+  if (run_queue_.HasAny() || forwarder_.HasWork() || group_->inbox(options_.index).HasTasks())
+    return context_.clock.Now();
   return std::min({stopped_ ? Instant::max() : tablets_.NextDeadline(), reporter_.NextDeadline(),
-                   expiry_waits_.NextDeadline(),
+                   scheduler_.NextDeadline(), expiry_waits_.NextDeadline(),
+                   map_confirmer_.NextDeadline(), commands_.sweep_relay().NextDeadline(),
+                   disk_counts_.NextDeadline(),
                    disk_ == nullptr ? Instant::max() : disk_->NextDeadline()});
 }
 
@@ -294,6 +323,13 @@ bool Shard::IsReady() const {
     shares_machines_ = AnyTabletSharesAMachine(map());
   }
   return has_seen_full_replication_ && !shares_machines_;
+}
+
+KeyCounts Shard::CountKeyLookups() const {
+  KeyCounts counts = executor_.key_counts();
+  counts.hits += reader_.key_counts().hits;
+  counts.misses += reader_.key_counts().misses;
+  return counts;
 }
 
 Vitals Shard::TakeVitals() const {
@@ -305,16 +341,17 @@ Vitals Shard::TakeVitals() const {
           .clients = services_.sessions,
           .client_memory = client_memory_.usage(),
           .requests = services_.requests,
+          .key_counts = CountKeyLookups(),
+          .errors = commands_.counts().errors(),
           .requests_waiting = waitlist_.size(),
           .records = store_.RecordCount(),
           .filled = tablets_.fills().Totals(),
           .slots_incomplete = tablets_.fills().SlotsIncomplete(),
           .busy_time = scheduler_.busy_time(),
           .polling = scheduler_.IsPolling(),
-          .bulk_rate = tablets_.flow().rate(),
-          .bulk_window_bytes = tablets_.flow().window_bytes(),
-          .latency_target = tablets_.flow().latency_target(),
-          .round_trip_target = tablets_.flow().round_trip_target()};
+          .bulk_share = scheduler_.BulkShare(),
+          .bulk_window_bytes = tablets_.window().bytes(),
+          .round_trip_target = tablets_.window().target()};
 }
 
 NodeFacts Shard::Facts() const {
@@ -324,7 +361,8 @@ NodeFacts Shard::Facts() const {
                   .commands = services_.requests,
                   .stalls = meters_.stalls,
                   .longest_slice = meters_.longest_slice,
-                  .uptime = context_.clock.Now() - started_at_};
+                  .uptime = context_.clock.Now() - started_at_,
+                  .key_counts = CountKeyLookups()};
   for (const Replica& replica : tablets_.replicas().All()) {
     if (!replica.IsOwner()) continue;
     size_t keys = 0;

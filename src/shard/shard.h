@@ -5,7 +5,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <utility>
 
@@ -17,15 +16,23 @@
 #include "shard/departure.h"
 #include "shard/executor.h"
 #include "shard/expirer.h"
+#include "shard/forwarder.h"
+#include "shard/map_confirmer.h"
 #include "shard/map_follower.h"
+#include "shard/read_relay.h"
 #include "shard/reporter.h"
+#include "shard/request_runner.h"
 #include "shard/run_queue.h"
+#include "shard/salvage.h"
 #include "shard/session.h"
-#include "shard/session_pool.h"
 #include "shard/shard_group.h"
+#include "shard/shared_reader.h"
+#include "shard/standstill_watch.h"
+#include "shard/sweep_responder.h"
 #include "shard/vitals.h"
 #include "shard/waitlist.h"
 #include "store/memory/memory_pool.h"
+#include "tablet/disk_counts.h"
 #include "tablet/tablets.h"
 #include "wire/cluster_map.h"
 #include "wire/message.h"
@@ -40,6 +47,7 @@ struct ShardOptions {
   // Of records in a bulk chunk: small enough to make or merge in one slice.
   size_t chunk_bytes = 32 * 1024;
   Users users;
+  bool scripts_are_off = false;
   BusyPoll busy_poll = BusyPoll::kOff;
   // The same for all the shards of a server. If null, the shard can reach no other.
   std::shared_ptr<ShardGroup> group;
@@ -50,7 +58,7 @@ struct ShardOptions {
 // Everything that one thread of a server does, without the I/O. A turn of its loop is
 // RunQueuedRequests(), any number of OnMessage() and Session::Receive() calls, and FinishTurn().
 // Unless the scheduler stays awake, the thread may then sleep until there is input, or until
-// NextDeadline(). Between those calls, other threads may read its records: see ShardLock.
+// NextDeadline(). Other threads may read its records at any time: see SharedReader.
 class Shard : private TabletEvents, private NodeView {
  public:
   // With a disk, this loads it.
@@ -58,10 +66,10 @@ class Shard : private TabletEvents, private NodeView {
         const ShardDisk::Setup* disk = nullptr);
   Shard(const Shard&) = delete;
   Shard& operator=(const Shard&) = delete;
-  ~Shard() override { group_->SetExecutor(options_.index, nullptr); }
+  ~Shard() override { group_->SetSlots(options_.index, nullptr); }
 
   // The session must not outlive the shard.
-  std::unique_ptr<Session> Connect(ClientLink& link, Role role = Role::kPrimary);
+  std::unique_ptr<Session> Connect(ClientLink& link, PortOffset port = kPrimaryPort);
   void OnMessage(NodeId from, const Message& message);
 
   // Runs some of the requests that did not fit in earlier turns, which can take as long as
@@ -94,6 +102,7 @@ class Shard : private TabletEvents, private NodeView {
   // Null without one.
   ShardDisk* disk() { return disk_.get(); }
 
+  void SetChunkBytes(size_t bytes) { tablets_.donor().SetChunkBytes(bytes); }
   // To borrow blocks from, for bulk data on its way in.
   Store& store() { return store_; }
 
@@ -105,6 +114,7 @@ class Shard : private TabletEvents, private NodeView {
   Vitals TakeVitals() const;
 
   NodeId id() const { return context_.self; }
+  const ServerInfo& server() const { return options_.server; }
   const ClusterMap& map() const { return map_follower_.map(); }
   const Tablets& tablets() const { return tablets_; }
 
@@ -114,22 +124,28 @@ class Shard : private TabletEvents, private NodeView {
   // It has stopped for good, but its disk has failed. Others may still copy from it.
   bool CannotSave() const;
   bool FollowsTheMap() const;
-  [[nodiscard]] std::lock_guard<ShardLock> Lock() const {
-    return std::lock_guard(group_->lock(options_.index));
-  }
+  KeyCounts CountKeyLookups() const;
   void AddBackgroundTasks();
   void Advance();
+  void RunPostedTasks();
+  bool IsInALoss(const MapUpdate& update) const;
 
   void On(NodeId from, const MapUpdate& update);
   void On(NodeId from, const MapWanted& wanted) { map_follower_.OnWanted(from, wanted); }
+  void On(NodeId from, const MapCheck& check) { map_follower_.OnCheck(from, check); }
   void On(NodeId from, const MapChecked& checked);
-  void On(NodeId from, const ScansGoOn& news);
+  void On(NodeId from, const SweepRequest& request) { sweep_responder_.OnRequest(from, request); }
+  void On(NodeId /*from*/, const SweepReply& reply) { commands_.sweep_relay().OnReply(reply); }
+  void On(NodeId from, const RelayedRead& read) { read_relay_.OnRead(from, read); }
+  void On(NodeId /*from*/, const RelayedReply& reply) { read_relay_.OnReply(reply); }
   void On(NodeId from, const StopAnyway& order);
   void On(NodeId from, const Append& append);
   void On(NodeId from, const ExpiryWanted& wanted);
   void On(NodeId from, const ExpiryRefused& refused) { expiry_waits_.OnRefused(from, refused); }
   void On(NodeId from, const Outcome& outcome);
   void On(NodeId from, const Ping& ping);
+  void On(NodeId from, const SyncQuery& query);
+  void On(NodeId from, const SyncReply& reply);
   void On(NodeId from, const Seal& seal);
 
   void OnCommitted(Slot slot, Version version) override { waitlist_.OnCommitted(slot, version); }
@@ -141,9 +157,21 @@ class Shard : private TabletEvents, private NodeView {
   const ServerInfo& Server() const override { return options_.server; }
   const ClusterMap& Map() const override { return map(); }
   NodeFacts Facts() const override;
+  DiskCounts* disk_counts() override { return &disk_counts_; }
+  const Clock& clock() const override { return context_.clock; }
   Instant MonotonicNow() const override { return context_.clock.Now(); }
+  std::optional<ClusterClock::Time> ClusterTime() const override { return context_.time.Now(); }
   std::optional<DigestPart> DigestOf(Slot slot, uint32_t hash_from) const override;
-  void OnScan() override { reporter_.OnScan(); }
+  std::optional<SalvageStep> Salvage(Slot slot, Version after,
+                                     SalvageCursor cursor) const override {
+    return SalvageSome(tablets_.slots()[slot], after, cursor);
+  }
+  bool PostTo(uint16_t shard, Inbox::Task task) override {
+    return group_->inbox(shard).PostTask(std::move(task));
+  }
+  void OnSweep(Sweep sweep) override { reporter_.OnSweep(sweep); }
+  bool HasEveryMapShownBy(Instant time) override { return map_confirmer_.HasEveryMapShownBy(time); }
+  void Send(NodeId to, const Message& message) override { context_.outbox.Send(to, message); }
 
   ShardOptions options_;
   const std::shared_ptr<ShardGroup> group_;
@@ -152,19 +180,26 @@ class Shard : private TabletEvents, private NodeView {
   Store store_;
   Context context_;
   ClientMemory client_memory_;
+  RequestRunner runner_{services_};
   Waitlist waitlist_;
   RunQueue run_queue_;
   Tablets tablets_;
   std::unique_ptr<ShardDisk> disk_;
+  DiskCounts disk_counts_;
   Meters meters_;
   Scheduler scheduler_;
   Reporter reporter_;
+  StandstillWatch standstills_;
   Expirer expirer_;
   ExpiryWaits expiry_waits_;
   Commands commands_;
   Executor executor_;
+  SharedReader reader_{context_, map_follower_.lease(), *group_};
   SessionServices services_;
-  SessionPool pool_;
+  Forwarder forwarder_;
+  ReadRelay read_relay_{services_, map(), context_.outbox};
+  MapConfirmer map_confirmer_{context_, options_.coordinators};
+  SweepResponder sweep_responder_{services_, *this, context_.outbox};
   uint64_t requests_noted_ = 0;
   std::optional<Departure> departure_;
   // See Vitals::ready.
@@ -172,7 +207,7 @@ class Shard : private TabletEvents, private NodeView {
   // Finding out looks at every tablet, so it is done only when asked, and once for each map.
   mutable bool shares_machines_ = false;
   mutable MapVersion machines_checked_in_ = 0;
-  // In this turn a peer has sent something that a client is waiting for.
+  // In this turn a peer or a sibling has sent something that a client is waiting for.
   bool served_a_peer_ = false;
   // When this turn began, if it had queued requests.
   std::optional<Instant> found_queued_at_;

@@ -23,6 +23,23 @@ void Inbox::PostClosing() {
   Ring();
 }
 
+bool Inbox::PostTask(Task task) {
+  const std::lock_guard lock(mutex_);
+  if (!wake_) return false;
+  tasks_.push_back(std::move(task));
+  has_tasks_ = true;
+  Ring();
+  return true;
+}
+
+Inbox::Task Inbox::TakeTask() {
+  const std::lock_guard lock(mutex_);
+  Task task = std::move(tasks_.front());
+  tasks_.pop_front();
+  has_tasks_ = !tasks_.empty();
+  return task;
+}
+
 // This and BeginSleep() each set their own flag before they read the other's, so that either the
 // sleeper sees the mail or the sender sees the sleeper.
 void Inbox::Ring() {
@@ -46,43 +63,6 @@ bool Inbox::Take(Batch& batch) {
   has_mail_ = false;
   reply_bytes_.store(0, std::memory_order_relaxed);
   return std::exchange(has_closing_, false);
-}
-
-void ShardGroup::SetExecutor(uint16_t shard, Executor* executor) {
-  const std::lock_guard lock(members_[shard].lock);
-  members_[shard].executor = executor;
-}
-
-ShardGroup::Visit ShardGroup::TryRead(uint16_t shard, const Read& read, std::string& out,
-                                      Duration& work) {
-  Member& member = members_[shard];
-  const auto run = [&] {
-    if (member.executor == nullptr) return Visit::kMustWait;
-    const Executor::Result result =
-        member.executor->TryRead(read.call, read.args, read.budget, out);
-    work = member.executor->work();
-    if (result.costly) return Visit::kCostly;
-    return result.IsAnswered() ? Visit::kAnswered : Visit::kMustWait;
-  };
-  if (shard == read.from) {
-    const std::lock_guard lock(member.lock);
-    return run();
-  }
-  if (!member.lock.TryVisit(read.spins)) return Visit::kBusy;
-  const Visit visit = run();
-  member.lock.EndVisit();
-  return visit;
-}
-
-void ShardGroup::Prefetch(uint16_t from, const Prefetcher& keys) {
-  // With a key or so for each shard, there is nothing to fetch side by side.
-  if (keys.size() < 2 * members_.size()) return;
-  for (size_t shard = 0; shard < members_.size(); ++shard) {
-    Member& member = members_[shard];
-    if (shard == from || !member.lock.TryVisit(/*spins=*/false)) continue;
-    if (member.executor != nullptr) keys.FetchFrom(member.executor->slots());
-    member.lock.EndVisit();
-  }
 }
 
 }  // namespace gimbal

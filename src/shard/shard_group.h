@@ -10,23 +10,27 @@
 #include <string>
 #include <vector>
 
-#include "shard/executor.h"
-#include "shard/forwarded_request.h"
-#include "shard/shard_lock.h"
-#include "tablet/slots/prefetcher.h"
+#include "command/command.h"
+#include "shard/hot_keys.h"
+#include "shard/request.h"
+#include "shard/slot_directory.h"
+#include "tablet/slots/slot_table.h"
 
 namespace gimbal {
 
 // Requests and replies that other threads have sent to one shard. It holds no more requests than
-// their connections are allowed, and SessionPool bounds the bytes of the replies.
+// their connections are allowed, and RequestRunner bounds the bytes of the replies.
 class alignas(64) Inbox {
  public:
-  using Batch = std::vector<std::unique_ptr<ForwardedRequest>>;
+  using Batch = std::vector<std::unique_ptr<Request>>;
+  using Task = std::function<void(Commands&)>;
 
   // For any thread. Takes the whole batch, or returns false if the shard is not running.
   bool Post(Batch& batch);
   // Tells the shard that a connection has closed with requests unanswered.
   void PostClosing();
+  // As NodeView::PostTo(). A connection has at most one waiting at each shard.
+  bool PostTask(Task task);
   size_t reply_bytes() const { return reply_bytes_.load(std::memory_order_relaxed); }
 
   // The rest is for the shard's own thread. `wake` must end its sleep, from any thread.
@@ -38,6 +42,8 @@ class alignas(64) Inbox {
   void EndSleep() { sleeping_.store(false, std::memory_order_relaxed); }
   // `batch` must be empty. Returns whether PostClosing() was called since the last time.
   bool Take(Batch& batch);
+  bool HasTasks() const { return has_tasks_; }
+  Task TakeTask();
 
  private:
   void Ring();
@@ -45,6 +51,8 @@ class alignas(64) Inbox {
   std::mutex mutex_;
   std::function<void()> wake_;
   Batch mail_;
+  std::deque<Task> tasks_;
+  std::atomic<bool> has_tasks_ = false;
   bool has_closing_ = false;
   std::atomic<size_t> reply_bytes_ = 0;
   std::atomic<bool> has_mail_ = false;
@@ -58,35 +66,25 @@ class ShardGroup {
 
   size_t size() const { return members_.size(); }
   Inbox& inbox(uint16_t shard) { return members_[shard].inbox; }
-  ShardLock& lock(uint16_t shard) { return members_[shard].lock; }
+  HotKeys& hot_keys(uint16_t shard) { return members_[shard].hot_keys; }
+  SlotDirectory& directory() { return directory_; }
+  const std::shared_ptr<SharedNodeState>& node_state() const { return node_state_; }
 
-  // For the shard's own thread. It must be set to null again before the executor is destroyed.
-  void SetExecutor(uint16_t shard, Executor* executor);
-
-  enum class Visit : uint8_t { kAnswered, kMustWait, kCostly, kBusy };
-  // Runs a read at any shard, on the thread of the shard `from`, if that can be done at once. It
-  // then appends the reply to `out`. `work` gets an estimate of the time that it took.
-  struct Read {
-    uint16_t from;
-    const Call& call;
-    Args args;
-    WorkBudget budget;
-    // Whether to try for a few microseconds if the shard is busy.
-    bool spins;
-  };
-  Visit TryRead(uint16_t shard, const Read& read, std::string& out, Duration& work);
-  // Fetches the keys' records from the other shards that are not busy.
-  void Prefetch(uint16_t from, const Prefetcher& keys);
+  // Null until the shard has been made. Other threads may use only each slot's `shared`, and no
+  // shard may be destroyed until all their threads have ended.
+  SlotTable* slots(uint16_t shard) { return members_[shard].slots.load(std::memory_order_acquire); }
+  void SetSlots(uint16_t shard, SlotTable* slots) { members_[shard].slots = slots; }
 
  private:
   struct Member {
-    ShardLock lock;
-    // Under the lock.
-    Executor* executor = nullptr;
+    std::atomic<SlotTable*> slots = nullptr;
     Inbox inbox;
+    HotKeys hot_keys;
   };
 
-  std::deque<Member> members_;
+  std::vector<Member> members_;
+  SlotDirectory directory_{members_.size()};
+  const std::shared_ptr<SharedNodeState> node_state_ = std::make_shared<SharedNodeState>();
 };
 
 }  // namespace gimbal

@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "command/data/hash_value.h"
+#include "command/collection/encoding.h"
 
 namespace gimbal {
 namespace {
@@ -34,7 +34,7 @@ class FillingShardTest : public testing::Test, Clock, Outbox, ClientLink {
   }
 
   void Ask(std::string_view requests) {
-    session_ = shard_.Connect(*this, Role::kBackup);
+    session_ = shard_.Connect(*this, PortOffset{1});
     session_->Receive("READONLY\r\n");
     output_.clear();
     session_->Receive(requests);
@@ -152,7 +152,7 @@ TEST_F(FillingShardTest, CostlyRequestsThatWereHeldRunAFewInEachTurn) {
   constexpr size_t kRequests = 50;
   constexpr std::string_view kReply = ":90000\r\n";
   std::string hash;
-  for (int i = 0; i < 90'000; ++i) HashValue::AppendField({std::to_string(i), "v"}, hash);
+  for (int i = 0; i < 90'000; ++i) collection::AppendPair({std::to_string(i), "v"}, hash);
   AppendRecord({{"k"}, hash, Next(StartOf(Epoch{1})), ValueType::kHash}, donors_record_);
   std::string requests;
   std::string replies;

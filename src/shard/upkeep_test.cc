@@ -21,7 +21,7 @@ TEST_F(ServingTest, ExpiredKeysGoThoughManyRenewedOnesLieBeforeThem) {
   }
   ASSERT_EQ(Ask("SET {k}page v EX 10\r\n"), "+OK\r\n");
   ASSERT_EQ(Ask("DBSIZE\r\n"), fmt::format(":{}\r\n", kSessions + 2));
-  wall_ += 11'000;
+  StepWallClocks(11s);
   Idle(10s);
   EXPECT_EQ(Ask("DBSIZE\r\n"), fmt::format(":{}\r\n", kSessions + 1));
 }
@@ -29,7 +29,7 @@ TEST_F(ServingTest, ExpiredKeysGoThoughManyRenewedOnesLieBeforeThem) {
 TEST_F(ServingTest, KeysExpireThoughAWriterKeepsManyEntriesPending) {
   ASSERT_EQ(Ask("SET {k}page v EX 1\r\n"), "+OK\r\n");
   Client& writer = Connect("");
-  wall_ += 2000;
+  StepWallClocks(2s);
   // The backups answer only between the turns that have time for work in the background.
   for (int round = 0; round < 40; ++round) {
     backups_acknowledge_ = false;
@@ -44,7 +44,7 @@ TEST_F(ServingTest, KeysExpireThoughAWriterKeepsManyEntriesPending) {
 
 TEST_F(ServingTest, KeysExpireOnAShardThatIsNeverIdleOnceMemoryIsShort) {
   ASSERT_EQ(Ask("SET {k}page v EX 1\r\n"), "+OK\r\n");
-  wall_ += 2000;
+  StepWallClocks(2s);
   Turns(400, 10ms);
   ASSERT_EQ(Ask("DBSIZE\r\n"), ":2\r\n");
   CopyReservation incoming(pool());
@@ -61,7 +61,7 @@ TEST_F(ServingTest, KeysExpireSoonerOnceMemoryIsShort) {
   // The first key shows it that keys do expire.
   for (const Duration time : {4000ms, 1200ms, 1200ms}) {
     ASSERT_EQ(Ask("SET {k}page v EX 1\r\n"), "+OK\r\n");
-    wall_ += 2000;
+    StepWallClocks(2s);
     for (Duration passed{}; Ask("DBSIZE\r\n") != ":1\r\n"; passed += 10ms) {
       ASSERT_LT(passed, time);
       Idle(10ms);

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "command/command.h"
 #include "shard/client_memory.h"
 #include "shard/meters.h"
 #include "wire/cluster_map.h"
@@ -24,6 +25,8 @@ struct Vitals {
   size_t clients = 0;
   ClientMemory::Usage client_memory;
   uint64_t requests = 0;
+  KeyCounts key_counts;
+  RequestCounts::Errors errors;
   size_t requests_waiting = 0;
   uint64_t records = 0;
 
@@ -33,10 +36,9 @@ struct Vitals {
   Duration busy_time{};
   bool polling = false;
 
-  // The flow controller's.
-  double bulk_rate = 0;
+  // What paces bulk data.
+  double bulk_share = 0;
   size_t bulk_window_bytes = 0;
-  Duration latency_target{};
   Duration round_trip_target{};
 };
 

@@ -1,6 +1,7 @@
 #include "store/slot_store.h"
 
 #include <limits>
+#include <mutex>
 
 #include "store/store.h"
 
@@ -22,16 +23,18 @@ constexpr size_t kBytesPerRecordCost = 512;
 bool CanOverwrite(const Record& old, const Record& record) {
   return old.version < record.version && !old.IsTombstone() && !record.IsTombstone() &&
          old.value.size() == record.value.size() &&
+         (old.expires_at == 0) == (record.expires_at == 0) &&
          EncodedRecord::SizeOf(old) == EncodedRecord::SizeOf(record);
 }
 
 }  // namespace
 
-SlotStore::SlotStore(Store& store, Account account)
+SlotStore::SlotStore(Store& store, Account account, SlotLatch& latch)
     : account_(account),
       secret_(store.secret()),
       index_(account_),
       log_(account_),
+      latch_(latch),
       store_(&store) {}
 
 SlotStore::~SlotStore() {
@@ -51,7 +54,9 @@ std::optional<Record> SlotStore::Find(const Key& key) const {
 // Each pass reads only what the one before it fetched.
 void SlotStore::Prefetch(std::span<const Probe> probes, Purpose purpose) {
   const bool merging = purpose == Purpose::kMerge;
+  const SlotStore* previous = nullptr;
   for (const auto [store, hash] : probes) {
+    if (std::exchange(previous, store) == store) continue;
     if (merging) {
       PrefetchObject(*store);
     } else {
@@ -80,11 +85,13 @@ void SlotStore::Prefetch(std::span<const Probe> probes, Purpose purpose) {
 }
 
 void SlotStore::Merge(const Record& record) {
+  const std::lock_guard lock(latch_);
   const uint32_t hash = IndexHashOf(record.key);
   Merge(record, hash, {}, Lookup(record.key, hash));
 }
 
 bool SlotStore::Apply(std::string_view run) {
+  const std::lock_guard lock(latch_);
   while (const std::optional<Record> record = TakeRecord(run)) {
     const uint32_t hash = IndexHashOf(record->key);
     IndexEntry* entry = Lookup(record->key, hash);
@@ -92,6 +99,7 @@ bool SlotStore::Apply(std::string_view run) {
         !account_.IsPinned()) {
       Count(log_.Read(entry->Where()), -1);
       Count(*record, +1);
+      review_list_.OnReplaced(log_.Read(entry->Where()), *record);
       log_.Overwrite(entry->Where(), *record);
     } else {
       Merge(*record, hash, {.bytes = EncodedSize(*record) + run.size()}, entry);
@@ -111,13 +119,24 @@ void SlotStore::Restore(std::string_view run) {
 }
 
 void SlotStore::Erase(const Key& key) {
+  const std::lock_guard lock(latch_);
   if (IndexEntry* entry = Lookup(key, IndexHashOf(key))) {
     Retire(entry->Where());
     index_.Erase(entry);
   }
 }
 
-void SlotStore::KeepTombstones(bool keep) { log_.KeepTombstones(keep); }
+void SlotStore::KeepTombstones(bool keep) {
+  const std::lock_guard lock(latch_);
+  log_.KeepTombstones(keep);
+}
+
+bool SlotStore::EraseTombstones(Version through) {
+  SlotLog::Locations found;
+  const bool ended = log_.FindTombstones(through, found);
+  for (const Location at : found) Erase(log_.Read(at).key);
+  return ended;
+}
 
 bool SlotStore::AreTombstonesABurden() const {
   const size_t tolerated = kTombstoneBytesFree + key_value_bytes_ / kTombstoneShareMax;
@@ -131,6 +150,15 @@ std::optional<uint32_t> SlotStore::Scan(uint32_t hash_from, size_t count,
   });
 }
 
+std::optional<uint32_t> SlotStore::ScanWithPages(
+    uint32_t hash_from, size_t count,
+    absl::FunctionRef<void(uint32_t hash, const Record&)> visit) const {
+  return index_.Scan(hash_from, count, [&](const IndexEntry& entry) {
+    const Record record = log_.Read(entry.Where());
+    if (HoldsUsersData(record)) visit(entry.Hash(), record);
+  });
+}
+
 void SlotStore::VisitExpired(WallMs now, absl::FunctionRef<void(const Record&)> visit) {
   log_.VisitExpired(now, visit);
 }
@@ -140,7 +168,7 @@ DigestPart SlotStore::DigestOfPart(uint32_t hash_from, size_t count) const {
   const std::optional<uint32_t> next = index_.Scan(hash_from, count, [&](const IndexEntry& entry) {
     const Location at = entry.Where();
     const Record record = log_.Read(at);
-    if (IsUsers(record)) digest += DigestOf({log_.BytesAt(at), EncodedSize(record)});
+    if (HoldsUsersData(record)) digest += DigestOf({log_.BytesAt(at), EncodedSize(record)});
   });
   return {digest, next};
 }
@@ -156,12 +184,14 @@ void SlotStore::Merge(const Record& record, uint32_t hash, SlotLog::Outlook outl
   const bool stays = !record.IsTombstone() || log_.KeepsTombstones();
   if (entry == nullptr) {
     if (!stays) return;
+    review_list_.OnStored(record);
     Count(record, +1);
     index_.Insert(hash, log_.Append(record, outlook));
     return;
   }
   const Location old_at = entry->Where();
   if (!Replaces(record, old_at)) return;
+  review_list_.OnReplaced(log_.Read(old_at), record);
   if (stays) {
     Count(record, +1);
     entry->MoveTo(log_.Append(record, outlook));
@@ -177,14 +207,21 @@ void SlotStore::Retire(Location location) {
 }
 
 void SlotStore::Count(const Record& record, int sign) {
-  if (!IsUsers(record)) return;
+  if (!HoldsUsersData(record)) return;
+  // Every record that leaves the slot passes here first.
+  if (sign < 0 && snapshots_ > 0) [[unlikely]] {
+    store_->snapshots().OnLeaving(*this, record);
+  }
   const auto times = static_cast<size_t>(sign);
-  account_.Add(&Footprint::records, times);
-  if (record.expires_at != 0) expiring_records_ += times;
+  if (IsUsers(record)) {
+    account_.Add(&Footprint::records, times);
+    if (record.expires_at != 0) expiring_records_ += times;
+  }
   key_value_bytes_ += times * (record.key.bytes.size() + record.value.size());
 }
 
 size_t SlotStore::Clean(WasteBar bar) {
+  const std::lock_guard lock(latch_);
   const SlotLog::Victims victims = log_.PickVictims(bar);
   const size_t cost = MoveSurvivors(victims, {.bytes = victims.live_bytes, .exact = true});
   if (bar.counts_loose_bytes && !log_.InCleaningPass()) log_.SealHead();
@@ -192,6 +229,7 @@ size_t SlotStore::Clean(WasteBar bar) {
 }
 
 size_t SlotStore::Pack() {
+  const std::lock_guard lock(latch_);
   // So that a head is not tiny, even if it settles for a hole of a quarter of this.
   const size_t cost =
       MoveSurvivors(log_.PickVictimsToPack(), {.bytes = 4 * SlotLog::kTinySegmentBytes});

@@ -14,6 +14,7 @@
 #include "store/log/slot_log.h"
 #include "store/memory/account.h"
 #include "store/record/record.h"
+#include "store/review_list.h"
 
 namespace gimbal {
 
@@ -28,8 +29,10 @@ class Store;
 // A place in a sweep of one SlotStore. Zero is the beginning of its log.
 enum class LogCursor : uint64_t {};
 
-// The records of one slot: a log of segments, and an index over them. Made by Store, and touched
+// The records of one slot: a log of segments, and an index over them. Made by Store, and changed
 // only by its shard's thread. Views that it returns last until it or its Store next changes.
+// Other threads may call Find() and Prefetch() under the slot's latch, so every public method that
+// changes the index or the log must take that.
 // Storing never fails; callers admit new data against MemoryPool::Room().
 class SlotStore {
  public:
@@ -77,6 +80,9 @@ class SlotStore {
   // Off at first. Once switched off, tombstones are no longer found or exported, and their memory
   // goes back in the background.
   void KeepTombstones(bool keep);
+  // Erases some of the tombstones up to that version, kept or not, in one short slice. Returns true
+  // when it has come to the first later one. One that the cleaner has moved behind that stays.
+  bool EraseTombstones(Version through);
   // They are a good part of the slot, or the pool is full.
   bool AreTombstonesABurden() const;
   size_t TombstoneBytes() const { return log_.TombstoneBytes(); }
@@ -105,6 +111,11 @@ class SlotStore {
   std::optional<uint32_t> Scan(uint32_t hash_from, size_t count,
                                absl::FunctionRef<void(const Record&)> visit) const;
 
+  // The same with the pages of their collections, and with each record's hash.
+  std::optional<uint32_t> ScanWithPages(
+      uint32_t hash_from, size_t count,
+      absl::FunctionRef<void(uint32_t hash, const Record&)> visit) const;
+
   // Whether VisitExpired() may find anything; cheap.
   bool MayHaveExpired(WallMs now) const { return log_.EarliestExpiry() <= now; }
 
@@ -114,6 +125,8 @@ class SlotStore {
   void VisitExpired(WallMs now, absl::FunctionRef<void(const Record&)> visit);
   // Whether the last such call stopped short of the end of the log.
   bool InRoundOfExpiry() const { return log_.InRoundOfExpiry(); }
+
+  ReviewList& review_list() { return review_list_; }
 
   // Of users' keys, without tombstones.
   size_t RecordCount() const { return account_.Own().records; }
@@ -132,9 +145,10 @@ class SlotStore {
   DigestPart DigestOfPart(uint32_t hash_from, size_t count) const;
 
  private:
+  friend class SlotSnapshots;
   friend class Store;
 
-  SlotStore(Store& store, Account account);
+  SlotStore(Store& store, Account account, SlotLatch& latch);
 
   IndexEntry* Lookup(const Key& key, uint32_t hash) const;
   bool ListByHash(uint64_t& position, size_t bytes_max, GatherList& list) const;
@@ -158,13 +172,16 @@ class SlotStore {
 
   Account account_;
   const HashSecret secret_;
+  ReviewList review_list_;
   SlotIndex index_;
   SlotLog log_;
 
+  SlotLatch& latch_;
   size_t key_value_bytes_ = 0;
   size_t expiring_records_ = 0;
   Store* store_;      // Null once discarded.
   size_t place_ = 0;  // In the store's list.
+  uint32_t snapshots_ = 0;
 };
 
 }  // namespace gimbal

@@ -1,6 +1,7 @@
 // Copying a whole slot: sweeping its records out, and taking runs of them in.
 
 #include <algorithm>
+#include <mutex>
 #include <optional>
 
 #include "store/slot_store.h"
@@ -19,6 +20,9 @@ constexpr size_t kRecordsSweptByHashMax = 16'000'000;
 // Indexing a record costs the receiver about as much as this many of its bytes do.
 constexpr size_t kRecordBytesMin = 128;
 
+// A sweep along the log copies its records at once, within the slice.
+constexpr size_t kCopiedBytesMax = 128 * kKiB;
+
 }  // namespace
 
 LogCursor SlotStore::StartOfSweepByHash() const {
@@ -36,7 +40,9 @@ bool SlotStore::Export(LogCursor& cursor, size_t bytes_max, VersionRange version
 bool SlotStore::Export(LogCursor& cursor, size_t bytes_max, VersionRange versions,
                        GatherList& list) {
   auto position = static_cast<uint64_t>(cursor);
-  if ((position & kByHash) == 0) return Export(cursor, bytes_max, versions, list.copied_);
+  if ((position & kByHash) == 0) {
+    return Export(cursor, std::min(bytes_max, kCopiedBytesMax), versions, list.copied_);
+  }
   list.versions_ = versions;
   list.account_ = &account_;
   const bool done = ListByHash(position, bytes_max, list);
@@ -76,7 +82,10 @@ bool SlotStore::ListByHash(uint64_t& position, size_t bytes_max, GatherList& lis
   return !next;
 }
 
-void SlotStore::Expect(size_t records) { index_.Expect(records); }
+void SlotStore::Expect(size_t records) {
+  const std::lock_guard lock(latch_);
+  index_.Expect(records);
+}
 
 bool SlotStore::MergeBulk(std::string_view run) {
   BulkRun surveyed;
@@ -86,8 +95,11 @@ bool SlotStore::MergeBulk(std::string_view run) {
 }
 
 void SlotStore::MergeBulk(BulkRun& run) {
+  // The records that lose are counted in and out again, and a snapshot would set those aside.
+  store_->snapshots().EndAllOf(*this);
   run.Rehash(secret_);
   for (BulkRun::Piece& piece : run.pieces()) {
+    const std::lock_guard lock(latch_);
     const std::span<const BulkRun::Entry> entries = run.EntriesOf(piece);
     if (piece.IsWorthASegment() && (piece.tombstone_bytes == 0 || log_.KeepsTombstones())) {
       TakeAsSegment(piece, entries);
@@ -110,6 +122,7 @@ void SlotStore::TakeAsSegment(BulkRun::Piece& piece, std::span<const BulkRun::En
   expiring_records_ += piece.expiring_records;
   key_value_bytes_ += piece.key_value_bytes;
   store_->writes_ += entries.size();
+  for (const CollectionId& id : piece.anchors) review_list_.Add(id);
   for (; !entries.empty(); entries = entries.subspan(1)) {
     if (piece.sorted) entries = index_.Append(entries, segment);
     if (entries.empty()) break;
@@ -119,6 +132,7 @@ void SlotStore::TakeAsSegment(BulkRun::Piece& piece, std::span<const BulkRun::En
         hash, at, [&](Location other) { return log_.Read(other).key == log_.Read(at).key; });
     if (entry == nullptr) continue;
     if (Replaces(log_.Read(at), entry->Where())) {
+      review_list_.OnReplaced(log_.Read(entry->Where()), log_.Read(at));
       Retire(entry->Where());
       entry->MoveTo(at);
     } else {

@@ -8,7 +8,10 @@ namespace {
 
 // Waste that is left alone while memory is plentiful. Winning back one byte costs about the inverse
 // of this in copying. See journal/the-cleaner.md.
-constexpr double kDeadShareMax = 1.0 / 8;
+constexpr double kDeadShareMax = 1.0 / 16;
+// It falls to this as the second half of the pool is used up.
+constexpr double kDeadShareMin = 1.0 / 64;
+constexpr double kAmpleRoomShare = 0.5;
 constexpr double kHoleShareMax = 1.0 / 48;
 
 // As the pool fills, a shard tolerates waste only in proportion to the room that is left. So
@@ -52,8 +55,9 @@ Store::Store(MemoryPool& pool)
       negligible_bytes_(std::min(pool.Budget() / kNegligibleBudgetShare, kNegligibleBytesMax)),
       arena_(pool) {}
 
-std::unique_ptr<SlotStore> Store::Create() {
-  std::unique_ptr<SlotStore> slot(new SlotStore(*this, Account(pool_, arena_, usage_)));
+std::unique_ptr<SlotStore> Store::Create(Slot of) {
+  std::unique_ptr<SlotStore> slot(
+      new SlotStore(*this, Account(pool_, arena_, usage_, of), arena_.LatchOf(of)));
   slot->place_ = slots_.size();
   slots_.push_back(slot.get());
   return slot;
@@ -67,6 +71,7 @@ void Store::Discard(std::unique_ptr<SlotStore> slot) {
 }
 
 void Store::Forget(SlotStore& slot) {
+  snapshots_.EndAllOf(slot);
   slots_.back()->place_ = slot.place_;
   slots_[slot.place_] = slots_.back();
   slots_.pop_back();
@@ -167,7 +172,12 @@ Store::Chore Store::NextChore() const {
     if (holes > in_logs / 2) return Chore::kCompact;
     return in_logs > 0 ? Chore::kClean : Chore::kNone;
   }
-  return Excess(usage_.dead_bytes, kDeadShareMax) > 0 ? Chore::kClean : Chore::kNone;
+  return Excess(usage_.dead_bytes, DeadShareTolerated()) > 0 ? Chore::kClean : Chore::kNone;
+}
+
+double Store::DeadShareTolerated() const {
+  const double room = static_cast<double>(pool_.Room()) / static_cast<double>(pool_.Budget());
+  return std::clamp(kDeadShareMax * room / kAmpleRoomShare, kDeadShareMin, kDeadShareMax);
 }
 
 bool Store::IsCrowded(double waste_per_room) const {

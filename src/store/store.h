@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <span>
 #include <utility>
@@ -11,6 +12,7 @@
 #include "store/memory/account.h"
 #include "store/memory/arena.h"
 #include "store/memory/memory_pool.h"
+#include "store/slot_snapshots.h"
 #include "store/slot_store.h"
 
 namespace gimbal {
@@ -31,7 +33,12 @@ class Store {
   const HashSecret& secret() const { return secret_; }
 
   // Cheap: an empty slot takes nothing from the pool.
-  std::unique_ptr<SlotStore> Create();
+  // It holds that slot's latch whenever it changes what a Find() reads.
+  std::unique_ptr<SlotStore> Create(Slot of = kNoSlot);
+  // They must last for as long as any slot is changed, or Work() is called.
+  void SetLatches(std::function<SlotLatch&(Slot)> latch_of) {
+    arena_.SetLatches(std::move(latch_of));
+  }
 
   // Frees the slot a little at a time, in Work().
   void Discard(std::unique_ptr<SlotStore> slot);
@@ -72,6 +79,7 @@ class Store {
   void PublishGarbage();
 
   const MemoryPool& pool() const { return pool_; }
+  SlotSnapshots& snapshots() { return snapshots_; }
 
   // Sum of RecordCount() over the slots that are not discarded; cheap.
   size_t RecordCount() const { return usage_.records; }
@@ -91,6 +99,7 @@ class Store {
   bool CanCompact() const { return loans_ == 0 && arena_.CanCompact(); }
   // Whether this shard wastes more than the pool can afford.
   bool IsCrowded(double waste_per_room) const;
+  double DeadShareTolerated() const;
   // How far `bytes` exceed the given share of the arena.
   size_t Excess(size_t bytes, double share) const;
 
@@ -111,6 +120,7 @@ class Store {
   size_t loans_ = 0;
   size_t garbage_published_ = 0;
   size_t writes_ = 0;  // Since WorkUrgently().
+  SlotSnapshots snapshots_{pool_};
   Footprint discarded_usage_;
   std::deque<std::unique_ptr<SlotStore>> discarded_;
   bool compacting_after_discard_ = false;

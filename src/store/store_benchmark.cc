@@ -117,6 +117,38 @@ BENCHMARK(Overwrite)
     ->ArgsProduct({{512}, {3000, 1}, {0, 1}})
     ->Iterations(1);
 
+// Overwrites every record twice in slots of 180,000, on a shard that has time for all its upkeep.
+void OverwriteUnevenly(benchmark::State& state) {
+  constexpr size_t kSlots = 12;
+  constexpr uint64_t kCount = kSlots * 180'000;
+  malloc_trim(0);
+  const size_t before = ResidentBytes();
+  MemoryPool pool(kCount * (NumberedRecords::kKeyValueBytes + 28) * 100 / state.range(0),
+                  Backing::kMapped);
+  NumberedRecords data(pool, kSlots);
+  data.Load(kCount);
+  std::mt19937_64 random(1);
+  Timings slices;
+  for (auto _ : state) {
+    for (uint64_t i = 0; i < 2 * kCount; ++i) {
+      data.WriteUnevenly(Draw(random, kCount, state.range(1) != 0), random);
+      while (data.store.HasWork()) slices.Time([&] { data.store.Work(); });
+    }
+  }
+  Rest();
+  const auto overhead = [](size_t bytes) {
+    return Ratio(bytes, kCount) - NumberedRecords::kKeyValueBytes;
+  };
+  state.counters["accounted_overhead"] = overhead(pool.Used());
+  state.counters["resident_overhead"] = overhead(ResidentBytes() - before);
+  state.counters["upkeep_us_per_write"] = Ratio(slices.TotalSeconds() * 1e6, 2 * kCount);
+  slices.Report(state, "slice");
+}
+BENCHMARK(OverwriteUnevenly)
+    ->ArgNames({"full%", "zipf"})
+    ->ArgsProduct({{25, 75}, {0, 1}})
+    ->Iterations(1);
+
 // Copies every third slot to another pool, as a move does, and then discards them.
 void Move(benchmark::State& state) {
   MemoryPool source_pool(kLargeBudget, Backing::kMapped);

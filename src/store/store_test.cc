@@ -125,6 +125,23 @@ TEST(StoreTest, OverwritesOfAllSizesGoOnInANearlyFullPool) {
   EXPECT_GT(live_bytes, pool.Budget() * 84 / 100);
 }
 
+TEST(StoreTest, LessIsWastedWhenMemoryIsScarce) {
+  constexpr uint64_t kCount = 180'000;
+  const auto overhead_after_overwrites = [](size_t budget) {
+    MemoryPool pool(budget, Backing::kHeap);
+    NumberedRecords data(pool, 1);
+    data.Load(kCount);
+    std::mt19937_64 random(1);
+    for (uint64_t i = 0; i < kCount / 4; ++i) {
+      data.WriteUnevenly(random() % kCount, random);
+      Settle(data.store);
+    }
+    return pool.Used() / kCount - NumberedRecords::kKeyValueBytes;
+  };
+  EXPECT_LE(overhead_after_overwrites(256 * kMiB), 48U);
+  EXPECT_LE(overhead_after_overwrites(56 * kMiB), 39U);
+}
+
 TEST(StoreTest, AShardCleansWhenAnotherNeedsTheRoom) {
   MemoryPool pool(8 * kMiB, Backing::kHeap);
   NumberedRecords idle(pool, 10);
@@ -173,9 +190,11 @@ TEST(StoreTest, FreedPagesAreKeptUntilAnotherShardNeedsTheBudget) {
   giver.Load(200'000);
   const size_t held = pool.Used();
   // The pager has seen the peak once it has enlarged the reserve above it. Only the resident size
-  // shows that, since Warm() also says yes when the pager has been kept from running.
+  // shows that, since Warm() also says yes when the pager has been kept from running. The reserve
+  // of the load itself can reach that far from a lower top, so it must first have shrunk.
+  ASSERT_TRUE(Eventually([&] { return ResidentBytes() < before + held + 11 * kMiB; }));
   ASSERT_TRUE(Eventually(
-      [&] { return giver.store.Warm(8 * kMiB) && ResidentBytes() > before + held + 10 * kMiB; }));
+      [&] { return giver.store.Warm(8 * kMiB) && ResidentBytes() > before + held + 14 * kMiB; }));
   giver.store.Discard(std::move(giver.slots[0]));
   Settle(giver.store);
   for (int look = 0; look < 100; ++look) {

@@ -84,6 +84,14 @@ class NumberedRecords {
     SlotOf(number)->Merge({.key = KeyOf(number), .value = value_, .version = version_});
   }
 
+  // With a value of 180 to 220 bytes, which seldom fits in the place of the last.
+  void WriteUnevenly(uint64_t number, std::mt19937_64& random) {
+    const size_t usual_bytes = value_.size();
+    value_.resize(usual_bytes - 20 + random() % 41, 'v');
+    Write(number);
+    value_.resize(usual_bytes, 'v');
+  }
+
   // As a shard that is never idle does. Returns the number of slices.
   size_t WorkWhileUrgent() {
     size_t slices = 0;

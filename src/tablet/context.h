@@ -7,10 +7,13 @@
 #include "base/time.h"
 #include "store/memory/memory_pool.h"
 #include "store/store.h"
+#include "tablet/cluster_clock.h"
 #include "wire/cluster_map.h"
 #include "wire/message.h"
 
 namespace gimbal {
+
+class DiskCounts;
 
 // What the protocol tells the layer that holds requests. None of these may call back into it.
 class TabletEvents {
@@ -35,8 +38,9 @@ struct Context {
   Store& store;
   const ClusterMap& map;
   TabletEvents& events;
-  // Kept up to date by the shard, for its seals to carry.
-  Unswept unswept;
+  ClusterClock time{clock, map, self.server};
+  // Set by the shard, for the commands that it runs.
+  DiskCounts* disk_counts = nullptr;
 
   Room OwnRoom() const { return {pool.Unreserved(), pool.Allowance()}; }
 };

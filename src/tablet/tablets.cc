@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/marks.h"
+#include "tablet/handover/spans.h"
 #include "wire/timing.h"
 
 namespace gimbal {
@@ -39,11 +40,10 @@ Tablets::Tablets(Context& context, int shards, size_t chunk_bytes)
       replicas_(context, slots_),
       peers_(context, replicas_),
       fills_(context, slots_, replicas_),
-      flow_(context.clock),
       reservations_(context, slots_, fills_),
-      bulk_puller_(context, slots_, fills_, flow_),
+      bulk_puller_(context, slots_, fills_),
       key_puller_(context, slots_, fills_, shards),
-      donor_(context, slots_, flow_, chunk_bytes),
+      donor_(context, slots_, chunk_bytes),
       next_tick_(context.clock.Now()) {}
 
 void Tablets::OnMapChanged(std::span<const Tablet> changed) {
@@ -53,10 +53,11 @@ void Tablets::OnMapChanged(std::span<const Tablet> changed) {
     const TabletRef ref{tablet.slots, tablet.epoch};
     // For a member that the seal never reached. A mere proposal leaves the old epoch serving.
     SealBefore({tablet.slots, tablet.started ? tablet.epoch : tablet.settled});
+    LimitCopies(tablet);
     slots_.ScheduleFreeing(tablet.slots);
-    if (tablet.Owner() == context_.self && !tablet.started && replicas_.MayInstall(ref)) {
-      // Only the map's own has its recovery.
-      handovers_.try_emplace(ref, context_, peers_, *context_.map.FindTablet(tablet.slots.first));
+    if (tablet.Owner() == context_.self && !tablet.started && !tablet.frozen &&
+        replicas_.MayInstall(ref)) {
+      handovers_.try_emplace(ref, context_, peers_, tablet);
     }
   }
   if (slots_.loaded_count() > 0) slots_.ScheduleFreeing(kAllSlots);
@@ -65,6 +66,14 @@ void Tablets::OnMapChanged(std::span<const Tablet> changed) {
   reservations_.OnMapChanged(changed);
   bulk_puller_.Wake();
   context_.events.OnChanged(kAllSlots);
+}
+
+void Tablets::LimitCopies(const Tablet& tablet) {
+  if (tablet.frozen) SealBefore({tablet.slots, tablet.epoch});
+  for (const Void& given_up : tablet.voids) SealBefore({given_up.slots, given_up.epoch});
+  slots_.SetFrozen(tablet.slots, false);
+  slots_.ApplyVoids(tablet.voids);
+  if (tablet.frozen) slots_.SetFrozen(tablet.slots, true);
 }
 
 void Tablets::SealBefore(const TabletRef& successor) {
@@ -137,6 +146,11 @@ void Tablets::On(NodeId /*from*/, const SizeReply& reply) {
   bulk_puller_.Wake();
 }
 
+void Tablets::On(NodeId from, const SpanQuery& query) {
+  if (!from.IsCoordinator() || context_.map.version() < query.map_version) return;
+  context_.outbox.Send(from, SpanReply{query, ListSpans(slots_, replicas_)});
+}
+
 void Tablets::OnInstalled(const Replica& replica) {
   fills_.OnInstalled(replica.ref());
   reservations_.Begin(replica.ref());
@@ -172,7 +186,7 @@ void Tablets::Advance(Instant now) {
 }
 
 void Tablets::Tick(Instant now) {
-  flow_.NoteLateness(now - next_tick_, now);
+  lag_ = std::clamp(now - next_tick_, lag_ * 3 / 4, Echo::kLagMax);
   const auto has_started = [&](const TabletRef& tablet) {
     const Owner* owner = replicas_.FindOwner(tablet);
     return owner == nullptr || owner->HasStarted();
@@ -182,6 +196,7 @@ void Tablets::Tick(Instant now) {
   replicas_.Tick(now);
   peers_.Tick(now);
   reservations_.Tick(now);
+  context_.store.snapshots().Tick(now);
   key_puller_.Tick(now);
   bulk_puller_.Tick(now);
   fills_.PutHotSlotsFirst();
@@ -202,8 +217,7 @@ void Tablets::Flush() {
 
 Instant Tablets::NextDeadline() const {
   if (replicas_.HasUnflushed()) return context_.clock.Now();
-  return std::min(
-      {next_tick_, key_puller_.NextDeadline(), bulk_puller_.NextDeadline(), donor_.NextDeadline()});
+  return std::min({next_tick_, key_puller_.NextDeadline(), bulk_puller_.NextDeadline()});
 }
 
 std::vector<ReplicaStatus> Tablets::UnsettledReplicas() const {

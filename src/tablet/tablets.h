@@ -11,7 +11,6 @@
 #include "tablet/fill/donor.h"
 #include "tablet/fill/fill.h"
 #include "tablet/fill/fill_reservations.h"
-#include "tablet/fill/flow_controller.h"
 #include "tablet/fill/key_puller.h"
 #include "tablet/handover/handover.h"
 #include "tablet/log/peers.h"
@@ -29,6 +28,9 @@ class Tablets {
   // The map has changed, and these are the tablets in it that did.
   void OnMapChanged(std::span<const Tablet> changed);
 
+  // The part of that which even a shard that only donates needs: the tablet's voids and its freeze.
+  void LimitCopies(const Tablet& tablet);
+
   // Ends every membership, for good.
   void SealAll() { SealBefore({kAllSlots, Next(kEpochMax)}); }
   void AnswerAfterSealingAll(NodeId from, const Seal& seal);
@@ -43,13 +45,14 @@ class Tablets {
   void On(NodeId from, const KeyPull& pull) { donor_.OnKeyPull(from, pull); }
   void On(NodeId from, const KeyReply& reply) { key_puller_.OnReply(from, reply); }
   void On(NodeId from, const Probe& probe) {
-    context_.outbox.Send(from, Echo{probe.sent_at, flow_.overloaded(), flow_.throttled()});
+    context_.outbox.Send(from, Echo{probe.sent_at, lag_});
   }
-  void On(NodeId from, const Echo& echo) { bulk_puller_.OnEcho(from, echo); }
+  void On(NodeId from, const Echo& echo) { bulk_puller_.OnEcho(from, echo, lag_); }
   void On(NodeId from, const SlotPull& pull) { donor_.OnSlotPull(from, pull); }
   void On(NodeId from, const SlotChunk& chunk) { bulk_puller_.OnChunk(from, chunk); }
   void On(NodeId from, const SizeQuery& query) { reservations_.OnQuery(from, query); }
   void On(NodeId from, const SizeReply& reply);
+  void On(NodeId from, const SpanQuery& query);
   void On(NodeId from, const RepairOutlook& outlook) { reservations_.OnOutlook(from, outlook); }
 
   // A turn ends with Advance(), then the requests that it let go on, then Flush().
@@ -69,10 +72,15 @@ class Tablets {
   const Peers& peers() const { return peers_; }
   Fills& fills() { return fills_; }
   const Fills& fills() const { return fills_; }
-  FlowController& flow() { return flow_; }
-  const FlowController& flow() const { return flow_; }
+  bool IsRepairing() const { return bulk_puller_.IsRepairing() || donor_.IsRepairing(); }
+  const LinkWindow& window() const { return bulk_puller_.window(); }
   Donor& donor() { return donor_; }
   KeyPuller& key_puller() { return key_puller_; }
+  // For a moment, the tablet fills as fast as it can, whatever its move's cap.
+  void LiftRateCap(const TabletRef& tablet) {
+    fills_.Find(tablet)->uncapped_until = context_.clock.Now() + 100ms;
+    bulk_puller_.Wake();
+  }
 
  private:
   void AdvanceHandovers(Instant now);
@@ -90,12 +98,13 @@ class Tablets {
   // The tablets that the shard owns, and that had not started at the last tick.
   std::vector<TabletRef> starting_;
   Fills fills_;
-  FlowController flow_;
   FillReservations reservations_;
   BulkPuller bulk_puller_;
   KeyPuller key_puller_;
   Donor donor_;
   Instant next_tick_;
+  // See Echo::lag.
+  Duration lag_{};
 };
 
 }  // namespace gimbal

@@ -11,6 +11,7 @@
 #include "base/slot.h"
 #include "base/time.h"
 #include "store/record/record.h"
+#include "store/slot_snapshots.h"
 #include "tablet/work_meter.h"
 
 namespace gimbal {
@@ -28,22 +29,22 @@ class Transaction {
   // The live record, this transaction's own writes included; never a tombstone, and never a user's
   // record that has expired. The view lasts until the transaction ends.
   std::optional<Record> Get(const Key& key) { return GetSince(key, Version{}); }
-  // For a key that cannot have been written until after `since`. It needs no pull if the copy goes
-  // back that far.
+  // Like Get(), for a key that cannot have been written until after `since`. It needs no pull if
+  // the copy goes back that far.
   std::optional<Record> GetSince(const Key& key, Version since) {
     std::optional<Record> record = Peek(key, since);
     if (record) meter_.ChargeRead(record->value.size());
     return record;
   }
-  // The same, but the value is not charged for. The caller ignores it, or charges for what it
-  // reads.
+  // Like GetSince(), but the value is not charged for. The caller ignores the value, or charges for
+  // what it reads.
   std::optional<Record> Peek(const Key& key, Version since = {}) {
     meter_.ChargeLookup(key.bytes.size());
     return DoGet(key, since);
   }
 
-  // Equal at two moments only if the key was not written in between, even if it is absent at both.
-  // For an absent key it may differ although it was not.
+  // Returns a number that is equal at two moments only if the key was not written in between, even
+  // if it is absent at both. For an absent key it may also change without a write.
   virtual uint64_t StampOf(const Key& key) = 0;
 
   // As SlotStore::Scan(), with the records that Get() would give; `visit` may write. This needs the
@@ -52,6 +53,10 @@ class Transaction {
                                        absl::FunctionRef<void(const Record&)> visit) = 0;
   // The `hash_from` with which a scan begins at this key.
   virtual uint32_t ScanPositionOf(const Key& key) const = 0;
+
+  // A step of a snapshot of the slot, which has every write that was acknowledged before its first
+  // step. A step may be taken twice, so a command that calls this can be run again.
+  virtual SnapshotStep ReadSnapshot(const SnapshotCursor& /*cursor*/) { return {}; }
 
   // The keys from this slot to the end of its tablet. This needs all those slots to have arrived.
   struct KeyCount {
@@ -66,33 +71,73 @@ class Transaction {
   };
   virtual KeyCount CountKeysToEndOfTablet(Counted counted) = 0;
 
-  // Both copy their arguments. Sizes must be within the limits in store/record/record.h.
-  void Put(const Key& key, ValueType type, std::string_view value, WallMs expires_at) {
+  // The same for this slot alone, as Get() would see it.
+  virtual size_t CountKeysOfSlot() = 0;
+
+  // An estimate of the requests that have named the key first, here, in the last 10 or 20 s.
+  virtual uint64_t RecentRequestsFor(const Key& /*key*/) const { return 0; }
+
+  // For SLOTSYNC, at an owner: how many disks have the writes after `after`, from this slot to
+  // `last_slot` or the end of the tablet. It counts those up to `version` if an earlier call gave
+  // that, and otherwise all that have committed.
+  struct DiskCount {
+    Version version{};
+    Slot last_slot = 0;
+    size_t disks = 0;
+    bool owner_has_a_disk = false;
+    // The slots' last recovery, and the least time for which the owner has known of it.
+    Epoch recovered{};
+    Duration known_for{};
+  };
+  virtual DiskCount CountDisks(Slot last_slot, Version after, Version version) = 0;
+
+  // kNone says that the command only takes data away, so that a full server may allow it.
+  enum class Growth : uint8_t { kAny, kNone };
+
+  // Both copy their arguments. Sizes must be within the limits in record/record.h.
+  void Put(const Key& key, ValueType type, std::string_view value, WallMs expires_at,
+           Growth growth = Growth::kAny) {
     meter_.ChargeWrite(key.bytes.size(), value.size());
-    DoPut(key, type, value, expires_at);
+    DoPut(key, type, value, expires_at, growth);
   }
   void Delete(const Key& key) {
     meter_.ChargeWrite(key.bytes.size(), 0);
     DoDelete(key);
   }
 
+  // For commands that pick elements at random. It differs with each call, but is not secret.
+  uint64_t RandomSeed() { return ++seeds_ + (static_cast<uint64_t>(Now()) << 20); }
+
   virtual size_t WrittenBytes() const = 0;
-  // Ends the views that Get() gave.
+  // Discards this transaction's writes, and invalidates the views that Get() gave.
   virtual void DiscardWrites() = 0;
+  // RollBackTo() does the same for the writes since the savepoint. But a key that was found expired
+  // stays deleted, because the reply may still show that it was absent.
+  virtual size_t Savepoint() const = 0;
+  virtual void RollBackTo(size_t savepoint) = 0;
+  // Says that fields of this hash were found expired, so that they stay absent in the same way.
+  virtual void NoteExpiry(const Key& /*key*/) {}
 
   // The version that this transaction's writes will have.
   virtual Version WriteVersion() const = 0;
+  // Deadlines up to this one have passed.
   virtual WallMs Now() const = 0;
+  // What a time to live counts from. It is later than Now() only where clocks disagree and have no
+  // majority, so that the wrong one shortens no life.
+  virtual WallMs LatestNow() const { return Now(); }
+  virtual const Clock& clock() const = 0;
 
-  // It has no budget until a command is run.
+  // The meter has no budget until a command is run.
   WorkMeter& meter() { return meter_; }
 
  private:
   virtual std::optional<Record> DoGet(const Key& key, Version since) = 0;
-  virtual void DoPut(const Key& key, ValueType type, std::string_view value, WallMs expires_at) = 0;
+  virtual void DoPut(const Key& key, ValueType type, std::string_view value, WallMs expires_at,
+                     Growth growth) = 0;
   virtual void DoDelete(const Key& key) = 0;
 
   WorkMeter meter_;
+  uint64_t seeds_ = 0;
 };
 
 }  // namespace gimbal

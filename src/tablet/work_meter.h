@@ -18,6 +18,8 @@ struct WorkBudget {
   size_t reply_bytes = kReplyBytesMax;
   // That limit is low only until other replies have been sent, so a longer one may be tried again.
   bool is_congested = false;
+  // It is then stopped, for the shard to run it again, instead of being refused.
+  bool waits_for_room = false;
   // The client would rather send the request again elsewhere than have it given a larger budget.
   bool small_only = false;
 };

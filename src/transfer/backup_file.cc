@@ -1,12 +1,19 @@
 #include "transfer/backup_file.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstdlib>
+#include <ext/stdio_filebuf.h>
+#include <vector>
 
 #include "base/fields.h"
+#include "command/collection/parts.h"
 #include "disk/checked_frame.h"
-#include "store/record/record.h"
+#include "io/file/disk_folder.h"
+#include "store/record/page_key.h"
 #include "wire/codec.h"
 
 namespace gimbal::transfer {
@@ -14,12 +21,16 @@ namespace {
 
 // So that a damaged length claims no more memory than the file has bytes.
 constexpr size_t kReadBytesMax = 1024 * 1024;
+constexpr size_t kFrameRecordBytes = 32 * 1024;
 
-struct Part {
+// A label's value begins with this, where a note has the kind of its collection.
+constexpr char kLabelMark = '\xff';
+
+struct FramePayload {
   uint64_t index = 0;
   bool last = false;
   std::string_view records;
-  GIMBAL_FIELDS(index, last, records)
+  GIMBAL_FIXED_FIELDS(index, last, records)
 
   bool Valid() const { return IsValidRun(records); }
 };
@@ -36,31 +47,124 @@ CheckedFrame ReadFrame(std::istream& in, std::string& bytes) {
   }
 }
 
-}  // namespace
-
-void BackupWriter::Write(std::string_view records, bool last) {
-  std::string payload;
-  Encode(Part{parts_++, last, records}, payload);
-  out_ << FrameHead(FileKind::kBackup, payload) << payload;
+absl::StatusOr<Tally> FillAndSync(int descriptor, const std::filesystem::path& file,
+                                  absl::FunctionRef<absl::Status(BackupWriter&)> fill) {
+  // It closes the descriptor.
+  __gnu_cxx::stdio_filebuf<char> buffer(descriptor, std::ios::out | std::ios::binary);
+  std::ostream out(&buffer);
+  BackupWriter writer(out, file);
+  if (absl::Status filled = fill(writer); !filled.ok()) return filled;
+  writer.Finish();
+  if (!out.flush() || fsync(descriptor) != 0) return FileFailure(file);
+  return writer.tally();
 }
 
-absl::Status ReadBackup(std::istream& in, absl::FunctionRef<absl::Status(std::string_view)> take) {
-  std::string bytes;
-  uint64_t offset = 0;
-  const auto damage = [&](std::string_view what) {
-    return absl::DataLossError(fmt::format("{} at byte {}", what, offset));
-  };
-  for (uint64_t index = 0;; ++index) {
-    CheckedFrame frame = ReadFrame(in, bytes);
-    if (frame.verdict != CheckedFrame::Verdict::kSound) return damage(Describe(frame));
-    Part part;
-    if (!Decode(frame.payload, part) || part.index != index) {
-      return damage("has a part out of place");
+}  // namespace
+
+absl::Status FileFailure(const std::filesystem::path& file) {
+  return absl::UnavailableError(file.string() + ": " + std::generic_category().message(errno));
+}
+
+std::optional<SalvageLabel> LabelIn(const Record& record) {
+  if (record.key.space != KeySpace::kPage || !record.value.starts_with(kLabelMark))
+    return std::nullopt;
+  std::string_view encoded = record.value.substr(1);
+  SalvageLabel label;
+  return Decode(encoded, label) ? std::optional(label) : std::nullopt;
+}
+
+void BackupWriter::AddLabel(const SalvageLabel& label) {
+  std::string value(1, kLabelMark);
+  Encode(label, value);
+  Add({.key = {"", KeySpace::kPage}, .value = value, .version = Version{1}});
+}
+
+void BackupWriter::Add(const Record& record) {
+  AppendRecord(record, records_);
+  tally_.Count(record);
+  if (records_.size() >= kFrameRecordBytes) WriteFrame(/*last=*/false);
+}
+
+absl::Status BackupWriter::AddSlot(std::span<const std::string_view> runs) {
+  const auto add = [&](const Record& record) { Add(record); };
+  std::vector<Record> heads;
+  // By key, the run from that page on.
+  absl::flat_hash_map<std::string_view, std::string_view> pages;
+  for (const std::string_view run : runs) {
+    for (std::string_view rest = run, at = run; const auto record = TakeRecord(rest); at = rest) {
+      if (record->key.space == KeySpace::kPage) {
+        if (!record->IsTombstone()) pages.emplace(record->key.bytes, at);
+      } else if (IdInHead(*record)) {
+        heads.push_back(*record);
+      } else {
+        add(*record);
+      }
     }
-    if (absl::Status taken = take(part.records); !taken.ok()) return taken;
-    offset += frame.size;
-    if (part.last) return in.peek() == EOF ? absl::OkStatus() : damage("goes on after its end");
   }
+  const auto find_page = [&](const Key& key) {
+    const auto found = pages.find(key.bytes);
+    std::string_view run = found == pages.end() ? "" : found->second;
+    return TakeRecord(run);
+  };
+  for (const Record& head : heads) {
+    if (collection::CutIntoParts(head, find_page, add)) continue;
+    tally_.LeaveOut(head.key.bytes, "a collection that has lost some of its pages");
+  }
+  return out_ ? absl::OkStatus() : FileFailure(name_);
+}
+
+void BackupWriter::Finish() {
+  if (!records_.empty()) WriteFrame(/*last=*/false);
+  WriteFrame(/*last=*/true);
+}
+
+void BackupWriter::WriteFrame(bool last) {
+  std::string payload;
+  Encode(FramePayload{frames_++, last, records_}, payload);
+  out_ << FrameHead(FileKind::kBackup, payload) << payload;
+  records_.clear();
+}
+
+absl::StatusOr<Tally> WriteBackup(const std::filesystem::path& file,
+                                  absl::FunctionRef<absl::Status(BackupWriter&)> fill) {
+  namespace fs = std::filesystem;
+  std::error_code error;
+  // The rename would put a file in the place of a device or a pipe.
+  if (const fs::file_status old = fs::symlink_status(file, error);
+      fs::exists(old) && !fs::is_regular_file(old)) {
+    return absl::FailedPreconditionError(file.string() + " exists, and is not an ordinary file");
+  }
+  // The file is new, has mode 0600, and is never opened again by its name. So neither another
+  // backup nor another user can have a part in it.
+  std::string partial = file.string() + ".partial-XXXXXX";
+  const int descriptor = mkostemp(partial.data(), O_CLOEXEC);
+  if (descriptor < 0) return FileFailure(file);
+  absl::StatusOr<Tally> tally = FillAndSync(descriptor, partial, fill);
+  if (tally.ok() && rename(partial.c_str(), file.c_str()) != 0) tally = FileFailure(file);
+  if (!tally.ok()) {
+    unlink(partial.c_str());
+    return tally;
+  }
+  const absl::Status synced = SyncDirectory(fs::absolute(file).parent_path());
+  return synced.ok() ? tally : synced;
+}
+
+absl::StatusOr<std::string_view> ReadBackupFrame(std::istream& in, BackupPosition& at,
+                                                 std::string& buffer) {
+  const auto damage = [&](std::string_view what) {
+    return absl::DataLossError(fmt::format("{} at byte {}", what, at.offset));
+  };
+  in.clear();
+  in.seekg(static_cast<std::streamoff>(at.offset));
+  CheckedFrame frame = ReadFrame(in, buffer);
+  if (frame.verdict != CheckedFrame::Verdict::kSound) return damage(Describe(frame));
+  FramePayload payload;
+  if (!Decode(frame.payload, payload) || payload.index != at.frame) {
+    return damage("has a part out of place");
+  }
+  at = {at.offset + frame.size, at.frame + 1, payload.last};
+  if (at.is_end && in.peek() != EOF) return damage("goes on after its end");
+  return payload.records;
 }
 
 }  // namespace gimbal::transfer

@@ -1,33 +1,76 @@
 #pragma once
 
 // A backup is numbered frames of records, and a last one that says so. It has nothing of the
-// cluster's shape.
+// cluster's shape. A key has one record, or a large collection's parts, which follow each other.
+// A salvage also has labels, and the notes of collection/patchwork.h.
 
 #include <absl/functional/function_ref.h>
-#include <absl/status/status.h>
+#include <absl/status/statusor.h>
 
 #include <cstdint>
+#include <filesystem>
 #include <istream>
+#include <optional>
 #include <ostream>
+#include <span>
+#include <string>
 #include <string_view>
+
+#include "base/fields.h"
+#include "base/slot.h"
+#include "transfer/tally.h"
 
 namespace gimbal::transfer {
 
+// With the cause that errno gives.
+absl::Status FileFailure(const std::filesystem::path& file);
+
+// A salvage begins with these. Each says from which version some slots went on.
+struct SalvageLabel {
+  SlotRange slots;
+  Version cut{};
+  GIMBAL_FIELDS(slots, cut)
+};
+std::optional<SalvageLabel> LabelIn(const Record& record);
+
 class BackupWriter {
  public:
-  explicit BackupWriter(std::ostream& out) : out_(out) {}
+  BackupWriter(std::ostream& out, std::filesystem::path name) : out_(out), name_(std::move(name)) {}
 
-  void Add(std::string_view records) { Write(records, false); }
-  void Finish() { Write({}, true); }
+  // Takes valid runs with the records and pages of one slot, each once and in any order. A large
+  // collection that lacks a page is left out, and the tally names it.
+  absl::Status AddSlot(std::span<const std::string_view> runs);
+  // Without regard to pages. A failure to write shows when the file is finished.
+  void Add(const Record& record);
+  void AddLabel(const SalvageLabel& label);
+  void Finish();
+
+  const Tally& tally() const { return tally_; }
 
  private:
-  void Write(std::string_view records, bool last);
+  void WriteFrame(bool last);
 
   std::ostream& out_;
-  uint64_t parts_ = 0;
+  const std::filesystem::path name_;
+  std::string records_;
+  uint64_t frames_ = 0;
+  Tally tally_;
 };
 
-// Gives each well-formed run of records to `take`, until that fails or the file is found damaged.
-absl::Status ReadBackup(std::istream& in, absl::FunctionRef<absl::Status(std::string_view)> take);
+// The file appears only if `fill` succeeds, and only once it is whole and synced.
+absl::StatusOr<Tally> WriteBackup(const std::filesystem::path& file,
+                                  absl::FunctionRef<absl::Status(BackupWriter&)> fill);
+
+// Where a frame begins, or the file ends.
+struct BackupPosition {
+  uint64_t offset = 0;
+  uint64_t frame = 0;
+  bool is_end = false;
+};
+
+// Returns the frame's run of records, which is well formed and a view of `buffer`, and moves on.
+// The error finishes "the file ...".
+absl::StatusOr<std::string_view> ReadBackupFrame(std::istream& in, BackupPosition& at,
+                                                 std::string& buffer);
 
 }  // namespace gimbal::transfer

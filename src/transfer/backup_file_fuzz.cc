@@ -11,10 +11,12 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string bytes(reinterpret_cast<const char*>(data), size);
   for (const std::string& file : {bytes, FrameHead(FileKind::kBackup, bytes) + bytes}) {
     std::istringstream in(file);
-    transfer::ReadBackup(in, [](std::string_view records) {
-      CHECK(IsValidRun(records));
-      return absl::OkStatus();
-    }).IgnoreError();
+    std::string buffer;
+    for (transfer::BackupPosition at; !at.is_end;) {
+      const absl::StatusOr<std::string_view> records = ReadBackupFrame(in, at, buffer);
+      if (!records.ok()) break;
+      CHECK(IsValidRun(*records));
+    }
   }
   return 0;
 }

@@ -7,6 +7,7 @@
 #include "client/resp_writer.h"
 #include "command/arguments.h"
 #include "command/table.h"
+#include "transfer/backup_file.h"
 #include "transfer/cluster/record_sink.h"
 #include "transfer/transfer.h"
 
@@ -19,22 +20,53 @@ constexpr std::array kRepeatable = {"set", "mset", "setex",  "psetex",   "hset",
 constexpr size_t kNameWords = 4;
 constexpr size_t kNameBytes = 128;
 
+// What some editors put at the start of a file.
+constexpr std::string_view kUtf8Mark = "\xEF\xBB\xBF";
+constexpr std::string_view kCutShort =
+    "the file ends inside a command, so it may be cut short; if it is whole, end it with a newline";
+
+bool IsBlank(std::string_view text) { return text.find_first_not_of(" \t\r") == text.npos; }
+
+// So that such a file changes nothing, and can be imported whole later. A pipe cannot be checked
+// before it has been read.
+absl::Status CheckEnds(std::istream& in, const std::filesystem::path& file) {
+  if (!std::filesystem::is_regular_file(file)) return absl::OkStatus();
+  const auto read = [&](size_t offset, size_t bytes) {
+    std::string text(bytes, '\0');
+    in.seekg(static_cast<std::streamoff>(offset)).read(text.data(), std::ssize(text));
+    return text;
+  };
+  const auto size = static_cast<size_t>(in.seekg(0, std::ios::end).tellg());
+  const size_t tail_bytes = std::min(size, kInlineBytesMax);
+  const std::string head = read(0, std::min<size_t>(size, 2));
+  const std::string tail = read(size - tail_bytes, tail_bytes);
+  if (!in.seekg(0)) return FileFailure(file);
+  const auto refusal = [&](std::string_view why) {
+    return absl::AbortedError(fmt::format("{}: {}. Nothing was imported", file.string(), why));
+  };
+  if (head == "\xFF\xFE" || head == "\xFE\xFF") return refusal("it is UTF-16; save it as UTF-8");
+  if (tail.ends_with('\r') && tail.find('\n') == tail.npos) {
+    return refusal("its lines end in CR alone; end them in LF or CRLF");
+  }
+  return IsBlank(tail.substr(tail.rfind('\n') + 1)) ? absl::OkStatus() : refusal(kCutShort);
+}
+
 absl::Status Queue(Args args, Courier& courier) {
   if (args.size() == 2 && IsWord(args[0], "select") && args[1] == "0") return absl::OkStatus();
   const Command* command = FindCommand(args[0]);
   if (command == nullptr || command->access != Access::kWrite || command->on_slot == nullptr ||
-      !command->Accepts(args.size())) {
+      !command->Accepts(args.size()) || std::cmp_greater_equal(command->keys.first, args.size())) {
     return absl::AbortedError(
         fmt::format("'{}' with those arguments is no write that Gimbal has", Excerpt(args[0])));
   }
-  Courier::Job job{.repeatable = std::ranges::count(kRepeatable, command->name) > 0};
+  Courier::Job job{.repeats = client::Repeats::kNever};
   AppendCommandHeader(args.size(), job.command);
   for (const std::string_view argument : args) AppendArgument(argument, job.command);
   // One that has no room for a name is sent only once.
-  if (args.size() + kNameWords > kArgsMax || job.command.size() + kNameBytes > kRequestBytesMax) {
-    job.repeatable = false;
+  if (std::ranges::count(kRepeatable, command->name) > 0 && args.size() + kNameWords <= kArgsMax &&
+      job.command.size() + kNameBytes <= kRequestBytesMax) {
+    job.repeats = client::Repeats::kByName;
   }
-  job.wants_name = job.repeatable;
   courier.Add(SlotOfKey(args[command->keys.first]), std::move(job));
   return absl::OkStatus();
 }
@@ -60,7 +92,8 @@ absl::Status QueueAll(RequestParser& parser, std::string& input, Courier& courie
 
 absl::StatusOr<Tally> ImportCommands(const Options& options, const std::filesystem::path& file) {
   std::ifstream in(file, std::ios::binary);
-  if (!in) return absl::NotFoundError(file.string() + " cannot be read");
+  if (!in) return FileFailure(file);
+  if (absl::Status whole = CheckEnds(in, file); !whole.ok()) return whole;
   std::error_code unknown_for_a_pipe;
   const auto size = static_cast<double>(std::filesystem::file_size(file, unknown_for_a_pipe));
 
@@ -73,13 +106,14 @@ absl::StatusOr<Tally> ImportCommands(const Options& options, const std::filesyst
     input.resize(kept + kReadAheadBytes);
     in.read(input.data() + kept, kReadAheadBytes);
     input.resize(kept + in.gcount());
+    if (in.bad()) return FileFailure(file);
     tally.bytes += in.gcount();
-    if (in.eof() && !input.ends_with('\n')) input += '\n';
+    if (kept == 0 && tally.records == 0 && input.starts_with(kUtf8Mark)) {
+      input.erase(0, kUtf8Mark.size());
+    }
 
     absl::Status status = QueueAll(parser, input, courier, tally);
-    if (status.ok() && !in && (in.bad() || !input.empty())) {
-      status = absl::AbortedError("it is cut short");
-    }
+    if (status.ok() && !in && !IsBlank(input)) status = absl::AbortedError(std::string(kCutShort));
     if (!status.ok()) {
       return absl::AbortedError(fmt::format("{}, command {}: {}", file.string(), tally.records + 1,
                                             std::string(status.message())));
@@ -87,6 +121,8 @@ absl::StatusOr<Tally> ImportCommands(const Options& options, const std::filesyst
     if (absl::Status delivered = courier.Deliver(); !delivered.ok()) return delivered;
     options.on_progress(static_cast<double>(tally.bytes) / std::max(size, 1.0), tally);
   }
+  // As a failed export leaves it.
+  if (tally.bytes == 0) return absl::AbortedError(file.string() + " is empty");
   return tally;
 }
 

@@ -9,19 +9,9 @@
 #include <functional>
 
 #include "transfer/cluster/courier.h"
+#include "transfer/tally.h"
 
 namespace gimbal::transfer {
-
-struct Tally {
-  // Or commands, from a file of those.
-  uint64_t records = 0;
-  uint64_t bytes = 0;
-  // Keys of a type or size that Gimbal does not hold, and one of them.
-  uint64_t unsupported = 0;
-  std::string unsupported_example;
-  // Keys of the source that are not in its database 0.
-  uint64_t in_other_databases = 0;
-};
 
 // Which of the keys that the cluster has already are left alone.
 enum class Keep : uint8_t {
@@ -38,20 +28,26 @@ struct Options {
   std::function<void(double done, const Tally&)> on_progress;
 };
 
-// Each key is as it was at some moment during the backup; one that existed throughout is there.
+// Each slot is as it was at one moment during the backup.
 // The file appears only once it is whole and synced.
 absl::StatusOr<Tally> Backup(const Options& options, const std::filesystem::path& file);
 
-// Checks the whole file before it writes anything. It restores only the keys of `slots`, and gives
-// them new versions.
-absl::StatusOr<Tally> Restore(const Options& options, const std::filesystem::path& file,
-                              const std::bitset<kSlotCount>& slots);
+struct RestoreOrder {
+  // Backups and salvages. Several must be of one cluster, and each key comes from the newest.
+  std::vector<std::filesystem::path> files;
+  std::bitset<kSlotCount> slots = std::bitset<kSlotCount>().set();
+  // Without this, salvages are refused unless a backup comes with them.
+  bool has_no_backup = false;
+};
+
+// Checks every file before it writes anything. The keys get new versions.
+absl::StatusOr<Tally> Restore(const Options& options, const RestoreOrder& order);
 
 // Deletes every key that existed when it began. One that is written meanwhile may stay or go.
 absl::StatusOr<Tally> Flush(const Options& options);
 
-// The strings and hashes of database 0 of a Redis, or of all of a Redis Cluster. Fails if that
-// cluster is migrating a slot at the start or at the end, or its slots have other owners by then.
+// Database 0 of a Redis, or of all of a Redis Cluster. The tally has whatever Gimbal cannot hold.
+// It fails unless it can tell that it has seen every key.
 absl::StatusOr<Tally> ImportRedis(const Options& options, const Endpoint& source,
                                   const client::Login& login);
 

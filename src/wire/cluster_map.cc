@@ -51,17 +51,6 @@ Nodes NotFilling(const Tablet& tablet) {
 
 }  // namespace
 
-bool Tablet::HasGivenUp(const Membership& earlier) const {
-  if (!recovery) return false;
-  const auto is_given_up = [&](NodeId member) { return Includes(recovery->given_up, member); };
-  return earlier.epoch < recovery->epoch && std::ranges::all_of(earlier.members, is_given_up);
-}
-
-void MapUpdate::Add(const Tablet& tablet) {
-  tablets.push_back(tablet);
-  if (tablet.recovery) recoveries.push_back({tablet.slots, *tablet.recovery});
-}
-
 const ServerInfo* ClusterMap::FindServer(ServerId id) const {
   const auto found = servers_.find(id);
   return found == servers_.end() ? nullptr : &found->second;
@@ -95,7 +84,7 @@ size_t ClusterMap::CountCompleteCopies(const Tablet& tablet) const {
 bool ClusterMap::IsRestoring(const Tablet& tablet) const {
   const auto is_down = [&](NodeId node) { return !IsLive(node.server); };
   const bool needs_donors = tablet.members.size() < kCopies + tablet.filling.size();
-  return tablet.move == MoveId{} || std::ranges::any_of(tablet.members, is_down) ||
+  return !tablet.IsMoving() || std::ranges::any_of(tablet.members, is_down) ||
          (needs_donors && std::ranges::any_of(tablet.donors, is_down));
 }
 
@@ -129,7 +118,7 @@ bool ClusterMap::IsOnThreeMachines(const Tablet& tablet) const {
   // A move that was sent on has more donors than it takes, and the map does not say which of them
   // are complete. All count, since a move is refused if only an incomplete one would add a machine.
   if (complete.size() < kCopies &&
-      (tablet.move != MoveId{} || complete.size() + tablet.donors.size() <= kCopies)) {
+      (tablet.IsMoving() || complete.size() + tablet.donors.size() <= kCopies)) {
     complete.insert(complete.end(), tablet.donors.begin(), tablet.donors.end());
   }
   return CountMachines(tablet.members) >= kCopies && CountMachines(complete) >= kCopies;
@@ -139,7 +128,7 @@ bool ClusterMap::SharesAMachine(const Tablet& tablet) const {
   if (CountMachines(tablet.members) < kCopies) return true;
   if (tablet.filling.empty()) return false;
   Nodes holders = NotFilling(tablet);
-  if (holders.size() < kCopies && tablet.move != MoveId{}) {
+  if (holders.size() < kCopies && tablet.IsMoving()) {
     for (const NodeId donor : tablet.donors) {
       if (!Includes(holders, donor)) holders.push_back(donor);
     }
@@ -147,28 +136,60 @@ bool ClusterMap::SharesAMachine(const Tablet& tablet) const {
   return holders.size() >= kCopies && CountMachines(holders) < kCopies;
 }
 
-Recovery ClusterMap::RecoveryFor(const Tablet& proposal) const {
-  Recovery recovery{
-      .epoch = proposal.epoch, .decider = proposal.Owner(), .sources = proposal.members};
-  for (const NodeId donor : proposal.donors) {
-    if (Includes(proposal.members, donor)) continue;
-    (IsLive(donor.server) ? recovery.sources : recovery.given_up).push_back(donor);
+std::vector<const Tablet*> ClusterMap::TabletsChangedAfter(MapVersion version) const {
+  std::vector<const Tablet*> changed;
+  for (size_t i = 0; i < tablets_.size(); ++i) {
+    if (changed_at_[i] > version) changed.push_back(&tablets_[i]);
   }
-  return recovery;
+  return changed;
 }
 
-void ClusterMap::AttachRecoveries(const MapUpdate& update) {
-  const auto in_map = [&](SlotRange slots) -> Tablet* {
-    const Tablet* found = FindTablet(slots.first);
-    return found != nullptr && found->slots == slots ? &tablets_[found - tablets_.data()] : nullptr;
+bool ClusterMap::ApplyTablets(const MapUpdate& update) {
+  const auto index_of = [&](const Tablet& tablet) {
+    return FindTablet(tablet.slots.first) - tablets_.data();
   };
-  for (const auto& [slots, recovery] : update.recoveries) {
-    if (Tablet* tablet = in_map(slots)) tablet->recovery = recovery;
+  const auto keeps_its_slots = [&](const Tablet& tablet) {
+    const Tablet* old = FindTablet(tablet.slots.first);
+    return old != nullptr && old->slots == tablet.slots;
+  };
+  if (std::ranges::all_of(update.tablets, keeps_its_slots)) {
+    // Most updates; this way their cost does not grow with the map.
+    for (const Tablet& tablet : update.tablets) tablets_[index_of(tablet)] = tablet;
+  } else {
+    const auto laid =
+        Overlay(update.from == 0 ? std::span<const Tablet>() : tablets_, update.tablets);
+    if (!CoverEverySlotOnce(laid)) return false;
+    std::vector<Tablet> tablets;
+    std::vector<MapVersion> changed_at;
+    tablets.reserve(laid.size());
+    for (const Tablet* tablet : laid) {
+      tablets.push_back(*tablet);
+      changed_at.push_back(tablets_.empty() ? 0 : changed_at_[index_of(*tablet)]);
+    }
+    tablets_ = std::move(tablets);
+    changed_at_ = std::move(changed_at);
+    last_slots_.clear();
+    for (const Tablet& tablet : tablets_) last_slots_.push_back(tablet.slots.last);
   }
-  // A coordinator of format 3 records none, so each of its epochs counts as a new acceptance.
-  for (const Tablet& changed : update.tablets) {
-    Tablet* tablet = changed.accept_loss ? in_map(changed.slots) : nullptr;
-    if (tablet != nullptr && !tablet->recovery) tablet->recovery = RecoveryFor(*tablet);
+  for (const Tablet& tablet : update.tablets) changed_at_[index_of(tablet)] = update.to;
+  return true;
+}
+
+void ClusterMap::NoteServersThatComeOrGo(const MapUpdate& update) {
+  std::vector<ServerId> ids;
+  std::ranges::copy_if(update.servers_removed, std::back_inserter(ids),
+                       [&](ServerId id) { return IsLive(id); });
+  // One that is live both before and after may have been down at a version in between.
+  for (const ServerInfo& server : update.servers) ids.push_back(server.id);
+  if (ids.empty() && update.from != 0) return;
+  live_changed_at_ = update.to;
+  std::ranges::sort(ids);
+  const auto is_among_them = [&](NodeId node) {
+    return std::ranges::binary_search(ids, node.server);
+  };
+  for (size_t i = 0; i < tablets_.size(); ++i) {
+    if (changed_at_[i] != update.to && std::ranges::any_of(tablets_[i].members, is_among_them))
+      changed_at_[i] = update.to;
   }
 }
 
@@ -179,27 +200,11 @@ bool ClusterMap::Apply(const MapUpdate& update) {
   if (version_ != 0 && update.cluster != cluster_ && !is_rebuilt) return false;
   if (AnyContains(update.skipped, version_)) return false;
 
-  const auto keeps_its_slots = [&](const Tablet& tablet) {
-    const Tablet* old = FindTablet(tablet.slots.first);
-    return old != nullptr && old->slots == tablet.slots;
-  };
-  if (std::ranges::all_of(update.tablets, keeps_its_slots)) {
-    // Most updates; this way their cost does not grow with the map.
-    for (const Tablet& tablet : update.tablets) {
-      tablets_[FindTablet(tablet.slots.first) - tablets_.data()] = tablet;
-    }
-  } else {
-    const auto laid = Overlay(snapshot ? std::span<const Tablet>() : tablets_, update.tablets);
-    if (!CoverEverySlotOnce(laid)) return false;
-    std::vector<Tablet> tablets;
-    tablets.reserve(laid.size());
-    for (const Tablet* tablet : laid) tablets.push_back(*tablet);
-    tablets_ = std::move(tablets);
-    last_slots_.clear();
-    for (const Tablet& tablet : tablets_) last_slots_.push_back(tablet.slots.last);
-  }
+  if (!ApplyTablets(update)) return false;
+  NoteServersThatComeOrGo(update);
   if (snapshot) {
     servers_.clear();
+    coverage_.clear();
     skipped_.clear();
     former_cluster_ = update.former_cluster;
   }
@@ -209,7 +214,10 @@ bool ClusterMap::Apply(const MapUpdate& update) {
   }
   for (const ServerInfo& server : update.servers) servers_[server.id] = server;
   for (const ServerId id : update.servers_removed) servers_.erase(id);
-  AttachRecoveries(update);
+  for (const auto& [address, slots] : update.coverage) {
+    coverage_[address] = slots;
+    if (slots == BySweep<SlotSet>{}) coverage_.erase(address);
+  }
   cluster_ = update.cluster;
   version_ = update.to;
   balancer_on_ = update.balancer_on;
@@ -218,12 +226,12 @@ bool ClusterMap::Apply(const MapUpdate& update) {
 
 MapUpdate ClusterMap::Snapshot() const {
   MapUpdate snapshot{.cluster = cluster_, .to = version_};
-  snapshot.tablets.reserve(tablets_.size());
-  for (const Tablet& tablet : tablets_) snapshot.Add(tablet);
+  snapshot.tablets = tablets_;
   snapshot.balancer_on = balancer_on_;
   snapshot.skipped = skipped_;
   snapshot.former_cluster = former_cluster_;
   for (const auto& [id, server] : servers_) snapshot.servers.push_back(server);
+  for (const auto& [address, slots] : coverage_) snapshot.coverage.push_back({address, slots});
   return snapshot;
 }
 

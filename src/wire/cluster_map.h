@@ -18,6 +18,7 @@
 #include "base/ids.h"
 #include "base/marks.h"
 #include "base/slot.h"
+#include "wire/coverage.h"
 
 namespace gimbal {
 
@@ -43,10 +44,23 @@ struct ServerInfo {
   ServerState state = ServerState::kUp;
   // The slots that it loaded from its disk are served without it, so those copies may be freed.
   bool may_free_loaded = false;
-  GIMBAL_FIELDS(id, name, host, zone, port, shards, memory_budget, state, may_free_loaded)
+  // Of its program, for operators.
+  std::string version;
+  // Its witness has seen it die, so it is down for good, and its leases mean nothing.
+  bool has_died = false;
+  // What clients are told in place of `host` and `port`. Either part may be empty.
+  ClientAddress announced;
+  bool has_tls = false;
+  GIMBAL_FIELDS(id, name, host, zone, port, shards, memory_budget, state, may_free_loaded, version,
+                has_died, announced, has_tls)
 
   bool Valid() const { return id != ServerId{} && shards > 0; }
   uint16_t ClientPort(uint16_t shard) const { return port + shard; }
+  // What clients are told to dial for the port that is `offset` after the first.
+  ClientAddress AddressForClients(uint16_t offset = 0) const {
+    return {announced.host.empty() ? host : announced.host,
+            static_cast<uint16_t>((announced.port == 0 ? port : announced.port) + offset)};
+  }
   uint16_t PeerPort(uint16_t shard) const { return port + shards + shard; }
   uint16_t HttpPort() const { return port + 2 * shards; }
   uint16_t BulkPort() const { return port + 2 * shards + 1; }
@@ -62,21 +76,44 @@ struct Membership {
   bool Valid() const { return !members.empty(); }
 };
 
-enum class MoveId : uint64_t {};
+enum class OperationId : uint64_t {};
 
-// A loss that an operator has accepted, by `gimbal accept-loss` or `gimbal recover`. It is carried
-// from epoch to epoch until one settles. See "After a loss" in docs/protocol.md.
-struct Recovery {
-  // The epoch that was proposed when it was accepted. It covers only earlier ones.
+// What an operation is for, in rising order of priority.
+enum class Cause : uint8_t { kNone, kBalancer, kOperator, kDrain, kDeparture, kRepair, kRecovery };
+
+// It makes up for copies that are lost, or are about to be. Any other operation is a move.
+inline bool IsRemedy(Cause cause) { return cause >= Cause::kDeparture; }
+
+// When a tablet of a move sets out: with the wave that is under way, the next, or a later one.
+enum class Turn : uint8_t { kNow, kNext, kLater };
+
+// What a recovery gave up: in these slots, whatever a copy from before `epoch` has after `cut`
+// never happened. See "After a loss" in docs/protocol.md.
+struct Void {
+  SlotRange slots;
+  Version cut{};
+  // The cut is an entry that was not known to have committed, so a log that is whole may lack it.
+  bool is_pending = false;
+  // The first epoch that goes on from the cut.
   Epoch epoch{};
-  // That epoch's owner, which alone decides what the slots held before it. It is nobody once that
-  // shard has stopped being a member.
-  NodeId decider;
-  // The members and donors that were live then. The decider pulls from no others.
-  Nodes sources;
-  // The donors that were down then.
-  Nodes given_up;
-  GIMBAL_FIELDS(epoch, decider, sources, given_up)
+  GIMBAL_FIELDS(slots, cut, is_pending, epoch)
+
+  bool Valid() const { return cut < StartOf(epoch); }
+  bool operator==(const Void&) const = default;
+};
+using Voids = std::vector<Void>;
+
+inline bool AreWithin(const Voids& voids, SlotRange slots, Epoch epoch) {
+  return std::ranges::all_of(
+      voids, [&](const Void& one) { return slots.Contains(one.slots) && one.epoch <= epoch; });
+}
+
+enum class RecoveryStage : uint8_t {
+  kNone,
+  // No epoch is known to have started since the cut, so the log behind the history is the cut.
+  kAtCut,
+  // An epoch has started, and none has settled.
+  kRepairing,
 };
 
 struct Tablet {
@@ -100,48 +137,53 @@ struct Tablet {
   // Donors that were complete when a fault removed them. Each may get its seat back, once.
   Nodes absentees;
 
-  // The move that this epoch belongs to; none for a repair, which outranks moves.
-  MoveId move{};
-  // For a move that takes two steps: the members to propose once this epoch has settled.
+  // The operation that is taking it to other members, if it has a `cause`.
+  OperationId operation{};
+  // Where a move is yet to take it: once its wave begins, or else once this epoch has settled.
   Nodes next_members;
-  // Bulk bytes a second for each filling member; 0 leaves it to flow control. See RateMaxOf()
-  // and, for a repair, AwaitsAnAbsentee().
+  // Bulk bytes a second for each filling member; 0 leaves it to flow control. See RateMaxOf().
   uint64_t rate_max = 0;
-  // The recovery's decider may skip what none of its sources has. This ends when a source is down.
-  bool accept_loss = false;
+  // Each slot's oldest first. They stay for good, since a disk may come back at any time; but once
+  // a recovery has settled and is on the disks, its voids shrink to one that bars every earlier
+  // copy.
+  Voids voids;
+  RecoveryStage recovery = RecoveryStage::kNone;
+  // A proposal that is not carried out. Whoever has a copy of its slots seals it and leaves it as
+  // it is, so that a cut can be chosen.
+  bool frozen = false;
+  // Its copies share a machine because no third has room. Its owner then refuses all writes but
+  // deletions, since the loss of two machines would lose them.
+  bool third_machine_is_full = false;
+  // Two members have synced whole copies, so older ones may leave their disks.
+  bool saved_twice = false;
 
-  GIMBAL_FIELDS(slots, epoch, members, started, history, settled, filling, donors, absentees, move,
-                next_members, rate_max, accept_loss)
+  Cause cause = Cause::kNone;
+  Turn turn = Turn::kNow;
+  // In a move: the memory that a new member will need for it, and can get ready before its wave.
+  uint64_t bytes_expected = 0;
+  bool awaits_absentee = false;
 
-  // It travels beside the tablet, in MapUpdate::recoveries, since format 3 has no place for it.
-  std::optional<Recovery> recovery;
+  GIMBAL_FIELDS(slots, epoch, members, started, history, settled, filling, donors, absentees,
+                operation, next_members, rate_max, voids, recovery, frozen, third_machine_is_full,
+                saved_twice, cause, turn, bytes_expected, awaits_absentee)
 
-  bool Valid() const { return members.size() >= kCopies; }
+  bool Valid() const { return members.size() >= kCopies && AreWithin(voids, slots, epoch); }
   NodeId Owner() const { return members.front(); }
   bool IsSettled() const { return settled == epoch; }
   // Every write from now on gets a higher version. Until a proposal starts, older epochs may write.
   Version Reached() const {
     return started || Planted("once.since_trusts_a_proposal") ? StartOf(epoch) : Version{};
   }
-  bool IsUnderRepair() const { return move == MoveId{} && !donors.empty(); }
+  bool IsMoving() const { return cause != Cause::kNone && !IsRemedy(cause); }
+  // In a move that the balancer has planned.
+  bool IsBalancing() const { return cause == Cause::kBalancer || cause == Cause::kDrain; }
+  // It stays with its members until its wave begins.
+  bool IsQueued() const { return turn != Turn::kNow; }
+  bool IsUnderRepair() const { return !IsMoving() && (!donors.empty() || IsRecovering()); }
   // A repair that copies nothing for kAbsenteeWait, because the member that it replaces may return.
-  bool AwaitsAnAbsentee() const { return move == MoveId{} && rate_max != 0 && !absentees.empty(); }
+  bool AwaitsAnAbsentee() const { return awaits_absentee && !absentees.empty(); }
 
-  // Whether an operator has agreed to go on without the log of that epoch.
-  bool HasGivenUp(const Membership& earlier) const;
-  bool IsDecider(NodeId node) const { return recovery && recovery->decider == node; }
-  // The recovery would have to be run again if the decider stopped being a member now.
-  bool NeedsItsDecider() const { return recovery && Includes(filling, recovery->decider); }
-  // A filler may use only copies that were installed in this epoch or a later one.
-  Epoch FirstEpochToPull(NodeId filler) const {
-    return recovery && !IsDecider(filler) ? recovery->epoch : Epoch{};
-  }
-};
-
-struct TabletRecovery {
-  SlotRange slots;
-  Recovery recovery;
-  GIMBAL_FIELDS(slots, recovery)
+  bool IsRecovering() const { return recovery != RecoveryStage::kNone; }
 };
 
 // Rises with each change to the map, from 0 for an empty one, across coordinators.
@@ -176,13 +218,10 @@ struct MapUpdate {
   // A map that is rebuilt from the disks takes their cluster's number. This is the one that it had
   // until then, while it had no tablets.
   uint64_t former_cluster = 0;
-  // Tablet::recovery, for those of the tablets that have one.
-  std::vector<TabletRecovery> recoveries;
+  // Each replaces that of its address.
+  std::vector<Coverage> coverage;
   GIMBAL_FIELDS(cluster, from, to, servers, servers_removed, tablets, balancer_on, skipped,
-                former_cluster, recoveries)
-  static constexpr size_t kFieldsAdded = 3;
-
-  void Add(const Tablet& tablet);
+                former_cluster, coverage)
 };
 
 class ClusterMap {
@@ -201,8 +240,20 @@ class ClusterMap {
   const ServerInfo* FindServer(ServerId id) const;
   // Known, and not down.
   bool IsLive(ServerId id) const;
+  bool HasDied(ServerId id) const {
+    const ServerInfo* server = FindServer(id);
+    return server != nullptr && server->has_died;
+  }
   const Tablet* FindTablet(Slot slot) const;
   std::span<const Tablet> Overlapping(SlotRange slots) const;
+
+  // For each tablet, the server that clients are told is its primary.
+  std::vector<ServerId> Primaries() const;
+  // Empty if it is not in the map.
+  ClientAddress AddressOf(ServerId primary) const;
+  // Only of addresses that cover any slot.
+  const std::map<ClientAddress, BySweep<SlotSet>>& coverage() const { return coverage_; }
+  BySweep<SlotSet> CoverageOf(const ClientAddress& address) const;
 
   // Its live members that are not filling.
   size_t CountCompleteCopies(const Tablet& tablet) const;
@@ -223,15 +274,19 @@ class ClusterMap {
   // It is known not to be, for another reason than that a lost copy is being made again.
   bool SharesAMachine(const Tablet& tablet) const;
 
-  // The recovery that begins if a loss is accepted by this proposal.
-  Recovery RecoveryFor(const Tablet& proposal) const;
+  // For a client that has an earlier version. A tablet also counts if the server of a member has
+  // come or gone. Both may include more than has changed.
+  std::vector<const Tablet*> TabletsChangedAfter(MapVersion version) const;
+  bool LiveServersChangedAfter(MapVersion version) const { return live_changed_at_ > version; }
 
   // Returns false, and changes nothing, if the update does not follow from this map.
   bool Apply(const MapUpdate& update);
   MapUpdate Snapshot() const;
 
  private:
-  void AttachRecoveries(const MapUpdate& update);
+  bool ApplyTablets(const MapUpdate& update);
+  // Before the update's servers are applied.
+  void NoteServersThatComeOrGo(const MapUpdate& update);
 
   uint64_t cluster_ = 0;
   uint64_t former_cluster_ = 0;
@@ -240,9 +295,13 @@ class ClusterMap {
   bool balancer_on_ = false;
   std::map<ServerId, ServerInfo> servers_;
   std::vector<Tablet> tablets_;
+  std::map<ClientAddress, BySweep<SlotSet>> coverage_;
   // The last slot of each tablet. Unlike thousands of tablets, these stay in the cache for
   // searches.
   std::vector<Slot> last_slots_;
+  // By tablet.
+  std::vector<MapVersion> changed_at_;
+  MapVersion live_changed_at_ = 0;
 };
 
 }  // namespace gimbal

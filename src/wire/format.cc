@@ -8,24 +8,23 @@
 #endif
 
 namespace gimbal {
-namespace {
 
-bool AreAdjacent(uint32_t own, uint32_t other) {
-  return other > 0 && other >= own - 1 && other <= own + 1;
+uint32_t OwnFormat() { return 6 + GIMBAL_FORMATS_AHEAD; }
+
+bool WorksWithFormat(uint32_t peers) {
+  return peers >= kFirstTaggedFormat && peers >= OwnFormat() - 1 && peers <= OwnFormat() + 1;
 }
 
-}  // namespace
-
-uint32_t OwnFormat() { return 4 + GIMBAL_FORMATS_AHEAD; }
-bool WorksWithFormat(uint32_t other) { return AreAdjacent(OwnFormat(), other); }
-
-uint32_t OwnFileFormat() { return 1 + GIMBAL_FORMATS_AHEAD; }
-bool ReadsFileFormat(uint32_t other) { return AreAdjacent(OwnFileFormat(), other); }
+bool ReadsStoredFormat(uint32_t stored) { return stored >= 2 && stored <= OwnFormat() + 1; }
 
 std::string WhyFormatIsRefused(uint32_t other) {
-  return fmt::format(
-      "it has format {} and this program has format {}; upgrade one format at a time", other,
-      OwnFormat());
+  return fmt::format("it has format {} and this program has format {}; {}", other, OwnFormat(),
+                     other < kFirstTaggedFormat
+                         ? "stop the whole cluster with its own program's `gimbal shutdown` first"
+                         : "upgrade one format at a time");
 }
+
+uint32_t OwnFileFormat() { return 3 + GIMBAL_FORMATS_AHEAD; }
+bool ReadsFileFormat(uint32_t other) { return other > 0 && other <= OwnFileFormat() + 1; }
 
 }  // namespace gimbal

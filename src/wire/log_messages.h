@@ -21,7 +21,7 @@ namespace gimbal {
 struct TabletRef {
   SlotRange slots;
   Epoch epoch{};
-  GIMBAL_FIELDS(slots, epoch)
+  GIMBAL_FIXED_FIELDS(slots, epoch)
 
   auto operator<=>(const TabletRef&) const = default;
 };
@@ -32,7 +32,7 @@ struct BasicEntry {
   Slot slot = 0;
   Version version{};
   Bytes records;
-  GIMBAL_FIELDS(slot, version, records)
+  GIMBAL_FIXED_FIELDS(slot, version, records)
 
   bool Valid() const { return slot < kSlotCount && IsValidRun(records); }
 };
@@ -71,7 +71,9 @@ struct Append {
   RoomClaim claim;
   // The backup has not answered the claim yet.
   bool wants_ack = false;
-  GIMBAL_FIELDS(tablet, commit, previous, entries, claim, wants_ack)
+  // Nobody is in a hurry for the commit, so this and its Ack may wait for their link's next tick.
+  bool can_wait = false;
+  GIMBAL_FIELDS(tablet, commit, previous, entries, claim, wants_ack, can_wait)
 };
 
 // Backup to owner: it is installed, and has every entry up to `through`.
@@ -85,7 +87,9 @@ struct Ack {
   bool wants_commit = false;
   // An Append did not follow on from `through`: send from there again.
   bool gap = false;
-  GIMBAL_FIELDS(tablet, through, room, granted, wants_commit, gap)
+  // As every Append said that it answers.
+  bool can_wait = false;
+  GIMBAL_FIELDS(tablet, through, room, granted, wants_commit, gap, can_wait)
 };
 
 // Backup to owner: a read has met this key, which has expired by the backup's wall clock. If it has
@@ -114,7 +118,6 @@ struct Ping {
   // As in the sender's reports.
   std::vector<ServerId> silent;
   GIMBAL_FIELDS(sent_at, map_version, tablets, silent)
-  static constexpr size_t kFieldsAdded = 1;
 };
 
 struct Pong {
@@ -122,23 +125,15 @@ struct Pong {
   MapVersion map_version = 0;
   Room room;
   std::vector<TabletRef> promised;
-  GIMBAL_FIELDS(ping_sent_at, map_version, room, promised)
-};
-
-// Which sweeps of every primary cannot have passed a node by: clients have long known it as a
-// primary, and none has lately sent it that command.
-struct Unswept {
-  bool by_scans = false;
-  bool by_flushes = false;
-  GIMBAL_FIELDS(by_scans, by_flushes)
+  // The sender's own wall clock.
+  WallMs wall = 0;
+  GIMBAL_FIELDS(ping_sent_at, map_version, room, promised, wall)
 };
 
 // Owner of a proposal to the earlier members: serve no epoch before this one in these slots.
 struct Seal {
   TabletRef proposal;
-  Unswept unswept;
-  GIMBAL_FIELDS(proposal, unswept)
-  static constexpr size_t kFieldsAdded = 1;
+  GIMBAL_FIELDS(proposal)
 };
 
 // A time for which a former member may still be answering reads.
@@ -176,7 +171,7 @@ inline bool Cover(const std::vector<LogTail>& tails, SlotRange slots) {
 }
 
 // For each slot of a tablet, a version after which it had no write up to its log's commit point.
-// With it, a recovery can tell whether a disk that ends before that point lacks anything. It is
+// A copy that ends anywhere from there on lacks nothing, so a new copy begins there. It is
 // empty if nothing is known, and without disks.
 using LastWrites = std::vector<Version>;
 inline constexpr Version kUnknownWrite{~uint64_t{0}};
@@ -190,7 +185,6 @@ struct Sealed {
   std::vector<LogTail> tails;
   LastWrites last_writes;
   GIMBAL_FIELDS(proposal, tails, last_writes)
-  static constexpr size_t kFieldsAdded = 1;
 
   bool Valid() const { return Cover(tails, proposal.slots) && Fit(last_writes, proposal.slots); }
 };
@@ -200,17 +194,17 @@ struct Install {
   TabletRef tablet;
   Nodes members;
   std::vector<LogTail> tails;
-  // In a recovery: its first epoch and its decider. No other member carries on an earlier copy.
-  Epoch recovery{};
-  NodeId decider;
   // For the members that start an empty copy.
   LastWrites last_writes;
-  GIMBAL_FIELDS(tablet, members, tails, recovery, decider, last_writes)
-  static constexpr size_t kFieldsAdded = 3;
+  // The tablet's, since a member's map may be behind.
+  Voids voids;
+  // The log has every write that was acknowledged before then.
+  WallMs sealed_at = 0;
+  GIMBAL_FIELDS(tablet, members, tails, last_writes, voids, sealed_at)
 
   bool Valid() const {
     return members.size() >= kCopies && Cover(tails, tablet.slots) &&
-           Fit(last_writes, tablet.slots);
+           Fit(last_writes, tablet.slots) && AreWithin(voids, tablet.slots, tablet.epoch);
   }
 };
 

@@ -8,8 +8,7 @@ void EncodeMessage(const Message& message, std::string& out) { Encode(message, o
 
 std::optional<Message> DecodeMessage(std::string_view bytes) {
   std::optional<Message> message(std::in_place);
-  // Trailing bytes are allowed, so that the next version of a message can add fields.
-  if (!Decode(bytes, *message)) message.reset();
+  if (!Decode(bytes, *message) || !bytes.empty()) message.reset();
   return message;
 }
 

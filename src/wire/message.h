@@ -10,7 +10,11 @@
 #include "wire/cluster_map.h"
 #include "wire/log_messages.h"
 #include "wire/pull_messages.h"
+#include "wire/relay_messages.h"
 #include "wire/report_messages.h"
+#include "wire/span_messages.h"
+#include "wire/sweep_messages.h"
+#include "wire/sync_messages.h"
 
 namespace gimbal {
 
@@ -28,7 +32,9 @@ using Message =
     std::variant<Append, Ack, Ping, Pong, Seal, Sealed, Install, Outcome, KeyPull, KeyReply,
                  SlotPull, SlotChunk, Report, LoadReport, MapWanted, MapUpdate, Probe, Echo,
                  Relayed, LatencyReport, MapCheck, MapChecked, Piece, SizeQuery, SizeReply,
-                 LinkReport, StopAnyway, ScansGoOn, RepairOutlook, ExpiryWanted, ExpiryRefused>;
+                 LinkReport, StopAnyway, RepairOutlook, ExpiryWanted, ExpiryRefused, SweepRequest,
+                 SweepReply, SpanQuery, SpanReply, SyncQuery, SyncReply, RelayedRead, RelayedReply,
+                 DeathNotice>;
 
 // The longest message is the Install or Sealed of a merge. A backup may hold two of the owner's
 // windows, since it hears of commits late, and encoding less than triples the smallest entries.
@@ -66,8 +72,6 @@ class Outbox {
     std::string buffer;
     Send(to, listed.Gather(buffer));
   }
-  // Whether the peer is known to have an earlier format than that.
-  virtual bool IsBeforeFormat(NodeId /*peer*/, uint32_t /*format*/) const { return false; }
 };
 
 }  // namespace gimbal

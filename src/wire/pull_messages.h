@@ -22,7 +22,9 @@ struct KeyAsk {
   std::string_view key;
   // The filler knows every write to the key after this; the donor's copy must reach it.
   Version since{};
-  GIMBAL_FIELDS(slot, space, key, since)
+  // The slot's last recovery. A donor that has not heard of it cannot tell which copies are void.
+  Epoch recovered{};
+  GIMBAL_FIELDS(slot, space, key, since, recovered)
 
   bool Valid() const { return slot < kSlotCount; }
 };
@@ -31,10 +33,7 @@ struct KeyAsk {
 struct KeyPull {
   uint64_t id = 0;
   std::vector<KeyAsk> asks;
-  // Copies that were last installed before this epoch do not count. See Tablet::FirstEpochToPull().
-  Epoch first_epoch{};
-  GIMBAL_FIELDS(id, asks, first_epoch)
-  static constexpr size_t kFieldsAdded = 1;
+  GIMBAL_FIELDS(id, asks)
 };
 
 struct KeyAnswer {
@@ -59,7 +58,7 @@ struct PullCursor {
   LogCursor position{};
   // The sweep leaves out the records up to this version.
   Version after{};
-  GIMBAL_FIELDS(copy, position, after)
+  GIMBAL_FIXED_FIELDS(copy, position, after)
 
   bool operator==(const PullCursor&) const = default;
 };
@@ -70,7 +69,11 @@ struct SlotAsk {
   PullCursor cursor;
   // The filler has kept a complete copy that it can take as far as this; 0 if it has none.
   Version kept{};
-  GIMBAL_FIELDS(slot, since, cursor, kept)
+  // That copy is this far already.
+  Version kept_through{};
+  // As in a KeyAsk.
+  Epoch recovered{};
+  GIMBAL_FIELDS(slot, since, cursor, kept, kept_through, recovered)
 
   bool Valid() const { return slot < kSlotCount; }
 };
@@ -82,10 +85,7 @@ struct SlotPull {
   std::vector<SlotAsk> asks;
   // The filler has given up on its pulls with lower ids.
   uint64_t oldest_awaited = 0;
-  // As in a KeyPull.
-  Epoch first_epoch{};
-  GIMBAL_FIELDS(id, bytes, asks, oldest_awaited, first_epoch)
-  static constexpr size_t kFieldsAdded = 1;
+  GIMBAL_FIELDS(id, bytes, asks, oldest_awaited)
 
   bool Valid() const { return bytes > 0 && !asks.empty(); }
 };
@@ -96,8 +96,7 @@ struct SlotPart {
 
   Status status = Status::kMore;
   PullCursor next;
-  // kEnd: the sweep covered every write after this. kRefused: how far the donor's best copy
-  // reaches, which matters only when an operator accepts a loss.
+  // kEnd: the sweep covered every write after this.
   Version version{};
   // How many records of any kind the donor's copy has, to size the filler's index.
   uint32_t record_count = 0;
@@ -106,28 +105,11 @@ struct SlotPart {
   Slot slot = 0;
   PullCursor from;
   // The donor's commit point. Writes up to it may have replaced records that the sweep owed.
-  // kRefused: where the newest log on the donor's disk ends; see Copy::LogEnd().
   Version commit{};
-  GIMBAL_FIELDS(status, next, version, record_count, records, slot, from, commit)
+  GIMBAL_FIXED_FIELDS(status, next, version, record_count, records, slot, from, commit)
 
   // Not sent: `records`, if the receiver has had them surveyed on the way.
   BulkRun* surveyed = nullptr;
-};
-
-// The stretch of a slot's log that one copy has. The fields are those of Copy.
-struct CopySpan {
-  Slot slot = 0;
-  Version since{};
-  Version rests_on{};
-  Version through{};
-  Version reach{};
-  // 0 unless it is sealed.
-  Version log_end{};
-  // It was loaded after a crash, with pending entries that go as far as `reach`.
-  bool has_crashed_log = false;
-  // It was loaded after a crash, and is young.
-  bool died_young = false;
-  GIMBAL_FIELDS(slot, since, rests_on, through, reach, log_end, has_crashed_log, died_young)
 };
 
 struct SlotChunk {
@@ -136,12 +118,7 @@ struct SlotChunk {
   uint32_t index = 0;
   bool last = false;
   std::vector<SlotPart> parts;
-  // The donor's copies of the slots that it refused, but for those that begin after what was asked.
-  std::vector<CopySpan> spans;
-  // Those of the parts' slots that the donor knows to be torn.
-  std::vector<Slot> torn;
-  GIMBAL_FIELDS(id, index, last, parts, spans, torn)
-  static constexpr size_t kFieldsAdded = 2;
+  GIMBAL_FIELDS(id, index, last, parts)
 };
 
 // A filler asks how much memory a copy of its tablet needs. Only a shard with a complete copy of
@@ -154,11 +131,10 @@ struct SizeQuery {
 struct SizeReply {
   TabletRef tablet;
   uint64_t bytes = 0;
-  // For the filler's INFO. Both are 0 from a server of format 3.
+  // For the filler's INFO.
   uint64_t keys = 0;
   uint64_t expiring_keys = 0;
   GIMBAL_FIELDS(tablet, bytes, keys, expiring_keys)
-  static constexpr size_t kFieldsAdded = 2;
 };
 
 // Not a message: a chunk whose records are still in the donor's store, with a list for each part.
@@ -187,12 +163,13 @@ struct Probe {
 
 struct Echo {
   Instant probe_sent_at;
-  // The sender has more input than it can handle, so the round trip says little of the link.
-  bool overloaded = false;
-  // The sender is often kept off its CPU, so the round trip is long whatever the link does.
-  bool throttled = false;
-  GIMBAL_FIELDS(probe_sent_at, overloaded, throttled)
-  static constexpr size_t kFieldsAdded = 1;
+  // How late the sender's timers have lately fired, because its turns are long or it is kept off
+  // its CPU. The probe may have waited as long, whatever the link does.
+  Duration lag{};
+  GIMBAL_FIELDS(probe_sent_at, kRetired, kRetired, lag)
+
+  bool Valid() const { return lag >= Duration{} && lag <= kLagMax; }
+  static constexpr Duration kLagMax = 1s;
 };
 
 }  // namespace gimbal

@@ -1,7 +1,7 @@
 #pragma once
 
 // What shards tell the coordinators. All that comes back is MapUpdate, MapChecked, ScansGoOn,
-// RepairOutlook and StopAnyway.
+// RepairOutlook, StopAnyway and SpanQuery.
 
 #include <cstdint>
 #include <map>
@@ -93,8 +93,10 @@ struct Report {
   bool leaving = false;
   // Since it sent the last one. If they arrive further apart, that is the network's doing.
   Duration interval{};
-  // A client has sent it a SCAN lately, and may be going through the whole cluster.
-  bool scanned = false;
+  // How many coordinators it has a connection to; 0 if that is not known.
+  uint16_t coordinators_reached = 0;
+  // Since a client last sent it a SCAN or a FLUSHALL, perhaps on its way through the whole cluster.
+  BySweep<std::optional<Duration>> swept_ago;
   // Of the whole server: MemoryPool::Committed().
   uint64_t memory_committed = 0;
   std::vector<CopySize> copy_sizes;
@@ -104,15 +106,11 @@ struct Report {
   uint64_t lists_as_of = 0;
   // What its peers say in their pings, for the case that the coordinator hears neither of them.
   std::vector<ServersApart> apart;
-  // Slots whose recovery it has lately decided, and in which it kept writes above a gap.
-  std::vector<SlotRange> torn;
-  // False from a server of format 3, whose disk lists a partial copy and an older complete one as
-  // one complete copy of the later epoch.
-  bool lists_copies_apart = false;
+  // ClusterClock::OwnError().
+  WallMs clock_ahead = 0;
   GIMBAL_FIELDS(sequence, server, cluster, map_version, silent, replicas, memory_used, records,
-                freeing, disk, leaving, interval, scanned, memory_committed, copy_sizes,
-                ahead_of_its_map, lists_as_of, apart, torn, lists_copies_apart)
-  static constexpr size_t kFieldsAdded = 5;
+                freeing, disk, leaving, interval, swept_ago, memory_committed, copy_sizes,
+                ahead_of_its_map, lists_as_of, apart, clock_ahead, coordinators_reached)
 };
 
 struct SlotLoad {
@@ -127,13 +125,23 @@ struct SlotLoad {
   bool Valid() const { return slot < kSlotCount; }
 };
 
+struct CommitPoint {
+  SlotRange slots;
+  Version commit{};
+  GIMBAL_FIELDS(slots, commit)
+};
+
 // Owner to every coordinator, for some of its slots; it gets round them all each kLoadInterval.
 // Requests are counted over `period`. Sizes are of what has arrived, and so fall short while the
 // owner is filling.
 struct LoadReport {
   Duration period{};
   std::vector<SlotLoad> slots;
-  GIMBAL_FIELDS(period, slots)
+  // From every member with a disk. No write that was acknowledged by `commits_at` is beyond these.
+  // Of two for one slot, the first counts.
+  std::vector<CommitPoint> commits;
+  WallMs commits_at = 0;
+  GIMBAL_FIELDS(period, slots, commits, commits_at)
 };
 
 // The requests that one member has run for one tablet.
@@ -161,10 +169,8 @@ struct LatencyReport {
   // Two parts of `requests`: those that waited only for a commit, and those that were held.
   LatencyCounts replicated;
   LatencyCounts held;
-  // Of its pings, which wait in the same queues as a priority pull.
-  LatencyCounts round_trips;
   std::vector<TabletTraffic> tablets;
-  GIMBAL_FIELDS(requests, period, load, replicated, held, round_trips, tablets)
+  GIMBAL_FIELDS(requests, period, load, replicated, held, kRetired, tablets)
 
   bool Valid() const { return load >= 0 && load <= 1; }
 };
@@ -211,25 +217,22 @@ struct MapWanted {
   GIMBAL_FIELDS(have)
 };
 
-// To every coordinator, from a shard that must know whether its map is current before it answers.
+// To every coordinator, from a shard that must know whether its map is current before it answers,
+// or must renew its membership lease. If they are silent it may ask other shards.
 struct MapCheck {
   Instant sent_at;
   GIMBAL_FIELDS(sent_at)
 };
 
-// The active coordinator's answer: `age` before it was sent, etcd held no later map than `version`.
+// The answer of the active coordinator, or of a shard: `age` before it was sent, etcd held no later
+// map than `version`.
 struct MapChecked {
   Instant check_sent_at;
   MapVersion version = 0;
   Duration age{};
-  GIMBAL_FIELDS(check_sent_at, version, age)
-};
-
-// The active coordinator's answer to a report, while clients have been scanning some shard or other
-// for a long time. That may be one sweep of every primary.
-struct ScansGoOn {
-  Duration scanned_for{};
-  GIMBAL_FIELDS(scanned_for)
+  // That map has the asker's server, and not as down.
+  bool lists_asker = false;
+  GIMBAL_FIELDS(check_sent_at, version, age, lists_asker)
 };
 
 // From the active coordinator, each second, to a shard that has a fill which lacks memory.
@@ -237,6 +240,13 @@ struct RepairOutlook {
   // The servers are too small for three copies of everything, wherever those were put.
   bool cannot_end = false;
   GIMBAL_FIELDS(cannot_end)
+};
+
+// From a server's witness: every thread that could answer a client has died. A coordinator sends it
+// back, to say that it has heard.
+struct DeathNotice {
+  ServerId server{};
+  GIMBAL_FIELDS(server)
 };
 
 // From the active coordinator, after `gimbal shutdown --force`: the server may exit even if its

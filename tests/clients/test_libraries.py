@@ -3,6 +3,7 @@
 import fcntl
 import itertools
 import json
+import re
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +13,7 @@ import pytest
 from redis.cluster import RedisCluster
 from redis.exceptions import RedisClusterException, RedisError
 
-from harness import key_in, wait_until
+from harness import Connection, key_in, slot_of, wait_until
 
 from .test_tools import EXAMPLE_OUTPUT, EXAMPLES, output_of
 
@@ -31,8 +32,9 @@ def node_modules():
 
 
 class NodeLibrary:
-    def __init__(self, name, port, reads):
-        self._process = subprocess.Popen(["node", HERE / "driver.mjs", name, str(port), reads], text=True,
+    def __init__(self, name, port, reads, driver="driver.mjs"):
+        program = "ruby" if driver.endswith(".rb") else "node"
+        self._process = subprocess.Popen([program, HERE / driver, name, str(port), reads], text=True,
                                          stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 
     def run(self, calls):
@@ -72,17 +74,21 @@ class RedisPy:
             return {"error": repr(error)}
 
 
-@pytest.fixture(params=["redis-py", "ioredis", "node-redis", "valkey-glide"])
+@pytest.fixture(params=["redis-py", "ioredis", "node-redis", "valkey-glide", "ruby-redis"])
 def name(request):
     return request.param
 
 
 @pytest.fixture
 def library(request, cluster, name, reads):
-    if name != "redis-py":
-        request.getfixturevalue("node_modules")
     port = cluster["s1"].port
-    client = RedisPy(port, reads) if name == "redis-py" else NodeLibrary(name, port, reads)
+    if name == "redis-py":
+        client = RedisPy(port, reads)
+    elif name == "ruby-redis":
+        client = NodeLibrary(name, port, reads, "driver.rb")
+    else:
+        request.getfixturevalue("node_modules")
+        client = NodeLibrary(name, port, reads)
     yield client
     client.close()
 
@@ -136,8 +142,11 @@ def crash(cluster, server):
 @pytest.mark.parametrize("reads", ["primaries", "backups"])
 def test_a_move_is_invisible_and_a_crash_loses_nothing(cluster, library, name, reads):
     def assert_it_finds_every_key():
-        assert first_answer(library, "count") == len(KEYS)
-        if (name, reads) == ("valkey-glide", "backups"):
+        if (name, reads) == ("ruby-redis", "backups"):
+            wait_until(lambda: "on any node" in library.run([["count"]])[0]["error"], "a refusal")
+        else:
+            assert first_answer(library, "count") == len(KEYS)
+        if reads == "backups" and name in ("valkey-glide", "ruby-redis"):
             assert "cannot list" in library.run([["keys"]])[0]["error"]
         else:
             assert set(first_answer(library, "keys")) == set(KEYS)
@@ -158,6 +167,55 @@ def test_a_move_is_invisible_and_a_crash_loses_nothing(cluster, library, name, r
     assert_it_finds_every_key()
     first_answer(library, "flush")
     assert cluster.client(tablet["owner"]).pipeline([("GET", key) for key in KEYS]) == [None] * len(KEYS)
+
+
+def scatter_backups(cluster):
+    """Gives a primary slots whose backups are other servers than those of its own."""
+    tablet = cluster.tablet(10)
+    cluster.admin("move", "10-209", "--to", cluster.outsiders(tablet)[0])
+    cluster.client().pipeline([("SET", key, key) for key in KEYS])
+
+
+def redirections(cluster):
+    return [cluster.connect(server.name).call("INFO", "errorstats") for server in cluster.servers]
+
+
+@pytest.mark.parametrize("reads", ["primaries", "backups"])
+def test_a_library_with_the_present_map_is_never_redirected(request, cluster, name, reads):
+    scatter_backups(cluster)
+    library = request.getfixturevalue("library")
+    before = re.findall(r"MOVED:\S+", " ".join(redirections(cluster)))
+    assert library.run([["get", key] for key in KEYS * 4]) == KEYS * 4
+    assert re.findall(r"MOVED:\S+", " ".join(redirections(cluster))) == before
+
+
+@pytest.mark.parametrize("name, reads", [("ioredis", "primaries"), ("ruby-redis", "primaries")])
+def test_a_pipeline_may_have_any_keys_of_one_server(request, cluster, name, reads):
+    scatter_backups(cluster)
+    library, by_owner = request.getfixturevalue("library"), {}
+    for key in KEYS:
+        by_owner.setdefault(cluster.tablet(slot_of(key))["owner"], []).append(key)
+    for keys in by_owner.values():
+        assert library.run([["pipeline", *keys]]) == [keys]
+
+
+def test_lettuce_would_find_replicas_that_answer_for_every_slot(cluster):
+    """Debian lacks Lettuce. It reads CLUSTER NODES, and passes over a replica at offset 0."""
+    scatter_backups(cluster)
+    nodes = [line.split() for line in cluster.connect("s1").call("CLUSTER", "NODES").splitlines()]
+    primaries = {node[0]: node[8:] for node in nodes if node[8:]}
+    assert len(primaries) == len(cluster.servers)
+    for primary, ranges in primaries.items():
+        keys = [key_in(int(slot)) for text in ranges for slot in text.split("-")]
+        cluster.client().pipeline([("SET", key, key) for key in keys])
+        replicas = [node for node in nodes if node[3] == primary]
+        assert len(replicas) == 2
+        for node_id, address, *_ in replicas:
+            with Connection(int(re.search(r":(\d+)@", address)[1])) as replica:
+                assert "master_repl_offset:1\r\n" in replica.call("INFO")
+                assert f"{node_id} {address} myself,slave {primary}" in replica.call("CLUSTER", "NODES")
+                replica.call("READONLY")
+                assert replica.pipeline([("GET", key) for key in keys]) == keys
 
 
 @pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")

@@ -29,20 +29,20 @@ def test_redis_cli(cluster):
 
     for primary_or_backup in (port, port + cluster.threads):
         report = output_of("redis-cli", "--cluster", "check", f"127.0.0.1:{primary_or_backup}")
-        for line in ("20 keys in 10 masters", "All nodes agree", "All 16384 slots covered"):
+        for line in ("20 keys in 5 masters", "All nodes agree", "All 16384 slots covered"):
             assert line in report
 
 
 def test_redis_benchmark(cluster):
     report = output_of("redis-benchmark", "--cluster", "-p", cluster["s1"].port, "-q", "-n", 4000,
                        "-P", 4, "-r", 1000, "-t", "ping,set,get,incr,hset,mset")
-    assert "Cluster has 10 master nodes" in report and report.count("requests per second") == 7
+    assert "Cluster has 5 master nodes" in report and report.count("requests per second") == 7
     assert "error" not in report.lower() and "warning" not in report.lower()
 
 
 def test_redis_py(cluster):
     with RedisCluster("127.0.0.1", cluster["s1"].port, decode_responses=True) as redis:
-        assert len(redis.get_primaries()) == 10
+        assert len(redis.get_primaries()) == 5
         pipeline = redis.pipeline()
         for i in range(300):
             pipeline.hset(f"user:{i}", mapping={"age": i, "city": "Oslo"}).expire(f"user:{i}", 600)

@@ -1,12 +1,10 @@
 """SCAN, FLUSHALL, DBSIZE, SLOWLOG, and expiry in the background."""
 
-import socket
 import time
 
 import pytest
 
 from harness import Connection, key_in, load, wait_until
-from harness.resp import PATIENCE
 
 SLOTS = (10, 109)
 
@@ -107,72 +105,6 @@ def test_a_large_flush_is_answered_in_time_and_repeating_it_ends_it(new_cluster)
     assert connection.call("DBSIZE") == 0
 
 
-def move_a_slot_between_two_turns(cluster, command):
-    """Returns the first primary's reply, and the name of the second, which has just given it a slot with a key."""
-    giver, taker = cluster.tablet(0)["owner"], cluster.tablet(16383)["owner"]
-    cluster.client().call("SET", key_in(0), "v")
-    reply = cluster.connect(taker).call(*command)
-    cluster.admin("move", "0", "--to", taker)
-    return reply, giver
-
-
-@pytest.mark.parametrize("command", [["SCAN", 0], ["FLUSHALL"]], ids=["scan", "flushall"])
-def test_a_sweep_of_every_primary_fails_if_a_slot_has_slipped_past_it(cluster, command):
-    _, giver = move_a_slot_between_two_turns(cluster, command)
-    assert "slots have left this node" in cluster.connect(giver).call(*command)
-    assert "slots have left this node" not in cluster.connect(giver).call(*command)
-
-
-def test_the_second_of_two_scans_fails_too_if_it_comes_from_another_host(cluster):
-    _, giver = move_a_slot_between_two_turns(cluster, ["SCAN", 0])
-    port = cluster[giver].port
-
-    def scan_from(host):
-        connected = socket.create_connection(("127.0.0.1", port), PATIENCE, source_address=(host, 0))
-        return Connection(port, connected).call("SCAN", 0)
-
-    for host in "127.0.0.2", "127.0.0.3":
-        assert "slots have left this node" in scan_from(host)
-        assert "slots have left this node" not in scan_from(host)
-
-
-@pytest.mark.xfail(strict=True, reason="a node cannot tell which sweep a new connection's request belongs to")
-def test_the_second_of_two_scans_on_new_connections_fails_too(cluster):
-    _, giver = move_a_slot_between_two_turns(cluster, ["SCAN", 0])
-    cluster.connect(giver).call("SCAN", 0)  # Another client's.
-    assert "slots have left this node" in cluster.connect(giver).call("SCAN", 0)
-
-
-@pytest.mark.xfail(strict=True, reason="each count is right, but they are of different moments")
-def test_the_sum_of_dbsize_misses_no_slot_that_moves_between_two_counts(cluster):
-    first, giver = move_a_slot_between_two_turns(cluster, ["DBSIZE"])
-    second = cluster.connect(giver).call("DBSIZE")
-    assert not isinstance(second, int) or first + second == 1
-
-
-def shut_down_and_start(cluster):
-    cluster.admin("shutdown")
-    for server in cluster.servers:
-        server.wait()
-    for server in cluster.servers:
-        server.start()
-    cluster.wait_for(lambda status: all(server["state"] == "up" for server in status["servers"]), "the restart")
-    cluster.wait_settled()
-
-
-def test_a_clean_restart_of_the_cluster_fails_no_sweep(cluster):
-    shut_down_and_start(cluster)
-    for server in cluster.servers:
-        assert cluster.connect(server.name).call("SCAN", 0)[1] == []
-        assert cluster.connect(server.name).call("FLUSHALL") == "OK"
-
-
-def test_a_sweep_that_spans_a_move_and_then_a_restart_of_the_cluster_fails(cluster):
-    _, giver = move_a_slot_between_two_turns(cluster, ["SCAN", 0])
-    shut_down_and_start(cluster)
-    assert "slots have left this node" in cluster.connect(giver).call("SCAN", 0)
-
-
 def test_the_balancer_waits_for_a_scan(new_cluster):
     cluster = new_cluster(servers=3)
     records = load(cluster.client(), (0, 16383), 2000)
@@ -191,7 +123,8 @@ def test_the_balancer_waits_for_a_scan(new_cluster):
 
 
 @pytest.mark.sanitized
-def test_a_backups_address_owns_nothing_and_serves_on_after_a_failover(cluster):
+def test_a_backups_address_owns_nothing_and_serves_on_after_a_failover(new_cluster):
+    cluster = new_cluster(threads=2)
     key, owner = key_in(0), cluster.tablet(0)["owner"]
     records = load(cluster.client(), (0, 16383), 100)
     cluster.client().call("SET", key, "v")
@@ -243,6 +176,7 @@ def test_slowlog_shows_a_write_that_waited(cluster):
     backup.resume()
     connection.read()
 
-    [(_, _, microseconds, request, _, name)] = connection.call("SLOWLOG", "GET")
-    assert (request, name) == (["set", "(slot 5)"], "bidder") and microseconds >= 10_000
+    [(_, _, microseconds, request, address, name)] = connection.call("SLOWLOG", "GET")
+    assert address == "%s:%d" % connection.socket.getsockname()
+    assert (request, name) == (["set", key_in(5), "(slot 5)"], "bidder") and microseconds >= 10_000
     assert connection.pipeline([("SLOWLOG", "RESET"), ("SLOWLOG", "LEN")]) == ["OK", 0]

@@ -1,26 +1,28 @@
-import os
+import functools
 import shutil
 
 import pytest
 
-from .cluster import Cluster
-from .network import Network, why_unavailable
+from harness import NetworkedCluster
+from harness.network import Network
 
 
 @pytest.fixture
-def network(tmp_path):
-    if reason := why_unavailable():
-        (pytest.fail if os.environ.get("CI") else pytest.skip)(reason)
+def network(namespaces, tmp_path):
+    """One with no cluster in it."""
     network = Network(tmp_path)
     yield network
     network.close()
-    # Data directories are large; logs and histories stay for a post-mortem.
     for directory in filter(lambda path: path.is_dir(), tmp_path.iterdir()):
         shutil.rmtree(directory)
 
 
 @pytest.fixture
-def cluster(network):
-    cluster = Cluster(network)
-    yield cluster
-    cluster.assert_nothing_died()
+def new_cluster(namespaces, new_cluster):
+    return functools.partial(new_cluster, kind=NetworkedCluster, servers=6, coordinators=2, etcd=3,
+                             threads=2, memory="512M")
+
+
+@pytest.fixture
+def cluster(new_cluster):
+    return new_cluster()

@@ -2,11 +2,8 @@
 
 import pytest
 
-from harness import members
+from harness import Ballast, both_ways, members
 
-from .ballast import Ballast
-from .cluster import Cluster
-from .network import both_ways
 
 RECORDS, VALUE_BYTES = 4000, 10_000
 
@@ -17,19 +14,19 @@ def bytes_received(cluster, name):
 
 
 @pytest.mark.parametrize("fault", ["pause", "cut"])
-def test_server_back_from_a_short_absence_copies_only_what_it_missed(network, fault):
-    cluster = Cluster(network, servers=4, coordinators=1, etcds=1)
+def test_server_back_from_a_short_absence_copies_only_what_it_missed(new_cluster, fault):
+    cluster = new_cluster(servers=4, coordinators=1, etcd=1)
     tablet = cluster.wait_healthy()["tablets"][0]
     away = tablet["owner"]
     ballast = Ballast(cluster, tablet["slots"], RECORDS, VALUE_BYTES)
     # The only possible replacement would need a minute.
-    network.throttle(next(name for name in cluster.servers if name not in members(tablet)), 5)
+    cluster.network.throttle(next(name for name in cluster.server_names if name not in members(tablet)), 5)
 
     if fault == "pause":
         cluster.faults.pause(away)
     else:
         cluster.faults.cut(both_ways([away], [name for name in cluster.nodes if name != away]))
-    cluster.wait_status(lambda status: all(away not in members(t) for t in status["tablets"]),
+    cluster.wait_for(lambda status: all(away not in members(t) for t in status["tablets"]),
                         "it to be replaced")
     deleted, changed = ballast.keys[:50], ballast.keys[50:100]
     stayed = tablet["backups"][0]

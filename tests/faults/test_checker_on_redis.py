@@ -4,12 +4,8 @@ import time
 
 import pytest
 
-from harness import Connection, wait_until
-
-from .cluster import PORT
-from .faults import Faults
-from .load import Load
-from .network import both_ways
+from harness import PORT, Connection, Load, both_ways, wait_until
+from harness.faults import Faults
 
 NODES = [f"r{n}" for n in range(6)]
 

@@ -4,10 +4,8 @@ import time
 
 import pytest
 
-from harness import Connection, members
+from harness import PORT, WITHIN_2_S, Connection, members
 
-from .cluster import PORT, Cluster
-from .load import WITHIN_2_S
 from .test_crash_mid_move import Move
 from .test_partitions import CUTS
 from .test_soak import Nemesis
@@ -15,11 +13,11 @@ from .test_soak import Nemesis
 
 def scan(cluster, slot):
     """Every key that the slot's owner lists."""
-    server = next(name for name in cluster.servers if not cluster.faults.is_stopped(name))
+    server = next(name for name in cluster.server_names if not cluster.faults.is_stopped(name))
     with Connection(PORT, cluster.network.connect(server, PORT)) as connection:
         address, port = next(owner[:2] for first, last, owner, *_ in connection.call("CLUSTER", "SLOTS")
                              if first <= slot <= last)
-    owner = next(name for name in cluster.servers if cluster.network.hosts[name].address == address)
+    owner = next(name for name in cluster.server_names if cluster.network.hosts[name].address == address)
     keys, cursor = set(), "0"
     with Connection(port, cluster.network.connect(owner, port)) as connection:
         for _ in range(10_000):
@@ -40,9 +38,9 @@ def test_transactions_outlive_crashes_mid_move(cluster, kind, victims):
     move.wait_until_midway()
     names = {move.parties[victim] for victim in victims}
     cluster.faults.kill(*names)
-    cluster.wait_status(lambda status: not any(
+    cluster.wait_for(lambda status: not any(
         names & set(members(tablet)) for tablet in status["tablets"]), "the dead to be replaced")
-    cluster.wait_healthy(up=set(cluster.servers) - names)
+    cluster.wait_healthy(up=set(cluster.server_names) - names)
     move.assert_promises_kept(*WITHIN_2_S)
 
 
@@ -56,8 +54,8 @@ def test_transactions_outlive_a_partition(cluster, cut):
     load.assert_promises_kept(*WITHIN_2_S)
 
 
-def test_transactions_outlive_random_faults_and_moves(network):
-    cluster = Cluster(network, servers=7, coordinators=3)
+def test_transactions_outlive_random_faults_and_moves(new_cluster):
+    cluster = new_cluster(servers=7, coordinators=3)
     load, nemesis = cluster.load("--compound", "--hot-keys", 48), Nemesis(cluster, seed=2)
     for _ in range(4):
         nemesis.round()

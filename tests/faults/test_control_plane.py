@@ -4,10 +4,7 @@ import time
 
 import pytest
 
-from harness import members
-
-from .cluster import epochs, servers_up
-from .network import both_ways
+from harness import both_ways, epochs, members, servers_up
 
 
 def assert_undisturbed(cluster, load, before):
@@ -20,9 +17,9 @@ def assert_undisturbed(cluster, load, before):
 @pytest.mark.parametrize("harm, undo", [("kill", "restart"), ("pause", "resume")])
 def test_serves_with_every_coordinator_and_etcd_down(cluster, harm, undo):
     before, load = cluster.wait_healthy(), cluster.load()
-    getattr(cluster.faults, harm)(*cluster.coordinators, *cluster.etcds)
+    getattr(cluster.faults, harm)(*cluster.coordinator_names, *cluster.etcd_names)
     time.sleep(3)
-    getattr(cluster.faults, undo)(*cluster.coordinators, *cluster.etcds)
+    getattr(cluster.faults, undo)(*cluster.coordinator_names, *cluster.etcd_names)
     cluster.wait_healthy()
     time.sleep(1)
     assert_undisturbed(cluster, load, before)
@@ -33,7 +30,7 @@ def test_paused_coordinator_ejects_nobody(cluster, standby):
     before, load = cluster.wait_healthy(), cluster.load()
     active = before["coordinator"]
     if not standby:
-        cluster.faults.kill(*set(cluster.coordinators) - {active})
+        cluster.faults.kill(*set(cluster.coordinator_names) - {active})
     cluster.faults.pause(active)
     time.sleep(2)
     cluster.faults.resume(active)
@@ -41,7 +38,7 @@ def test_paused_coordinator_ejects_nobody(cluster, standby):
     assert_undisturbed(cluster, load, before)
 
 
-@pytest.mark.parametrize("cut_from", ["servers", "etcds", "nodes"])
+@pytest.mark.parametrize("cut_from", ["server_names", "etcd_names", "nodes"])
 def test_cut_off_coordinator_ejects_nobody(cluster, cut_from):
     before, load = cluster.wait_healthy(), cluster.load()
     cluster.faults.cut(both_ways([before["coordinator"]], getattr(cluster, cut_from)))
@@ -51,19 +48,19 @@ def test_cut_off_coordinator_ejects_nobody(cluster, cut_from):
     assert_undisturbed(cluster, load, before)
 
 
-@pytest.mark.parametrize("cut_from", ["servers", "etcds"])
+@pytest.mark.parametrize("cut_from", ["server_names", "etcd_names"])
 def test_standby_replaces_a_cut_off_coordinator_and_repairs(cluster, cut_from):
     before, load = cluster.wait_healthy(), cluster.load()
     cluster.faults.cut(both_ways([before["coordinator"]], getattr(cluster, cut_from)))
     cluster.faults.kill("s1")
-    cluster.wait_status(lambda status: "s1" not in servers_up(status) and not any(
+    cluster.wait_for(lambda status: "s1" not in servers_up(status) and not any(
         "s1" in members(tablet) for tablet in status["tablets"]), "s1 to be replaced")
-    cluster.wait_healthy(up=cluster.servers[1:])
+    cluster.wait_healthy(up=cluster.server_names[1:])
     load.assert_promises_kept("--available-within-ms", 2000)
 
 
 def test_status_fails_within_3_s_when_no_coordinator_answers(cluster):
-    cluster.faults.pause(*cluster.coordinators)
+    cluster.faults.pause(*cluster.coordinator_names)
     began = time.monotonic()
-    assert cluster.admin("status", check=False).returncode == 1
+    assert cluster.gimbal("status").returncode == 1
     assert time.monotonic() - began <= 3

@@ -5,11 +5,8 @@ import time
 
 import pytest
 
-from harness import members
+from harness import WITHIN_2_S, Ballast, members, tablet_at
 
-from .ballast import Ballast
-from .cluster import tablet_at
-from .load import WITHIN_2_S
 
 PARTIES = ["source", "target", "backup", "coordinator", "etcd"]
 VICTIMS = [*itertools.combinations(PARTIES, 1), *itertools.combinations(PARTIES, 2),
@@ -28,7 +25,7 @@ class Move:
         self.slots = (tablet["slots"][0], sum(tablet["slots"]) // 2)
         self.range = "{}-{}".format(*self.slots)
         source, backup, other_backup = members(tablet)
-        outsider = next(name for name in cluster.servers if name not in members(tablet))
+        outsider = next(name for name in cluster.server_names if name not in members(tablet))
         self.parties = {"source": source, "backup": backup, "other_backup": other_backup,
                         "target": other_backup if kind == "to_backup" else outsider,
                         "coordinator": status["coordinator"], "etcd": cluster.etcd_leader()}
@@ -41,7 +38,7 @@ class Move:
                            "--max-rate", "1M", "--no-wait")
 
     def tablet(self):
-        status = self.cluster.wait_status(bool, "a coordinator")
+        status = self.cluster.wait_for(bool, "a coordinator")
         assert status["coordinator"] == self.parties["coordinator"]
         return tablet_at(status, self.slots[0])
 
@@ -50,7 +47,7 @@ class Move:
         if self.kind == "to_backup":
             return
         target = self.parties["target"]
-        self.cluster.wait_status(
+        self.cluster.wait_for(
             lambda status: target in tablet_at(status, self.slots[0])["filling"], "the filling")
         time.sleep(0.3)
         assert self.cluster.etcd_leader() == self.parties["etcd"]
@@ -73,7 +70,7 @@ def test_without_faults_clients_see_only_moved(cluster, kind):
     move.start()
     move.wait_until_midway()
     move.ballast.assert_repeats_change_nothing()
-    cluster.wait_status(lambda status: tablet_at(status, move.slots[0])["owner"]
+    cluster.wait_for(lambda status: tablet_at(status, move.slots[0])["owner"]
                         == move.parties["target"], "the target to own the range")
     cluster.wait_healthy()
     time.sleep(0.3)
@@ -114,9 +111,9 @@ def test_crash(cluster, kind, victims, silently):
     names = {move.parties[victim] for victim in victims}
     (cluster.faults.power_off if silently else cluster.faults.kill)(*names)
 
-    cluster.wait_status(lambda status: status["coordinator"] not in names and not any(
+    cluster.wait_for(lambda status: status["coordinator"] not in names and not any(
         names & set(members(tablet)) for tablet in status["tablets"]), "the dead to be replaced")
-    cluster.wait_healthy(up=set(cluster.servers) - names)
+    cluster.wait_healthy(up=set(cluster.server_names) - names)
     move.ballast.assert_repeats_change_nothing()
     move.assert_promises_kept(*WITHIN_2_S)
 
@@ -125,10 +122,10 @@ def test_crash(cluster, kind, victims, silently):
 def test_waiting_command_tells_whether_the_move_survived(cluster, victim, exit_code):
     move = Move(cluster, "default")
     command = cluster.network.start(
-        "move", *cluster.admin_command("move", move.range, "--to", move.parties["target"],
-                                       "--max-rate", "1M", *FLAGS["default"]), host=cluster.network.router)
+        "move", cluster.program, "move", move.range, "--to", move.parties["target"], "--max-rate", "1M",
+        *FLAGS["default"], *cluster.admin_flags, "--json", host=cluster.network.router)
     move.wait_until_midway()
     cluster.faults.kill(move.parties[victim])
-    assert command.popen.wait(60) == exit_code, command.log.read_text()
+    assert command.wait(60) == exit_code, command.log()
     if victim == "target":
-        assert move.parties["target"] in command.log.read_text().splitlines()[-1]
+        assert move.parties["target"] in command.log().splitlines()[-1]

@@ -4,18 +4,13 @@ import time
 
 import pytest
 
-from harness import members
-
-from .ballast import Ballast
-from .cluster import Cluster, epochs, servers_up
-from .load import WITHIN_2_S
-from .network import both_ways
+from harness import WITHIN_2_S, Ballast, both_ways, epochs, members, servers_up
 
 
 @pytest.mark.parametrize("cut_off, crashed", [(0, 1), (1, 0)])
 def test_crash_beside_a_member_that_no_coordinator_reaches(cluster, cut_off, crashed):
     team, load = members(cluster.wait_healthy()["tablets"][0]), cluster.load()
-    cluster.faults.cut(both_ways([team[cut_off]], cluster.coordinators))
+    cluster.faults.cut(both_ways([team[cut_off]], cluster.coordinator_names))
     time.sleep(1.5)
     cluster.faults.kill(team[crashed])
     time.sleep(3)
@@ -27,16 +22,16 @@ def test_crash_beside_a_member_that_no_coordinator_reaches(cluster, cut_off, cra
 def test_second_crash_during_the_repair_of_the_first(cluster, victim):
     tablet = cluster.wait_healthy()["tablets"][0]
     ballast = Ballast(cluster, tablet["slots"], count=600)
-    for name in set(cluster.servers) - set(members(tablet)):
+    for name in set(cluster.server_names) - set(members(tablet)):
         cluster.network.throttle(name, 30)
     load = cluster.load()
     cluster.faults.kill(tablet["owner"])
-    repairing = cluster.wait_status(
+    repairing = cluster.wait_for(
         lambda status: status["tablets"][0]["filling"], "the repair")["tablets"][0]
     name = repairing["owner"] if victim == "owner" else repairing["filling"][0]
     cluster.faults.power_off(name)
-    cluster.wait_status(lambda status: name not in servers_up(status), "it to be missed")
-    cluster.wait_healthy(up=set(cluster.servers) - {name, tablet["owner"]})
+    cluster.wait_for(lambda status: name not in servers_up(status), "it to be missed")
+    cluster.wait_healthy(up=set(cluster.server_names) - {name, tablet["owner"]})
     load.assert_promises_kept(*WITHIN_2_S)
     ballast.assert_intact()
 
@@ -44,7 +39,7 @@ def test_second_crash_during_the_repair_of_the_first(cluster, victim):
 def test_move_that_fills_a_slow_link_ejects_nobody(cluster):
     before = cluster.wait_healthy()
     tablet = before["tablets"][0]
-    target = next(name for name in cluster.servers if name not in members(tablet))
+    target = next(name for name in cluster.server_names if name not in members(tablet))
     ballast = Ballast(cluster, tablet["slots"], count=60, value_bytes=100_000)
     cluster.network.throttle(target, 20)
     load = cluster.load()
@@ -60,19 +55,19 @@ def test_two_crashes_under_large_values(cluster):
     time.sleep(1)
     victims = members(cluster.wait_healthy()["tablets"][0])[:2]
     cluster.faults.power_off(*victims)
-    cluster.wait_status(lambda status: not servers_up(status) & set(victims), "them to be missed")
+    cluster.wait_for(lambda status: not servers_up(status) & set(victims), "them to be missed")
     cluster.wait_healthy(up=[])
     load.assert_promises_kept(*WITHIN_2_S)
 
 
-def test_crash_when_memory_is_full_loses_nothing_and_reads_go_on(network):
-    cluster = Cluster(network, servers=4, coordinators=1, etcds=1, memory="32M")
+def test_crash_when_memory_is_full_loses_nothing_and_reads_go_on(new_cluster):
+    cluster = new_cluster(servers=4, coordinators=1, etcd=1, memory="32M")
     ballast, value = Ballast(cluster, (0, 16383), value_bytes=100), "v" * 50_000
     for batch in range(100):
         if "OK" not in cluster.call_all([("SET", f"{batch}:{n}", value) for n in range(50)]):
             break
     cluster.faults.kill("s4")
-    cluster.wait_status(lambda status: all("s4" not in members(t) for t in status["tablets"]),
+    cluster.wait_for(lambda status: all("s4" not in members(t) for t in status["tablets"]),
                         "s4 to be replaced")
     time.sleep(1)
     ballast.assert_intact()
@@ -93,13 +88,13 @@ def test_every_machine_freezes_at_once(cluster):
 
 def test_etcd_comes_back_empty(cluster):
     ballast, load = Ballast(cluster, (0, 16383), value_bytes=100), cluster.load()
-    cluster.faults.kill(*cluster.etcds, *cluster.coordinators)
-    for name in cluster.etcds:
+    cluster.faults.kill(*cluster.etcd_names, *cluster.coordinator_names)
+    for name in cluster.etcd_names:
         cluster.wipe(name)
-    cluster.faults.restart(*cluster.etcds, *cluster.coordinators)
+    cluster.faults.restart(*cluster.etcd_names, *cluster.coordinator_names)
     cluster.etcd_leader()
     time.sleep(2)
     # An operator's script may well try this; it must not lay out an empty cluster over the data.
-    cluster.admin("init", "--servers", len(cluster.servers), check=False)
+    cluster.gimbal("init", "--servers", len(cluster.server_names))
     load.assert_promises_kept(*WITHIN_2_S)
     ballast.assert_intact()

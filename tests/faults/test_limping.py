@@ -2,45 +2,15 @@
 
 import contextlib
 import re
-import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import members
-
-from .ballast import Ballast
-from .cluster import PORT, THREADS, Cluster
-from .load import WITHIN_2_S
-from .network import both_ways
-
-
-@contextlib.contextmanager
-def repeating(step):
-    over = threading.Event()
-
-    def repeat():
-        while not over.is_set():
-            step()
-
-    with ThreadPoolExecutor(1) as pool:
-        running = pool.submit(repeat)
-        try:
-            yield
-        finally:
-            over.set()
-    running.result()
+from harness import PORT, WITHIN_2_S, Ballast, both_ways, members, repeating, starving
 
 
 def tenth_of_its_cpu(cluster, name):
-    def starve():
-        cluster.network.processes[name].pause()
-        time.sleep(0.09)
-        cluster.network.processes[name].resume()
-        time.sleep(0.01)
-
-    return repeating(starve)
+    return starving(cluster[name], stopped_ms=90, running_ms=10)
 
 
 def lossy_link(cluster, name):
@@ -63,41 +33,43 @@ def layout(status):
     return [(tablet["slots"], members(tablet)) for tablet in status["tablets"]]
 
 
-@pytest.mark.parametrize("harm", [tenth_of_its_cpu, lossy_link, capped_link])
-def test_a_limping_server_is_replaced(network, harm):
-    cluster = Cluster(network, servers=5, coordinators=1, etcds=1)
+# On a crowded machine a link that is only just too slow can be found late, which is a known issue:
+# journal/bugs/bug-a-limp-near-the-limit-is-found-late.md. So only a quiet one can time those two.
+@pytest.mark.parametrize("harm, seconds", [
+    (tenth_of_its_cpu, 5), (lossy_link, 60), (capped_link, 60),
+    *(pytest.param(harm, 5, marks=pytest.mark.exhaustive) for harm in (lossy_link, capped_link))])
+def test_a_limping_server_is_replaced(new_cluster, harm, seconds):
+    cluster = new_cluster(servers=5, coordinators=1, etcd=1)
     ballast, load = Ballast(cluster, (0, 16383), value_bytes=100), cluster.load()
     with harm(cluster, "s2"):
         began = time.monotonic()
-        status = cluster.wait_status(
+        status = cluster.wait_for(
             lambda status: all(t["started"] and "s2" not in members(t) for t in status["tablets"]),
             "it to lose its tablets")
         took = time.monotonic() - began
         print(f"replaced after {took:.1f} s")
-        print(*re.findall(r"s\d is limping: .*", network.processes["c1"].log.read_text()))
+        print(*re.findall(r"s\d is limping: .*", cluster["c1"].log()))
         assert limping(status) == ["s2"]
-        assert "up, limping" in network.router.run(*cluster.admin_command("status")[:-1]).stdout
+        assert "up, limping" in cluster.gimbal("status").stdout
         cluster.wait_healthy()
     load.assert_promises_kept(*WITHIN_2_S)
     ballast.assert_intact()
-    if took > 5 and harm is not tenth_of_its_cpu:
-        pytest.xfail(f"a known issue: a link that is near the limit of what counts as slow took {took:.1f} s")
-    assert took <= 5
+    assert took <= seconds
 
 
 @pytest.mark.parametrize("fault", ["pause", "cut"])
-def test_a_blip_copies_little_and_leaves_the_layout_as_it_was(network, fault):
-    cluster = Cluster(network, servers=5, coordinators=1, etcds=1)
+def test_a_blip_copies_little_and_leaves_the_layout_as_it_was(new_cluster, fault):
+    cluster = new_cluster(servers=5, coordinators=1, etcd=1)
     ballast, load = Ballast(cluster, (0, 16383), count=10_000), cluster.load(rate=100)
     before = cluster.wait_healthy()
     held = next(server["memory_used"] for server in before["servers"] if server["name"] == "s2")
-    bulk_bytes = network.count_bytes(PORT + 2 * THREADS + 1)
+    bulk_bytes = cluster.network.count_bytes(PORT + 2 * cluster.threads + 1)
 
     if fault == "pause":
         cluster.faults.pause("s2")
     else:
         cluster.faults.cut(both_ways(["s2"], cluster.nodes))
-    cluster.wait_status(lambda status: all("s2" not in members(t) for t in status["tablets"]),
+    cluster.wait_for(lambda status: all("s2" not in members(t) for t in status["tablets"]),
                         "it to be replaced")
     time.sleep(0.6)
     cluster.faults.resume("s2") if fault == "pause" else cluster.faults.heal()

@@ -4,10 +4,7 @@ import time
 
 import pytest
 
-from harness import members, slot_of
-
-from .ballast import Ballast
-from .cluster import Cluster, servers_up, tablet_at
+from harness import Ballast, both_ways, members, servers_up, slot_of, tablet_at, wait_until
 
 ALL_SLOTS = (0, 16383)
 
@@ -22,7 +19,7 @@ def test_server_rejoins_and_can_then_be_the_last_copy(cluster, memory):
     owner, ballast, load = tablet["owner"], Ballast(cluster, tablet["slots"]), cluster.load()
     time.sleep(0.5)
     (cluster.faults.pause if memory == "old" else cluster.faults.kill)(owner)
-    cluster.wait_status(lambda status: owner not in servers_up(status), "the owner to be missed")
+    cluster.wait_for(lambda status: owner not in servers_up(status), "the owner to be missed")
     time.sleep(1)
     if memory == "none":
         cluster.wipe(owner)
@@ -32,7 +29,7 @@ def test_server_rejoins_and_can_then_be_the_last_copy(cluster, memory):
     cluster.admin("move", "{}-{}".format(*tablet["slots"]), "--to", owner)
     backups = tablet_at(cluster.wait_healthy(), tablet["slots"][0])["backups"]
     cluster.faults.kill(*backups)
-    cluster.wait_status(lambda status: not servers_up(status) & set(backups), "them to be missed")
+    cluster.wait_for(lambda status: not servers_up(status) & set(backups), "them to be missed")
     cluster.wait_healthy(up=[owner])
     load.assert_promises_kept("--available-within-ms", 2000)
     ballast.assert_intact()
@@ -44,7 +41,7 @@ def test_two_servers_restart_before_anyone_misses_them(cluster):
     time.sleep(0.5)
     cluster.faults.kill(*members(tablet)[:2])
     cluster.faults.restart(*members(tablet)[:2])
-    cluster.wait_status(lambda status: status["tablets"][0]["epoch"] > tablet["epoch"], "a repair")
+    cluster.wait_for(lambda status: status["tablets"][0]["epoch"] > tablet["epoch"], "a repair")
     cluster.wait_healthy()
     load.assert_promises_kept("--available-within-ms", 2000)
     ballast.assert_intact()
@@ -75,7 +72,7 @@ def lose_three(cluster, harm):
     harm(*victims)
     lost = [set(members(tablet_at(before, slot_of(key)))) == set(victims) for key in ballast.keys]
     assert any(lost) and not all(lost)
-    cluster.wait_status(lambda status: all(
+    cluster.wait_for(lambda status: all(
         tablet["state"] == ("unavailable" if set(members(tablet_at(before, tablet["slots"][0])))
                             == set(victims) else "ok") for tablet in status["tablets"]),
         "only the victims' tablets to be unavailable")
@@ -98,7 +95,7 @@ def test_accepting_a_loss_serves_again_with_higher_versions(cluster):
     for victim in victims:
         cluster.wipe(victim)
     cluster.faults.restart(*victims)
-    cluster.wait_status(lambda status: servers_up(status) >= set(victims), "the empty servers")
+    cluster.wait_for(lambda status: servers_up(status) >= set(victims), "the empty servers")
     time.sleep(1)
     assert list(map(is_cluster_down, ballast.read())) == lost, "empty servers are not copies"
 
@@ -109,15 +106,53 @@ def test_accepting_a_loss_serves_again_with_higher_versions(cluster):
     assert all(new > old for new, old in zip(versions, ballast.versions))
 
 
-def test_two_live_servers_acknowledge_no_write(network):
-    cluster = Cluster(network, servers=3, coordinators=1, etcds=1)
+def test_two_live_servers_acknowledge_no_write(new_cluster):
+    cluster = new_cluster(servers=3, coordinators=1, etcd=1)
     ballast, load = Ballast(cluster, ALL_SLOTS, value_bytes=100), cluster.load()
     victim = tablet_at(cluster.wait_healthy(), slot_of("a"))["backups"][0]
     cluster.faults.kill(victim)
-    network.processes[victim].popen.wait()
+    cluster[victim].wait()
     replies = cluster.call_all([("SET", f"{{a}}{n}", "v") for n in range(10)])
     assert {reply.split()[0] for reply in replies} <= {"TRYAGAIN", "UNCERTAIN"}
     cluster.faults.restart(victim)
     cluster.wait_healthy()
     load.assert_promises_kept()
     ballast.assert_intact()
+
+
+def test_a_minority_that_is_cut_off_stops_serving_before_it_is_given_up(new_cluster):
+    cluster = new_cluster(servers=7)
+    island = members(tablet_at(cluster.wait_healthy(), slot_of("k")))
+    assert cluster.call_all([("SET", "k", "first")]) == ["OK"]
+    mainland = [name for name in cluster.nodes if name not in island]
+    cluster.faults.cut(both_ways(island, mainland))
+    cluster.wait_for(lambda status: not servers_up(status) & set(island), "the island to be missed")
+
+    cluster.admin("accept-loss", "{}-{}".format(*ALL_SLOTS))
+    wait_until(lambda: cluster.call_all([("SET", "k", "second")], first=mainland[0]) == ["OK"],
+               "the new members to serve")
+    for reply in cluster.call_all([("GET", "k"), ("SET", "k", "third")], first=island[0]):
+        assert reply.startswith("TRYAGAIN"), reply
+    cluster.faults.heal()
+    cluster.wait_healthy()
+    assert cluster.call_all([("GET", "k")]) == ["second"]
+
+
+def test_servers_keep_their_leases_without_coordinators_or_etcd(cluster):
+    ballast, load = Ballast(cluster, ALL_SLOTS, value_bytes=100), cluster.load()
+    headless = cluster.coordinator_names + cluster.etcd_names
+    cluster.faults.kill(*headless)
+    time.sleep(12)
+    ballast.assert_intact()
+    cluster.faults.restart(*headless)
+    cluster.wait_healthy()
+    load.assert_promises_kept("--available-within-ms", 2000)
+
+
+def test_a_lost_member_that_wakes_during_the_recovery_changes_no_copy(cluster):
+    victims, ballast, lost = lose_three(cluster, cluster.faults.pause)
+    cluster.admin("accept-loss", "{}-{}".format(*ALL_SLOTS))
+    cluster.faults.resume(*victims)
+    cluster.wait_healthy()
+    assert [reply is None for reply in ballast.read()] == lost
+    cluster.assert_copies_identical()

@@ -8,11 +8,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import Connection, Error, key_in, members, wait_until
+from harness import PORT, Ballast, Connection, Error, epochs, key_in, members, tablet_at, wait_until
 from harness.process import PATIENCE
 
-from .ballast import Ballast
-from .cluster import PORT, epochs, tablet_at
 
 MIB = 2**20
 # A shard holds at most 64 MiB of requests, and 1 MiB for one connection. These offer 400 at once.
@@ -45,7 +43,7 @@ class Writer:
 
 
 def memory_of(cluster, name, line):
-    status = Path(f"/proc/{cluster.network.processes[name].popen.pid}/status").read_text()
+    status = Path(f"/proc/{cluster[name].pid}/status").read_text()
     return int(re.search(rf"{line}:\s*(\d+) kB", status)[1]) * 1024
 
 
@@ -60,13 +58,13 @@ def connect_to_owner(cluster, name, key):
 def test_overload_mid_move_is_refused_and_ejects_nobody(cluster, victim):
     tablet = cluster.wait_healthy()["tablets"][0]
     slots = (tablet["slots"][0], sum(tablet["slots"]) // 2)
-    target = next(name for name in cluster.servers if name not in members(tablet))
+    target = next(name for name in cluster.server_names if name not in members(tablet))
     ballast, load = Ballast(cluster, slots), cluster.load()
     # So that the owner falls behind however fast the machine is.
     cluster.network.throttle(tablet["backups"][0], 200)
     move = ["move", "{}-{}".format(*slots), "--to", target, "--ownership-first"]
     cluster.admin(*move, "--max-rate", "1K", "--no-wait")
-    before = cluster.wait_status(
+    before = cluster.wait_for(
         lambda status: all(t["started"] for t in status["tablets"])
         and tablet_at(status, slots[0])["owner"] == target, "the handover")
 
@@ -92,9 +90,9 @@ def test_overload_mid_move_is_refused_and_ejects_nobody(cluster, victim):
     assert any("too many requests" in why for writer in writers for why in writer.refusals)
     assert grown < 300 * MIB
     assert tablet_at(cluster.wait_healthy(), slots[0])["owner"] == target
-    for coordinator in cluster.coordinators:
+    for coordinator in cluster.coordinator_names:
         assert not re.findall(r".*(?:is down|repair:).*",
-                              cluster.network.processes[coordinator].log.read_text())
+                              cluster[coordinator].log())
     for writer in writers:
         writer.assert_replies_were_true(cluster)
     load.assert_promises_kept()

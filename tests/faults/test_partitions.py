@@ -5,10 +5,7 @@ import time
 
 import pytest
 
-from harness import Connection, Error, key_in, members
-
-from .cluster import PORT, epochs
-from .network import both_ways, one_way
+from harness import PORT, Connection, Error, both_ways, epochs, key_in, members, one_way
 
 
 def others(cluster, *names):
@@ -28,8 +25,8 @@ CUTS = {
     "owner_from_one_backup": lambda c, m: both_ways(m[:1], m[1:2]),
     "backup_to_owner_one_way": lambda c, m: one_way(m[1:2], m[:1]),
     "between_the_backups": lambda c, m: both_ways(m[1:2], m[2:]),
-    "owner_from_all_servers": lambda c, m: both_ways(m[:1], c.servers),
-    "owner_from_the_coordinators": lambda c, m: both_ways(m[:1], c.coordinators),
+    "owner_from_all_servers": lambda c, m: both_ways(m[:1], c.server_names),
+    "owner_from_the_coordinators": lambda c, m: both_ways(m[:1], c.coordinator_names),
 }
 
 
@@ -48,7 +45,7 @@ def test_partition_ends_in_a_membership_that_works_and_stays(cluster, cut):
 
 def owners_after(cluster, epoch):
     """Those who have served the first tablet in a later epoch, by the servers' logs."""
-    logs = "".join(cluster.network.processes[name].log.read_text() for name in cluster.servers)
+    logs = "".join(cluster[name].log() for name in cluster.server_names)
     served = re.findall(r"slots 0-\d+ epoch (\d+) (?:started|settled): members (\w+)/", logs)
     return {owner for later, owner in served if int(later) > epoch}
 

@@ -6,9 +6,7 @@ import time
 
 import pytest
 
-from .ballast import Ballast
-from .cluster import Cluster, servers_up
-from .network import both_ways, one_way
+from harness import Ballast, both_ways, one_way, servers_up
 
 
 class Nemesis:
@@ -36,10 +34,10 @@ class Nemesis:
         """Moves overlap often, and may be refused."""
         first = self.random.choice([0, 0, 1024, self.random.randrange(12000)])
         words = ["move", f"{first}-{first + self.random.randrange(4000)}",
-                 "--to", self.random.choice(self.cluster.servers), "--no-wait",
+                 "--to", self.random.choice(self.cluster.server_names), "--no-wait",
                  *self.random.choice([[], [], ["--new-backups"], ["--copy-first"]]),
                  *self.random.choice([[], ["--max-rate", "2M"]])]
-        print(*words, "->", self.cluster.admin(*words, check=False).returncode)
+        print(*words, "->", self.cluster.gimbal(*words).returncode)
 
     def victims(self, status):
         candidates = sorted(servers_up(status)) + [status["coordinator"], self.cluster.etcd_leader()]
@@ -55,7 +53,7 @@ class Nemesis:
         return lambda: (self.faults.resume if kind == "pause" else self.restart)(victim)
 
     def restart(self, victim):
-        if victim in self.cluster.servers and self.random.random() < 0.5:
+        if victim in self.cluster.server_names and self.random.random() < 0.5:
             self.cluster.swap_disk(victim)
         self.faults.restart(victim)
 
@@ -74,10 +72,10 @@ class Storm(Nemesis):
     def round(self):
         self.cluster.wait_admitted()
         self.cluster.wait_healthy()
-        self.cluster.admin("balancer", self.random.choice(["on", "off"]), check=False)
+        self.cluster.gimbal("balancer", self.random.choice(["on", "off"]))
         for _ in range(3):
             self.move()
-        crashes = self.random.sample(self.cluster.servers, 2) + self.cluster.coordinators
+        crashes = self.random.sample(self.cluster.server_names, 2) + self.cluster.coordinator_names
         paused = set()
         for _ in range(40):
             time.sleep(self.random.choice([0, 0.01, 0.05, 0.2, 0.25, 0.45]))
@@ -99,13 +97,13 @@ class Storm(Nemesis):
                 self.restart(victim)
         self.faults.heal()
         self.faults.resume(*paused)
-        self.cluster.admin("balancer", "off", check=False)
+        self.cluster.gimbal("balancer", "off")
 
 
 @pytest.mark.parametrize("kind, flags", [(Nemesis, ["--available-within-ms", 2000]),
                                          (Storm, ["--allow-clusterdown"])], ids=["faults", "storm"])
-def test_soak(network, kind, flags):
-    cluster = Cluster(network, servers=7, coordinators=3)
+def test_soak(new_cluster, kind, flags):
+    cluster = new_cluster(servers=7, coordinators=3)
     ballast, load = Ballast(cluster, (0, 16383), count=1000), cluster.load("--hot-keys", 48)
     seed = int(os.environ.get("SOAK_SEED", 1))
     print("seed", seed)

@@ -1,14 +1,11 @@
 """A move takes each way, changes its way and is cancelled, under load, while its parties crash."""
 
 import itertools
-import json
 
 import pytest
 
-from harness import members
+from harness import WITHIN_2_S, members, tablet_at
 
-from .cluster import tablet_at
-from .load import WITHIN_2_S
 from .test_crash_mid_move import VICTIMS, Move
 
 WAYS = ["ownership-first", "through-backups", "copy-first"]
@@ -22,12 +19,9 @@ class SteeredMove(Move):
     def __init__(self, cluster):
         super().__init__(cluster, "default")
 
-    def ask(self, *words):
-        return json.loads(self.cluster.admin(*words).stdout)
-
     def start(self, way):
-        self.id = self.ask("move", self.range, "--to", self.parties["target"], f"--{way}",
-                           "--max-rate", "50K", "--no-wait")["id"]
+        self.id = self.cluster.admin("move", self.range, "--to", self.parties["target"], f"--{way}",
+                                     "--max-rate", "50K", "--no-wait")["id"]
         self.wait_until_on(way)
 
     def tell(self, order):
@@ -45,7 +39,7 @@ class SteeredMove(Move):
             return (tablet["state"] == "moving" and tablet["started"] and self.parties["target"] in tablet["filling"]
                     and tablet["owner"] in [self.parties[role] for role in roles])
 
-        self.cluster.wait_status(is_on_the_way, way)
+        self.cluster.wait_for(is_on_the_way, way)
 
 
 def test_without_faults_clients_see_only_moved_through_every_change_and_a_cancel(cluster):
@@ -56,7 +50,7 @@ def test_without_faults_clients_see_only_moved_through_every_change_and_a_cancel
         move.tell(way)
         move.wait_until_on(way)
         move.ballast.assert_repeats_change_nothing()
-    assert move.ask("cancel", move.id)["state"] == "cancelled"
+    assert cluster.admin("cancel", move.id)["state"] == "cancelled"
     assert (move.tablet()["state"], members(move.tablet())) == ("ok", before)
     for verdict in move.assert_promises_kept(*WITHIN_2_S):
         assert {name for name, count in verdict["outcomes"].items() if count} <= {"ok", "no_effect", "moved"}
@@ -77,11 +71,11 @@ def test_crash_just_after_the_order(cluster, way, order, victims, silently):
     names = {move.parties[victim] for victim in victims}
     (cluster.faults.power_off if silently else cluster.faults.kill)(*names)
 
-    cluster.wait_status(lambda status: status["coordinator"] not in names and not any(
+    cluster.wait_for(lambda status: status["coordinator"] not in names and not any(
         names & set(members(tablet)) for tablet in status["tablets"]), "the dead to be replaced")
     if order != "cancel" and move.parties["target"] not in names:
         cluster.admin("move", move.range, "--to", move.parties["target"])
-    cluster.wait_healthy(up=set(cluster.servers) - names)
-    cluster.wait_status(lambda status: all(tablet["state"] == "ok" for tablet in status["tablets"]), "the move to end")
+    cluster.wait_healthy(up=set(cluster.server_names) - names)
+    cluster.wait_for(lambda status: all(tablet["state"] == "ok" for tablet in status["tablets"]), "the move to end")
     move.ballast.assert_repeats_change_nothing()
     move.assert_promises_kept(*WITHIN_2_S)

@@ -23,10 +23,16 @@ FIELDS = 32_000
 
 # What the keys of a request hold. Each is stored again after any request that may have changed it.
 STRING, HASH, FLOAT = key_in(SLOT, "string"), key_in(SLOT, "hash"), key_in(SLOT, "float")
+SET, SORTED_SET, LIST, SKETCH = (key_in(SLOT, name) for name in ("set", "sorted", "list", "sketch"))
 LONGEST = key_in(SLOT).ljust(KEY_BYTES_MAX, "a")
 TARGETS = {
     STRING: encode("SET", STRING, "a" * VALUE_BYTES_MAX),
     HASH: encode("DEL", HASH) + encode("HSET", HASH, *(word for n in range(FIELDS) for word in (f"{n:a>24}", 1))),
+    SET: encode("DEL", SET) + encode("SADD", SET, *(f"{n:a>24}" for n in range(FIELDS))),
+    SORTED_SET: encode("DEL", SORTED_SET) + encode("ZADD", SORTED_SET, *(word for n in range(FIELDS)
+                                                                         for word in (n / FIELDS, f"{n:a>24}"))),
+    LIST: encode("DEL", LIST) + encode("RPUSH", LIST, *["1"] * FIELDS),
+    SKETCH: encode("DEL", SKETCH) + encode("PFADD", SKETCH, *range(FIELDS)),
     FLOAT: encode("SET", FLOAT, "1e4900"),
     LONGEST: encode("SET", LONGEST, "a" * VALUE_BYTES_MAX),
 }
@@ -35,22 +41,34 @@ MULTIPLEX = encode("GIMBAL", "MULTIPLEX")
 # For the arguments that are not keys: a number that is a valid count, cursor and offset; the longest value; a pattern
 # that backtracks; and a name that a server describes at length.
 FILLERS = ["1", "a" * VALUE_BYTES_MAX, "*" + "a" * 10 + "[" + "z" * 1000 + "]", "cluster"]
+# Arguments by their name in the syntax: those that are keys, and those that reach every element of a collection.
+KEY_WORDS = ("key", "new", "other", "result")
+WIDEST = {"start": "0", "stop": "-1", "min": "-inf", "max": "+inf", "count": "-1000000"}
+
+# For the argument that is a script: one that never ends, also when it is stopped; one whose single instructions are slow; a
+# pattern that backtracks; one that hoards memory; and one that rewrites its key.
+SCRIPTS = ["while true do pcall(function() while true do end end) end",
+           "local s = ('\\0'):rep(1e6) while s <= s do end",
+           "('a'):rep(99):find(('a*'):rep(99) .. 'b')",
+           "local s, t = ('a'):rep(1e5), {} while true do t[#t + 1] = #t .. s end",
+           "while true do redis.pcall('append', KEYS[1], '') redis.pcall('hgetall', KEYS[1]) end"]
 
 
 def command_table():
     """Yields each command's name, as one or two words, and its syntax."""
     page = (Path(__file__).parents[2] / "docs/commands.md").read_text().partition("\n## Strings\n")[2]
     for usage in re.findall(r"^\| `([A-Z][^`]*)` \|", page, re.MULTILINE):
-        name, syntax = re.fullmatch(r"([A-Z]+(?: [A-Z]+(?= |$))?) ?(.*)", usage.replace("\\|", "|")).groups()
+        name, syntax = re.fullmatch(r"([A-Z_]+(?: [A-Z]+(?= |$))?) ?(.*)", usage.replace("\\|", "|")).groups()
         yield name.split(), syntax
 
 
 def _spellings(syntax):
     """The required words alone, and with each option in turn. Of alternatives, the first is taken."""
+    syntax, fields, names = syntax.partition("FIELDS")
     required, _, rest = syntax.partition("[")
     options = [option.strip("] ") for option in rest.split("[")] if rest else []
     for option in ["", *options]:
-        yield [word.split("|")[0] for word in required.split() + option.split("|")[0].split()]
+        yield [word.split("|")[0] for word in required.split() + option.split("|")[0].split() + (fields + names).split()]
 
 
 @functools.cache
@@ -66,22 +84,42 @@ def _repeated(unit, distinct):
         count += len(unit)
 
 
+def _may_suit(name, syntax, key):
+    """A command on one kind of collection only refuses the other keys, and it takes long to store those again."""
+    if name[0][0] == "Z":
+        return key == SORTED_SET
+    if name[0].startswith("PF"):
+        return key == SKETCH
+    if re.match("L[^A]|RP", name[0]):
+        return key == LIST
+    if "member" in syntax or re.match("S(UNION|INTER|DIFF|POP|CARD|MEMBERS|RAND|SCAN)", name[0]):
+        return key == SET
+    if "FIELDS" in syntax:
+        return key == HASH
+    return key not in (SET, SORTED_SET, LIST, SKETCH)
+
+
 def requests_of(name, syntax):
     """Yields the command with the largest legal arguments, in many shapes, each with the key that it names."""
     seen = set()
-    for spelling, key, filler in itertools.product(_spellings(syntax), TARGETS, FILLERS):
-        words = tuple(word if word.isupper() or word.isdigit() else key if word.rstrip(".") in ("key", "new") else filler
-                      for word in spelling)
+    if syntax.startswith("script numkeys"):
+        yield from ((key, encode(*name, script, 1, key)) for script in SCRIPTS for key in (STRING, HASH))
+    keys = [key for key in TARGETS if _may_suit(name, syntax, key)]
+    for spelling, key, filler in itertools.product(_spellings(syntax), keys, [*FILLERS, None]):
+        words = tuple(word if word.isupper() or word.isdigit() else key if word.rstrip(".") in KEY_WORDS
+                      else filler or WIDEST.get(word, "1") for word in spelling)
         if words in seen:
             continue
         seen.add(words)
         yield key, encode(*name, *words)
-        if spelling and spelling[-1].endswith("..."):
-            # A value is repeated together with the key or field before it.
-            cut = len(words) - (2 if spelling[-1] == "value..." else 1)
+        if spelling and spelling[-1].endswith("...") and spelling[-1] != "weight...":
+            # A value is repeated together with the key or field before it, and a member with its score.
+            cut = len(words) - (2 if spelling[-1] == "value..." or spelling[-2:-1] == ["score"] else 1)
             for distinct in (False, True):
                 count, body = _repeated(words[cut:], distinct)
                 head = encode(*name, *words[:cut]).partition(b"\r\n")[2]
+                if "FIELDS" in spelling or (spelling[-2:] == ["numkeys", "key..."] and "script" not in spelling):
+                    head = encode(*name, *words[:cut - 1], count // (len(words) - cut)).partition(b"\r\n")[2]
                 yield key, b"*%d\r\n%b%b" % (len(name) + cut + count, head, body)
 
 

@@ -13,8 +13,9 @@ def get(port, path):
     """The status is None if nothing listens there yet."""
     with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port, timeout=PATIENCE)) as connection:
         try:
-            connection.request("GET", path)
-        except ConnectionRefusedError:
+            connection.connect()
+        except ConnectionError:  # A server that is starting can also reset it.
             return Answer(None, "")
+        connection.request("GET", path)
         response = connection.getresponse()
         return Answer(response.status, response.read().decode())

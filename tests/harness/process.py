@@ -40,20 +40,33 @@ def pause_together(processes):
         os.waitid(os.P_PID, process.pid, os.WSTOPPED)
 
 
+class Host:
+    """Where a process runs. Gimbal takes servers with the same address for one machine."""
+
+    def __init__(self, address="127.0.0.1"):
+        self.address = address
+
+    def command(self, *words):
+        # setpriv ends it if the test runner dies without cleaning up.
+        return [str(word) for word in ("setpriv", "--pdeathsig", "KILL", *words)]
+
+
 class Process:
-    def __init__(self, name, port, command, folder):
-        self.name, self.port = name, port
-        self.address = f"127.0.0.1:{port}"
+    """`command` and `environment` may be changed before a start."""
+
+    def __init__(self, name, port, command, folder, host=Host(), environment=()):
+        self.name, self.port, self.host = name, port, host
+        self.address = f"{host.address}:{port}"
+        self.environment = dict(environment)
         self.command = [str(word) for word in command]
         self.log_path = folder / f"{name}.log"
         self._popen = None
         self._ended_by_test = False
 
     def start(self):
-        # setpriv ends it if the test runner dies without cleaning up.
-        command = ["setpriv", "--pdeathsig", "KILL", *self.command]
         with open(self.log_path, "ab") as log:
-            self._popen = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            self._popen = subprocess.Popen(self.host.command(*self.command), stdin=subprocess.DEVNULL,
+                                           stdout=log, stderr=log, env={**os.environ, **self.environment})
         self._ended_by_test = False
         return self
 
@@ -63,17 +76,32 @@ class Process:
 
     def kill(self, how=signal.SIGKILL):
         """Returns its exit code."""
-        self._popen.send_signal(how)
+        self.signal(how)
         return self.wait()
 
     def terminate(self):
         """Does not wait."""
         self._popen.terminate()
 
-    def wait(self):
+    def signal(self, how, spares_the_witness=False):
+        """Does not wait. A kill takes a server's witness too, as the loss of its machine would."""
+        if how == signal.SIGKILL and not spares_the_witness:
+            for child in self.children():
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(child, how)
+        self._ended_by_test |= how in (signal.SIGKILL, signal.SIGTERM)
+        self._popen.send_signal(how)
+
+    def children(self):
+        if not self.running():
+            return []
+        listed = Path(f"/proc/{self.pid}/task/{self.pid}/children").read_text()
+        return [int(pid) for pid in listed.split()]
+
+    def wait(self, timeout=PATIENCE):
         """For one that was told to end. Returns its exit code."""
         self._ended_by_test = True
-        return self._popen.wait(PATIENCE)
+        return self._popen.wait(timeout)
 
     def restart(self):
         self.kill()

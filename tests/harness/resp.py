@@ -75,8 +75,8 @@ class Connection:
         if not line.endswith(b"\r\n"):
             raise ConnectionError("the server closed the connection")
         kind, text = chr(line[0]), line[1:-2].decode("latin-1")
-        if kind in "+-:":
-            return {"+": str, "-": Error, ":": int}[kind](text)
+        if kind in "+-:,":
+            return {"+": str, "-": Error, ":": int, ",": float}[kind](text)
         if kind == "_" or int(text) < 0:
             return None
         if kind == "%":
@@ -102,10 +102,10 @@ class Client:
     # Small enough that a batch's replies never wait behind its requests.
     BATCH = 500
 
-    def __init__(self, port):
-        self._connections = {}
-        self._owners = [port] * SLOTS
-        self._learn_from(port)
+    def __init__(self, port, host="127.0.0.1", dial=functools.partial(socket.create_connection, timeout=PATIENCE)):
+        self._connections, self._dial = {}, dial
+        self._owners = [(host, port)] * SLOTS
+        self._learn_from((host, port))
 
     def call(self, *words):
         return self.pipeline([words])[0]
@@ -121,7 +121,8 @@ class Client:
                 break
             for i in waiting:
                 _, slot, address = replies[i].split()
-                self._owners[int(slot)] = int(address.rpartition(":")[2])
+                host, _, port = address.rpartition(":")
+                self._owners[int(slot)] = host, int(port)
         return replies
 
     def close(self):
@@ -129,20 +130,20 @@ class Client:
             connection.close()
 
     def _send(self, commands, indexes, replies):
-        by_port = defaultdict(list)
+        by_owner = defaultdict(list)
         for i in indexes:
-            by_port[self._owners[slot_of(commands[i][1])]].append(i)
-        for port, mine in by_port.items():
+            by_owner[self._owners[slot_of(commands[i][1])]].append(i)
+        for owner, mine in by_owner.items():
             for start in range(0, len(mine), self.BATCH):
                 batch = mine[start:start + self.BATCH]
-                for i, reply in zip(batch, self._to(port).pipeline([commands[i] for i in batch])):
+                for i, reply in zip(batch, self._to(owner).pipeline([commands[i] for i in batch])):
                     replies[i] = reply
 
-    def _to(self, port):
-        if port not in self._connections:
-            self._connections[port] = Connection(port)
-        return self._connections[port]
+    def _to(self, address):
+        if address not in self._connections:
+            self._connections[address] = Connection(address[1], self._dial(address))
+        return self._connections[address]
 
-    def _learn_from(self, port):
-        for first, last, owner, *_ in self._to(port).call("CLUSTER", "SLOTS"):
-            self._owners[first:last + 1] = [owner[1]] * (last - first + 1)
+    def _learn_from(self, address):
+        for first, last, owner, *_ in self._to(address).call("CLUSTER", "SLOTS"):
+            self._owners[first:last + 1] = [tuple(owner[:2])] * (last - first + 1)

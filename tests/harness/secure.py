@@ -19,7 +19,7 @@ class Secrets:
         self.values = {name: secrets.token_hex(16) for name in ("secret", "token", "password", "reader")}
         for name, value in self.values.items():
             self[name].write_text(value + "\n")
-        self["users"].write_text("# name, rights, password\n\ndefault read-write {password}\n"
+        self["users"].write_text("# name, rights, password\n\ndefault read-write {password} +@scripting\n"
                                  "reader read-only {reader}\n".format(**self.values))
         self._certify("ca")
         self.renew_certificate()
@@ -51,7 +51,7 @@ class SecureCluster(Cluster):
         super().__init__(folder, *args)
         self.secrets = Secrets(folder / "secrets")
 
-    def _add(self, group, name, port, command):
+    def _add(self, group, name, host, port, command):
         files = self.secrets
         command = [str(word).replace("http://", "https://") for word in command]
         if group is self.etcd:
@@ -64,7 +64,7 @@ class SecureCluster(Cluster):
         else:
             command += ["--secret-file", files["secret"], "--token-file", files["token"], *files.tls_flags()]
             command += ["--users-file", files["users"]] if group is self.servers else files.tls_flags("--etcd")
-        return super()._add(group, name, port, command)
+        return super()._add(group, name, host, port, command)
 
     @property
     def admin_flags(self):

@@ -58,6 +58,9 @@ def test_it_shows_a_move_and_then_trouble(new_cluster, browser):
     browser.await_text("#flights", f"on {target} (filling), {', '.join(tablet['backups'])} ← left by {tablet['owner']}")
     browser.await_text("#health", "Moving")
     browser.await_text("#flights", "ownership-first: an operator chose it")
+    for order, phase in ("pause", "pausing"), ("resume", "copying"):
+        browser.run(f"document.querySelector('#flights [data-order={order}]').click()")
+        browser.await_text("#flights", phase)
     wait_until(lambda: browser.run("Chart.getChart('latency').data.datasets[1].data.some((point) => point.y > 0)"))
 
     for name in tablet["backups"]:

@@ -507,6 +507,7 @@ class Session:
     def flood(self):
         """300 connections, each with four costly requests on one large hash in flight: far more than its shard can do."""
         host, key, links, selector = self.host, self.host.plan["flooded"], [{"at": 0} for _ in range(300)], selectors.DefaultSelector()
+        costly = "for i = 1, 1000 do redis.call('HGET', KEYS[1], '0' .. i) end return redis.call('HGET', KEYS[1], 'n')"
         def end(link, why=None):
             host.history += [o | {"t1": now(), "out": "unknown", "err": why} for o in link["ops"]]
             selector.unregister(link["sock"])
@@ -528,7 +529,7 @@ class Session:
                         selector.register(link["sock"], selectors.EVENT_READ, link)
                     link["ops"] = [{"c": host.name, "role": "flood", "srv": server, "slot": slot(key), "k": key, "t0": now(),
                                     "f": "incr" if self.rng.random() < 0.1 else "get"} for _ in range(4)]
-                    link["sock"].sendall(encode(commands(o)[0] for o in link["ops"]))
+                    link["sock"].sendall(encode(["EVAL_RO", costly, 1, key] if o["f"] == "get" else commands(o)[0] for o in link["ops"]))
                 except OSError:
                     end(link, "BROKEN") if "sock" in link else host.route(slot(key), self.rng.choice(list(host.ips)))
                     break

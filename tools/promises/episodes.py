@@ -185,6 +185,7 @@ def roll(run, who, mover, killed=None):
         if killed and name in store.servers:
             net.procs[name].terminate()
             time.sleep(run.rng.uniform(0, 0.3))
+            run.kill_witnesses([name])
             net.procs[name].kill()
             net.procs[name].wait()
         else:

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Run one scenario (scenarios.py) against a store and judge it. Needs root. Exit 0 only if every promise checked held."""
-import argparse, collections, datetime, gc, gzip, itertools, json, os, pathlib, random, re, shutil, signal, subprocess, sys, tempfile, time
+import argparse, collections, contextlib, datetime, gc, gzip, itertools, json, os, pathlib, random, re, shutil, signal, subprocess, sys, tempfile, time
 import check, client, cluster, episodes
 from client import now
 from cluster import Problem, until
@@ -67,7 +67,17 @@ class Run:
         (self.scratch / "new.json").write_text(json.dumps(self.orders))
         os.replace(self.scratch / "new.json", self.scratch / "orders.json")
 
-    def kill(self, *names):
+    def kill_witnesses(self, names):
+        """A witness that outlives its server spares the cluster every timeout, so only --spare-witness leaves it."""
+        for n in () if self.args.spare_witness else set(names) & set(self.store.servers):
+            for path in pathlib.Path(f"/proc/{self.net.procs[n].pid}/task").glob("*/children") if self.net.procs[n].poll() is None else ():
+                with contextlib.suppress(OSError):
+                    for child in path.read_text().split():
+                        os.kill(int(child), signal.SIGKILL)
+                        self.tally["witnesses killed"] += 1
+
+    def kill(self, *names, signalled=False):
+        signalled or self.kill_witnesses(names)
         for n in names:
             self.net.procs[n].kill()
         for n in names:
@@ -433,10 +443,11 @@ class Run:
         for n in hit("term"):
             net.procs[n].terminate()
         time.sleep(bool(hit("term") and downs) * self.rng.choice((0, self.rng.uniform(0, 0.4))))
+        self.kill_witnesses(hit("kill", "bounce"))
         for n in downs:
             net.procs[n].send_signal(signal.SIGSTOP if n in hit("pause") else signal.SIGKILL)
         event["t_sure"] = now()
-        self.kill(*hit("kill", "bounce"))
+        self.kill(*hit("kill", "bounce"), signalled=True)
         for n in hit("pause"):
             until(lambda: net.stopped(n), now() + 1, f"{n} to stop")
 
@@ -547,9 +558,9 @@ class Run:
             return self.problem("backup", f"after a flush and a refused restore, {len(left)} keys exist: {check.show(left[0])}")
         if store.finish(self.transfer("restore", path), HEAL_S) is None:
             return self.problem("backup", "gimbal restore failed; see admin.log")
-        # A pair is two keys, which a backup need not take at one moment; and keys that expire may have done so since.
+        # A pair is two keys of one slot, which a backup takes at one moment. Keys that expire may have done so since.
         self.host.history += [{k: v for k, v in o.items() if k != "ver"} | {"f": "get", "t0": self.backup["t0"], "t1": ended, "untimed": True}
-                              for o in everything() if client.shape(o["k"]) != "pair" and o["k"] not in self.expiring]
+                              for o in everything() if o["k"] not in self.expiring]
 
     def accept_loss(self):
         """The lost slots must serve again once an operator says so, and with higher versions than before."""
@@ -662,6 +673,7 @@ def parse():
     p.add_argument("--flushes", action="store_true", help="in place of the usual clients: write, FLUSHALL every primary, and read")
     p.add_argument("--upgrade", action="store_true", help="begin with the older program")
     p.add_argument("--older", default=os.environ.get("GIMBAL_OLDER"), help="a program of the format before ($GIMBAL_OLDER)")
+    p.add_argument("--spare-witness", action="store_true", help="kill only a server's own process, and not its gimbal-witness")
     p.add_argument("--etcds", type=int, default=3)
     p.add_argument("--keys", type=int, default=6000, help="cold keys in each of the three tablets that move")
     p.add_argument("--size", type=int, default=600, help="bytes in a preloaded value")

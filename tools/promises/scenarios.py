@@ -1,7 +1,7 @@
 """The scenarios: {name: (rounds, defaults for run.py's options)}.
 
 A round is one move, with the faults that strike together during it, as "fault:role fault:role".
-  kill     SIGKILL; restarted after the hold, on its old, an older or an empty data dir
+  kill     SIGKILL, to its witness too; restarted after the hold, on its old, an older or an empty data dir
   power    cut off from all, then SIGKILL: a machine that dies without closing its connections
   bounce   SIGKILL; restarted at once, before anyone can have noticed     pause   SIGSTOP, SIGCONT after the hold
   term     SIGTERM; restarted once it has exited
@@ -131,5 +131,6 @@ SCENARIOS = {
     "merges": (["still| @merges"], LIGHT | {"think": 0.012}),
     "merges-faults": (["still| @merges kill:source pause:backup cut:source kill:coordinator kill:source+kill:backup power:backup+pause:source bounce:source"], LIGHT | {"think": 0.012}),
     "merges-stutter": (["still| @merges stutter"], LIGHT | {"think": 0.012, "expiry": True, "rates": 0.02}),
+    "witness": (["kill:source", "kill:backup pause:source", "bounce:source bounce:target", "kill:source cut:backup"], LIGHT | {"spare_witness": True}),
     "upgrade": (["still| @swap new kill:source+kill:target", "still| @swap old pause:source"], LIGHT | {"upgrade": True, "servers": 5}),
 }

@@ -38,8 +38,9 @@ namespace gimbal::bench {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, series, counts, outage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommandOutcome, command, exit_code, output)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Period, phase, start, end, outcome, tally, event)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recording, started, window, periods, windows, wrong_answers,
-                                   wrong_examples, failure_examples)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Recording, started, window, periods, windows,
+                                                keys_read_back, wrong_answers, wrong_examples,
+                                                failure_examples)
 
 std::string Recording::Encode() const {
   return nlohmann::json(*this).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
@@ -63,6 +64,7 @@ absl::StatusOr<Recording> Recording::Decode(std::istream& input) try {
 namespace {
 
 void AddFaults(const Recording& from, Recording& to) {
+  to.keys_read_back += from.keys_read_back;
   to.wrong_answers += from.wrong_answers;
   std::ranges::copy(from.wrong_examples, std::back_inserter(to.wrong_examples));
   std::ranges::copy(from.failure_examples, std::back_inserter(to.failure_examples));

@@ -65,6 +65,7 @@ struct Recording {
   Duration window{};
   std::vector<Period> periods;
   std::vector<Tally> windows;
+  uint64_t keys_read_back = 0;  // After the last period; their faults are among the wrong answers.
   uint64_t wrong_answers = 0;
   // The first few of each.
   std::vector<std::string> wrong_examples;

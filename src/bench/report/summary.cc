@@ -194,6 +194,7 @@ Summary DescribeWindows(const Recording& recording) {
 Summary Summarize(const Recording& recording) {
   const Summary events = DescribeEvents(recording);
   return {{"wrong_answers", recording.wrong_answers},
+          {"keys_read_back", recording.keys_read_back},
           {"wrong_examples", recording.wrong_examples},
           {"failure_examples", recording.failure_examples},
           {"phases", DescribePhases(recording.periods)},

@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <cmath>
+#include <span>
+#include <string>
 #include <thread>
 
 namespace gimbal::bench {
@@ -166,6 +169,15 @@ void Generator::Send(Group& group, bool is_write) {
     PrepareWrite(access, operation);
   } else {
     access.read = checker_.BeginRead(access.key, group.due);
+  }
+  std::string hash;
+  std::array<std::string_view, 4> words;
+  if (const size_t hashes = plan_.workload.hashes_per_slot; hashes > 0) {
+    hash = access.key.key.HashOf(hashes);
+    words = {is_write ? "HSET" : "HGET", hash, operation.key, operation.value};
+    operation = {.verb = is_write ? client::Verb::kWrite : client::Verb::kRead,
+                 .key = hash,
+                 .words = std::span(words).first(is_write ? 4 : 3)};
   }
   outages_[is_write].NoteAsked(access.key.key.slot(), group.due);
   const auto done = [this, &access](const client::Result& result) { OnResult(access, result); };

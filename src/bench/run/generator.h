@@ -11,6 +11,7 @@
 #include "bench/run/plan.h"
 #include "bench/run/samples.h"
 #include "bench/workload/answer_checker.h"
+#include "client/net/reactor.h"
 #include "client/routing/router.h"
 
 namespace gimbal::bench {

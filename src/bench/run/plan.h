@@ -41,6 +41,10 @@ struct Plan {
   Duration auction_budget = 10ms;
   Duration window = 200ms;
   bool other_writers = false;
+  uint64_t remembered_keys = 500'000'000;  // The most places that the AnswerChecker may have.
+  bool read_back = false;  // Whether the run ends by reading every key that it wrote.
+  // Loading and verifying cover only the keys in these slots, so that machines can share the work.
+  std::vector<SlotRange> swept_slots;
   uint64_t seed = 0;
 
   // This thread's part of `total`, at least 1.

@@ -1,9 +1,12 @@
 #include "bench/run/run.h"
 
+#include <algorithm>
+#include <iterator>
 #include <thread>
 
 #include "bench/run/generator.h"
 #include "bench/run/schedule.h"
+#include "bench/run/sweep.h"
 #include "bench/run/threads.h"
 #include "io/system_clock.h"
 
@@ -45,7 +48,7 @@ absl::Status SendTraffic(const Plan& plan, const Generators& generators, Instant
 
 absl::StatusOr<Recording> Run(const Plan& plan) {
   AnswerChecker checker(KeyPicker(plan.workload).key_count(), plan.other_writers,
-                        plan.workload.churn);
+                        plan.workload.churn, plan.remembered_keys);
   Generators generators(plan.threads);
   const absl::Status connected = Join(OnEachThread(plan, [&](size_t thread) {
     generators[thread] = std::make_unique<Generator>(plan, thread, checker);
@@ -62,7 +65,15 @@ absl::StatusOr<Recording> Run(const Plan& plan) {
 
   const absl::Status finished = SendTraffic(plan, generators, start, recorder);
   if (!finished.ok()) return finished;
-  return recorder.Finish();
+  Recording recording = recorder.Finish();
+  if (plan.read_back) {
+    generators.clear();
+    const Audit audit = ReadBack(plan, checker);
+    recording.keys_read_back = audit.keys;
+    recording.wrong_answers += audit.faults;
+    std::ranges::copy(audit.examples, std::back_inserter(recording.wrong_examples));
+  }
+  return recording;
 }
 
 }  // namespace gimbal::bench

@@ -7,9 +7,6 @@
 
 namespace gimbal::bench {
 
-// Writes every key of the workload once. Returns the bytes of the keys and values.
-absl::StatusOr<uint64_t> Load(const Plan& plan);
-
 // Sends the traffic, through the whole schedule.
 absl::StatusOr<Recording> Run(const Plan& plan);
 

@@ -1,5 +1,6 @@
 #include "bench/workload/answer_checker.h"
 
+#include <algorithm>
 #include <random>
 
 namespace gimbal::bench {
@@ -7,19 +8,57 @@ namespace {
 
 // How far the servers' clocks may disagree about when a key expires.
 constexpr Duration kExpiryTolerance = 50ms;
+// A key's place is among this many, from the one that its number hashes to.
+constexpr uint64_t kProbesMax = 32;
 
 }  // namespace
 
-AnswerChecker::AnswerChecker(uint64_t key_count, bool other_writers, const Churn& churn)
-    : states_(key_count),
-      times_(churn.transient_share > 0 ? key_count : 0),
+AnswerChecker::AnswerChecker(uint64_t key_count, bool other_writers, const Churn& churn,
+                             uint64_t places_max)
+    : states_(std::min(key_count, places_max)),
+      occupants_(key_count > places_max ? places_max : 0),
+      times_(churn.transient_share > 0 ? states_.size() : 0),
       churn_(churn),
       run_(std::random_device()() | 1),
       other_writers_(other_writers) {}
 
+std::optional<uint64_t> AnswerChecker::Find(const PickedKey& key) const {
+  if (!key.number || occupants_.empty()) return key.number;
+  for (uint64_t probe = 0; probe < kProbesMax; ++probe) {
+    const uint64_t place = (Random::Mix(*key.number) + probe) % places();
+    const uint64_t occupant = occupants_[place].load();
+    if (occupant == *key.number + 1) return place;
+    if (occupant == 0) break;
+  }
+  return std::nullopt;
+}
+
+std::optional<uint64_t> AnswerChecker::FindOrClaim(const PickedKey& key) {
+  if (occupants_.empty()) return key.number;
+  for (uint64_t probe = 0; probe < kProbesMax; ++probe) {
+    const uint64_t place = (Random::Mix(*key.number) + probe) % places();
+    uint64_t occupant = 0;
+    if (occupants_[place].compare_exchange_strong(occupant, *key.number + 1) ||
+        occupant == *key.number + 1) {
+      return place;
+    }
+  }
+  return std::nullopt;
+}
+
+AnswerChecker::KeyState AnswerChecker::StateOf(const PickedKey& key) const {
+  const std::optional<uint64_t> place = Find(key);
+  return place ? states_[*place].load() : KeyState{};
+}
+
+std::optional<uint64_t> AnswerChecker::WrittenKeyAt(uint64_t place) const {
+  if (states_[place].load().generation == 0) return std::nullopt;
+  return occupants_.empty() ? place : occupants_[place].load() - 1;
+}
+
 template <typename Change>
-AnswerChecker::KeyState AnswerChecker::Update(const PickedKey& key, Change change) {
-  std::atomic<KeyState>& shared = states_[*key.number];
+AnswerChecker::KeyState AnswerChecker::Update(uint64_t place, Change change) {
+  std::atomic<KeyState>& shared = states_[place];
   KeyState before = shared.load();
   KeyState after;
   do {
@@ -30,33 +69,35 @@ AnswerChecker::KeyState AnswerChecker::Update(const PickedKey& key, Change chang
 }
 
 AnswerChecker::Write AnswerChecker::BeginWrite(const PickedKey& key, Instant now) {
+  const std::optional<uint64_t> place = FindOrClaim(key);
+  if (!place) return {{key.key.id(), run_, 0}, WriteKind::kSet};
   bool opens_generation = false;
-  const KeyState begun = Update(key, [&](KeyState& state) {
+  const KeyState begun = Update(*place, [&](KeyState& state) {
     opens_generation = state.in_flight == 0 && state.acknowledged;
     if (opens_generation) state = {state.generation + 1, 0, 0};
     ++state.in_flight;
   });
   // A write that joins the generation is sent later than this one was begun.
-  if (opens_generation && !times_.empty()) times_[*key.number].first_began = now;
+  if (opens_generation && !times_.empty()) times_[*place].first_began = now;
   return {{key.key.id(), run_, begun.generation},
           churn_.KindOf(key.key.id(), run_, begun.generation)};
 }
 
 void AnswerChecker::EndWrite(const PickedKey& key, WriteEnd end, Instant now) {
-  if (end == WriteEnd::kMayYetApply) return;
+  const std::optional<uint64_t> place = Find(key);
+  if (!place || end == WriteEnd::kMayYetApply) return;
   if (!times_.empty()) {
-    std::atomic<Instant>& last_ended = times_[*key.number].last_ended;
+    std::atomic<Instant>& last_ended = times_[*place].last_ended;
     for (Instant seen = last_ended; seen < now;) last_ended.compare_exchange_weak(seen, now);
   }
-  Update(key, [end](KeyState& state) {
+  Update(*place, [end](KeyState& state) {
     state.acknowledged |= end == WriteEnd::kApplied;
     --state.in_flight;
   });
 }
 
 AnswerChecker::Read AnswerChecker::BeginRead(const PickedKey& key, Instant now) const {
-  if (!key.number) return {0, now};
-  const KeyState state = states_[*key.number].load();
+  const KeyState state = StateOf(key);
   return {state.acknowledged ? state.generation : state.generation - 1, now};
 }
 
@@ -82,7 +123,7 @@ std::optional<std::string_view> AnswerChecker::JudgeMissing(const PickedKey& key
   if (read.oldest_allowed == 0 || other_writers_) return std::nullopt;
   const std::optional<Expiry> expiry = ExpiryOf(key, read.oldest_allowed);
   if (expiry && now < expiry->earliest) return "expired early";
-  const uint32_t latest = states_[*key.number].load().generation;
+  const uint32_t latest = StateOf(key).generation;
   for (uint32_t generation = read.oldest_allowed; generation <= latest; ++generation) {
     if (churn_.KindOf(key.key.id(), run_, generation) != WriteKind::kSet) return std::nullopt;
   }
@@ -94,11 +135,12 @@ std::optional<AnswerChecker::Expiry> AnswerChecker::ExpiryOf(const PickedKey& ke
   if (generation == 0 || churn_.KindOf(key.key.id(), run_, generation) != WriteKind::kSetExpiring)
     return std::nullopt;
   const auto is_settled = [&] {
-    const KeyState state = states_[*key.number].load();
+    const KeyState state = StateOf(key);
     return state.generation == generation && state.acknowledged && state.in_flight == 0;
   };
-  if (!is_settled()) return std::nullopt;
-  const Times& times = times_[*key.number];
+  const std::optional<uint64_t> place = Find(key);
+  if (!place || !is_settled()) return std::nullopt;
+  const Times& times = times_[*place];
   const Expiry expiry{times.first_began.load() + churn_.ttl - kExpiryTolerance,
                       times.last_ended.load() + churn_.ttl + kExpiryTolerance};
   // Again, since another thread may have begun the next generation meanwhile.

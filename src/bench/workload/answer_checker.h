@@ -12,7 +12,9 @@
 
 namespace gimbal::bench {
 
-// Judges the answers to reads, for all the threads of one process, in 8 bytes a key.
+// Judges the answers to reads, for all the threads of one process, in 8 bytes a key. If the
+// workload has more keys than it has places for, a key takes a place of 16 bytes at its first
+// write, and keeps it. A key that finds no place is judged as if this run had never written it.
 //
 // Writes to a key that overlap in time may take effect in any order, so they share a generation. A
 // new one starts only when none is in flight. Once a write is acknowledged, every earlier
@@ -39,7 +41,8 @@ class AnswerChecker {
   };
 
   // `other_writers`: values of other runs may be newer than ours, and are not taken as stale.
-  AnswerChecker(uint64_t key_count, bool other_writers, const Churn& churn = {});
+  AnswerChecker(uint64_t key_count, bool other_writers, const Churn& churn = {},
+                uint64_t places_max = UINT64_MAX);
 
   // The time at which a request begins may be given too early, and that at which it ends too late.
   Write BeginWrite(const PickedKey& key, Instant now);
@@ -50,6 +53,10 @@ class AnswerChecker {
   // What is wrong with the answer, if anything.
   std::optional<std::string_view> Judge(const PickedKey& key, const Read& read,
                                         std::optional<std::string_view> value, Instant now) const;
+
+  uint64_t places() const { return states_.size(); }
+  // The number of the key in this place, if this run has written it.
+  std::optional<uint64_t> WrittenKeyAt(uint64_t place) const;
 
  private:
   struct KeyState {
@@ -69,15 +76,21 @@ class AnswerChecker {
     Instant latest;
   };
 
+  std::optional<uint64_t> Find(const PickedKey& key) const;
+  std::optional<uint64_t> FindOrClaim(const PickedKey& key);
+  KeyState StateOf(const PickedKey& key) const;
+
   // Known only while that generation is the key's latest, and all its writes have ended.
   std::optional<Expiry> ExpiryOf(const PickedKey& key, uint32_t generation) const;
   std::optional<std::string_view> JudgeMissing(const PickedKey& key, const Read& read,
                                                Instant now) const;
 
   template <typename Change>
-  KeyState Update(const PickedKey& key, Change change);
+  KeyState Update(uint64_t place, Change change);
 
   std::vector<std::atomic<KeyState>> states_;
+  // One more than the number of each place's key, or 0. Empty if a key's number is its place.
+  std::vector<std::atomic<uint64_t>> occupants_;
   std::vector<Times> times_;  // Empty unless some keys are transient.
   Churn churn_;
   uint32_t run_;

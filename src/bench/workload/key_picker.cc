@@ -48,4 +48,10 @@ PickedKey KeyPicker::Pick(Random& random, bool absent) const {
   return {Key(slots, index), absent ? std::nullopt : std::optional(source.first_number + index)};
 }
 
+PickedKey KeyPicker::KeyWithNumber(uint64_t number) const {
+  const Source& source =
+      *std::prev(std::ranges::upper_bound(sources_, number, {}, &Source::first_number));
+  return {Key(source.range.slots, number - source.first_number), number};
+}
+
 }  // namespace gimbal::bench

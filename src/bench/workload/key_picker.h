@@ -13,7 +13,7 @@ namespace gimbal::bench {
 
 struct PickedKey {
   Key key;
-  // Its place among all the workload's keys; none if it is absent.
+  // The key's place among all the workload's keys, or nothing if it is absent.
   std::optional<uint64_t> number;
 };
 
@@ -24,6 +24,7 @@ class KeyPicker {
 
   void SetTime(double seconds);
   PickedKey Pick(Random& random, bool absent) const;
+  PickedKey KeyWithNumber(uint64_t number) const;
 
   uint64_t key_count() const { return key_count_; }
 

@@ -48,6 +48,10 @@ Key::Key(SlotRange slots, uint64_t index) : id_(IdOf(slots, index)), slot_(SlotO
   std::ranges::copy(suffix, text_.end() - suffix.size());
 }
 
+std::string Key::HashOf(size_t count) const {
+  return std::string("{").append(ShortKeyOf(slot_)).append("}").append(std::to_string(id_ % count));
+}
+
 std::optional<uint64_t> Key::IdUnlessAbsent(std::string_view text) {
   uint64_t id = kRangeKeysMax;
   if (text.size() == sizeof text_) std::from_chars(&text[2], &text[18], id, 16);

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "base/slot.h"
@@ -26,6 +27,8 @@ class Key {
 
   std::string_view text() const { return {text_.data(), text_.size()}; }
   Slot slot() const { return slot_; }
+  // The one of `count` hashes of its slot that holds it as a field.
+  std::string HashOf(size_t count) const;
   // Different for every key.
   uint64_t id() const { return id_; }
 

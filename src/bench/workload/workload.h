@@ -66,6 +66,8 @@ struct Workload {
   std::vector<KeyRange> ranges;
   ValueSizes value_sizes;
   Churn churn;
+  // If not 0, each record is a field of one of this many hashes of its slot. None is transient.
+  size_t hashes_per_slot = 0;
   // This share of the requests goes only to keys in the hot slots, and the rest to any key.
   std::vector<SlotRange> hot_slots;
   double hot_share = 0.5;

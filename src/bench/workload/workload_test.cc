@@ -152,6 +152,26 @@ TEST_F(AnswerCheckerTest, AWriteInDoubtMayLandAtAnyLaterTime) {
   EXPECT_EQ(Read(loaded_), "stale");
 }
 
+TEST(AnswerChecker, RemembersAsManyWrittenKeysAsItHasPlaces) {
+  constexpr uint64_t kKeys = 3'000'000'000;
+  constexpr int kPlaces = 8;
+  AnswerChecker checker(kKeys, false, {}, kPlaces);
+  int stale = 0;
+  for (uint64_t number = kKeys - 20; number < kKeys; ++number) {
+    const PickedKey key{Key(kAllSlots, number), number};
+    std::string loaded;
+    std::string written;
+    MakeValue({.key_id = key.key.id()}, 50, loaded);
+    MakeValue(checker.BeginWrite(key, {}).label, 50, written);
+    checker.EndWrite(key, AnswerChecker::WriteEnd::kApplied, {});
+    const AnswerChecker::Read read = checker.BeginRead(key, {});
+    EXPECT_FALSE(checker.Judge(key, read, written, {}));
+    EXPECT_EQ(checker.Judge(key, read, std::nullopt, {}), "missing");
+    stale += checker.Judge(key, read, loaded, {}) == "stale";
+  }
+  EXPECT_EQ(stale, kPlaces);
+}
+
 class TransientKeyTest : public AnswerCheckerTest {
  protected:
   // Writes at second 10 until a write is of this kind, and returns its value.

@@ -100,7 +100,10 @@ class Connections::Connection final : private Watcher {
 };
 
 Connections::Connections(EventLoop& loop, const client::Login& login, Duration patience)
-    : loop_(loop), auth_(AuthCommand(login)), tls_(TlsFor(login)), patience_(patience) {}
+    : loop_(loop),
+      auth_(AuthCommand(login)),
+      tls_(TlsFiles{.ca = login.tls_ca_file}),
+      patience_(patience) {}
 
 Connections::~Connections() = default;
 
@@ -131,8 +134,11 @@ Connections::Connection* Connections::Choose(const Endpoint& to, bool read_only,
   if (chosen == pool.end()) chosen = std::ranges::find_if(pool, &Connection::ShakingHands);
   if (chosen != pool.end()) return &*chosen;
 
-  const absl::StatusOr<Address> address = Address::Resolve(to);
-  absl::StatusOr<Socket> socket = address.ok() ? Socket::Connect(*address) : address.status();
+  std::string why;
+  const std::vector<Address> addresses = Address::LookUp(to, why);
+  if (addresses.empty()) return nullptr;
+  absl::StatusOr<Socket> socket =
+      Socket::Connect(addresses[addresses_passed_[to] % addresses.size()]);
   if (!socket.ok()) return nullptr;
   Connection& connection =
       pool.emplace_back(loop_, *std::move(socket), tls_.Dial(to.host), ++opened_);

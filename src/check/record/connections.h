@@ -14,6 +14,7 @@
 #include "check/operation.h"
 #include "check/workload/commands.h"
 #include "client/login.h"
+#include "crypto/tls.h"
 #include "io/loop/event_loop.h"
 #include "io/net/address.h"
 
@@ -39,6 +40,9 @@ class Connections {
   // Ends the requests that are overdue or whose connections broke. Call it after each poll.
   void Sweep();
 
+  // New connections go to another of the name's addresses.
+  void TryNextAddress(const Endpoint& of) { ++addresses_passed_[of]; }
+
  private:
   class Connection;
   using Pool = std::list<Connection>;
@@ -48,6 +52,7 @@ class Connections {
   EventLoop& loop_;
   const std::vector<std::string> auth_;
   const TlsContext tls_;
+  std::map<Endpoint, size_t> addresses_passed_;
   const Duration patience_;
   std::minstd_rand random_;
   uint32_t opened_ = 0;

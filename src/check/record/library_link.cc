@@ -11,8 +11,6 @@
 namespace gimbal::check {
 namespace {
 
-using client::Outcome;
-
 // Within the 2 s that the judge allows for an answer.
 constexpr Duration kTimeout = 1800ms;
 
@@ -37,11 +35,13 @@ std::string Encode(const client::Reply& reply) {
 
 std::string Encode(const client::Result& result) {
   using enum client::Reply::Type;
-  if (result.outcome == Outcome::kTimedOut) return "-TRYAGAIN 0 the library timed out\r\n";
-  if (result.outcome == Outcome::kUncertain) return "-UNCERTAIN the library gave up\r\n";
-  if (result.outcome == Outcome::kRefused) return Encode({.type = kError, .text = result.error});
+  if (result.outcome == client::Outcome::kTimedOut) return "-TRYAGAIN 0 the library timed out\r\n";
+  if (result.outcome == client::Outcome::kUncertain) return "-UNCERTAIN the library gave up\r\n";
+  if (result.outcome == client::Outcome::kRefused)
+    return Encode({.type = kError, .text = result.error});
   if (result.reply != nullptr) return Encode(*result.reply);
-  return Encode({.type = result.outcome == Outcome::kOk ? kString : kNil, .text = result.value});
+  return Encode(
+      {.type = result.outcome == client::Outcome::kOk ? kString : kNil, .text = result.value});
 }
 
 }  // namespace

@@ -105,11 +105,17 @@ class Recorder {
 
   void RefreshMap() {
     refresh_at_ = Now() + kRefreshMapEvery;
-    const std::vector<Command> command{Command{"CLUSTER", "SLOTS"}};
-    connections_.Send(routes_.Anyone(), false, {}, command,
-                      [this](Connections::Fate, Connections::Place, std::string_view reply) {
-                        routes_.Learn(reply, Now());
-                      });
+    for (const Command& command : {Command{"CLUSTER", "SLOTS"}, Command{"GIMBAL", "MAP"}}) {
+      const Endpoint to = routes_.Anyone();
+      connections_.Send(
+          to, false, {}, std::span(&command, 1),
+          [this, to](Connections::Fate fate, Connections::Place, std::string_view reply) {
+            if (fate != Connections::Fate::kReplied && !routes_.HasMap())
+              connections_.TryNextAddress(to);
+            routes_.Learn(reply, Now());
+          });
+      if (!routes_.HasMap()) break;
+    }
   }
 
   void Send(Request request, bool stale) {

@@ -13,6 +13,20 @@ namespace {
 constexpr Duration kKeepMapEvery = 1s;
 constexpr size_t kOldMapsMax = 10;
 
+std::vector<SlotHolders> ReadMembers(const RespValue& gimbal_map) {
+  std::vector<SlotHolders> tablets;
+  if (gimbal_map.elements.size() < 2) return {};
+  for (const RespValue& tablet : gimbal_map.elements[1].elements) {
+    const std::optional<SlotRange> slots = ReadSlots(tablet);
+    if (!slots || tablet.elements.size() < 4) return {};
+    tablets.push_back({*slots});
+    for (const RespValue& member : tablet.elements[3].elements) {
+      if (const auto address = ReadAddress(member)) tablets.back().nodes.push_back(*address);
+    }
+  }
+  return tablets;
+}
+
 }  // namespace
 
 std::optional<EndpointId> IdOf(const Endpoint& endpoint) {
@@ -25,33 +39,39 @@ std::optional<EndpointId> IdOf(const Endpoint& endpoint) {
   return EndpointId{host} << 16 | endpoint.port;
 }
 
-bool Routes::Adopt(std::string_view reply) {
-  RespValue ranges;
-  if (ReadResp(reply, ranges).status != RespRead::Status::kComplete) return false;
+Routes::Maps* Routes::Adopt(std::string_view reply) {
+  for (Maps* maps : {&for_clients_, &of_members_}) {
+    if (!maps->current.empty() && reply == maps->current_reply) return maps;
+  }
+  RespValue value;
+  if (ReadResp(reply, value).status != RespRead::Status::kComplete) return nullptr;
+  std::vector<SlotHolders> ranges = ReadClusterSlots(value);
+  Maps& maps = ranges.empty() ? of_members_ : for_clients_;
+  if (ranges.empty()) ranges = ReadMembers(value);
   Map map;
-  for (const auto& [slots, nodes] : ReadClusterSlots(ranges)) {
+  for (const auto& [slots, nodes] : ranges) {
     for (const auto& [host, port] : nodes) {
       const Endpoint endpoint{std::string(host), port};
       if (seen_.insert(endpoint).second) known_.push_back(endpoint);
       map[slots.last].push_back(endpoint);
     }
   }
-  if (map.empty()) return false;
-  current_ = std::move(map);
-  current_reply_ = reply;
-  return true;
+  if (map.empty()) return nullptr;
+  maps.current = std::move(map);
+  maps.current_reply = reply;
+  return &maps;
 }
 
 // Answers that arrive meanwhile are timed as that much later, so this must take far less than the
 // time between two maps, among a thousand servers too.
 void Routes::Learn(std::string_view reply, Instant now) {
-  const bool unchanged = HasMap() && reply == current_reply_;
-  if (!unchanged && !Adopt(reply)) return;
-  moved_.clear();
-  if (!old_.empty() && now - kept_at_ < kKeepMapEvery) return;
-  kept_at_ = now;
-  old_.push_back(current_);
-  if (old_.size() > kOldMapsMax) old_.pop_front();
+  Maps* maps = Adopt(reply);
+  if (maps == nullptr) return;
+  if (maps == &for_clients_) moved_.clear();
+  if (!maps->old.empty() && now - maps->kept_at < kKeepMapEvery) return;
+  maps->kept_at = now;
+  maps->old.push_back(maps->current);
+  if (maps->old.size() > kOldMapsMax) maps->old.pop_front();
 }
 
 void Routes::LearnMoved(Slot slot, std::string_view reply) {
@@ -62,7 +82,9 @@ void Routes::LearnMoved(Slot slot, std::string_view reply) {
 
 const Endpoint& Routes::Choose(Slot slot, bool any_member, bool stale) {
   if (const auto moved = moved_.find(slot); !stale && moved != moved_.end()) return moved->second;
-  const Map& map = stale ? old_[random_() % old_.size()] : current_;
+  const bool asks_a_member = any_member && !of_members_.current.empty() && random_() % 4 != 0;
+  const Maps& maps = asks_a_member ? of_members_ : for_clients_;
+  const Map& map = stale ? maps.old[random_() % maps.old.size()] : maps.current;
   const auto range = map.lower_bound(slot);
   if (range == map.end()) return Anyone();
   return range->second[any_member ? random_() % range->second.size() : 0];

@@ -38,7 +38,8 @@ Outcome InterpretValue(const RespValue& reply, Operation& op) {
 }
 
 Outcome InterpretGroup(const RespValue& reply, Operation& op) {
-  if (reply.type != Type::kArray || reply.elements.size() != kParts.size()) {
+  const size_t parts = IsLarge(op.form) ? kLargeElements : kParts.size();
+  if (reply.type != Type::kArray || reply.elements.size() != parts) {
     return Outcome::kMalformed;
   }
   if (!std::ranges::all_of(reply.elements, [](auto& e) { return DecodeValue(e).has_value(); })) {
@@ -48,6 +49,25 @@ Outcome InterpretGroup(const RespValue& reply, Operation& op) {
   const bool whole =
       std::ranges::all_of(reply.elements, [&](auto& e) { return DecodeValue(e) == op.value; });
   return whole ? Outcome::kOk : Outcome::kTorn;
+}
+
+Outcome InterpretSortedSet(const RespValue& reply, Operation& op) {
+  if (reply.type != Type::kArray) return Outcome::kMalformed;
+  if (reply.elements.empty()) return Outcome::kOk;
+  if (reply.elements.size() != 2 * kLargeElements) return Outcome::kTorn;
+  const auto score_at = [&](size_t rank) {
+    const std::string_view text = reply.elements[2 * rank + 1].text;
+    int64_t score = 0;
+    return absl::SimpleAtoi({text.data(), text.size()}, &score) ? score : 0;
+  };
+  op.value = ValueOfScores(score_at(0), score_at(kLargeElements - 1));
+  for (size_t rank = 0; rank < kLargeElements; ++rank) {
+    if (reply.elements[2 * rank].text != NameOfMember(op.value, rank) ||
+        score_at(rank) != ScoreOfMember(op.value, rank)) {
+      return Outcome::kTorn;
+    }
+  }
+  return Outcome::kOk;
 }
 
 Outcome InterpretResult(const RespValue& reply, Operation& op) {
@@ -63,7 +83,8 @@ Outcome InterpretResult(const RespValue& reply, Operation& op) {
       }
       return InterpretValue(reply.elements[0], op);
     case Verb::kMGet:
-      return InterpretGroup(reply, op);
+      return op.form == Form::kSortedSet ? InterpretSortedSet(reply, op)
+                                         : InterpretGroup(reply, op);
     case Verb::kSet:
     case Verb::kMSet:
       if (reply.type == Type::kNil && op.condition != Condition::kNone) return Outcome::kNoEffect;
@@ -129,9 +150,10 @@ Outcome InterpretCount(const RespValue& reply, int64_t all, Operation& op) {
   return Outcome::kOk;
 }
 
-Outcome InterpretHash(const RespValue& reply, bool plain, Operation& op) {
+Outcome InterpretCollection(const RespValue& reply, bool plain, Operation& op) {
   const bool counts = !IsError(reply) && (op.IsPut() || op.IsDelete());
-  return counts ? InterpretCount(reply, kParts.size(), op) : InterpretReply(reply, plain, op);
+  const int64_t all = IsLarge(op.form) ? kLargeElements : kParts.size();
+  return counts ? InterpretCount(reply, all, op) : InterpretReply(reply, plain, op);
 }
 
 // Of MULTI and the commands that it queues.
@@ -181,7 +203,8 @@ Outcome InterpretAll(std::string_view bytes, bool plain, Operation& op) {
   if (!bytes.empty()) return Outcome::kMalformed;
   if (op.form == Form::kTransaction) return InterpretTransaction(replies, plain, op);
   if (op.form == Form::kWatched) return InterpretWatched(replies, plain, op);
-  if (op.form == Form::kHash) return InterpretHash(replies.front(), plain, op);
+  if (op.form == Form::kHash || IsLarge(op.form))
+    return InterpretCollection(replies.front(), plain, op);
   return InterpretReply(replies.front(), plain, op);
 }
 

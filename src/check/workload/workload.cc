@@ -34,6 +34,20 @@ constexpr HotSorts kCompounds = {{{Kind::kRegister, Form::kWatched},
                                   {Kind::kCounter, Form::kWatched},
                                   {Kind::kCounter, Form::kHash},
                                   {Kind::kRegister, Form::kWatched}}};
+constexpr HotSorts kCollections = {{{Kind::kGroup, Form::kSortedSet},
+                                    {Kind::kGroup, Form::kLargeHash},
+                                    {Kind::kGroup, Form::kSortedSet},
+                                    {Kind::kCounter, Form::kHash},
+                                    {Kind::kGroup, Form::kSortedSet},
+                                    {Kind::kGroup, Form::kLargeHash}}};
+constexpr std::array kColdCollections = {Form::kSortedSet, Form::kLargeHash, Form::kSortedSet};
+constexpr HotSorts kListsAndSets = {{{Kind::kGroup, Form::kList},
+                                     {Kind::kGroup, Form::kSet},
+                                     {Kind::kGroup, Form::kList},
+                                     {Kind::kCounter},
+                                     {Kind::kGroup, Form::kSet},
+                                     {Kind::kGroup, Form::kList}}};
+constexpr std::array kColdListsAndSets = {Form::kList, Form::kSet, Form::kList};
 constexpr std::array kColdCompounds = {Form::kHash, Form::kTransaction, Form::kWatched};
 
 // Well inside the 60 s for which a ONCE outcome is kept.
@@ -50,7 +64,7 @@ Kind KindOf(KeyId key) { return static_cast<Kind>(key >> kKindShift & 0xF); }
 Form FormOf(KeyId key) { return static_cast<Form>(key >> kFormShift); }
 
 bool IsGroup(KeyId key) {
-  return KindOf(key) == Kind::kGroup || FormOf(key) == Form::kTransaction ||
+  return KindOf(key) == Kind::kGroup || FormOf(key) == Form::kTransaction || IsLarge(FormOf(key)) ||
          (FormOf(key) == Form::kHash && KindOf(key) != Kind::kCounter);
 }
 
@@ -115,7 +129,10 @@ bool Workload::Busy(KeyId key, Instant now) {
 Operation Workload::Draw(Instant now) {
   const uint64_t generation = now.time_since_epoch() / options_.hot_period;
   const uint64_t index = Below(options_.hot_keys);
-  Sort sort = (options_.compound ? kCompounds : kStrings)[index % kStrings.size()];
+  const HotSorts& sorts = options_.collections ? (options_.scripts ? kListsAndSets : kCollections)
+                          : options_.compound  ? kCompounds
+                                               : kStrings;
+  Sort sort = sorts[index % sorts.size()];
   if (sort.kind == Kind::kExpiring && !options_.expiry) sort.kind = Kind::kRegister;
   const KeyId hot = KeyOf(sort, generation * options_.hot_keys + index);
   if (!Chance(70) || Busy(hot, now)) return DrawCold(now);
@@ -126,8 +143,11 @@ Operation Workload::Draw(Instant now) {
 // later write hides.
 Operation Workload::DrawCold(Instant now) {
   if (written_.empty() || (cold_keys_ < options_.cold_keys_max && Chance(30))) {
-    const Form form =
-        options_.compound ? kColdCompounds[cold_keys_ % kColdCompounds.size()] : Form::kString;
+    const auto& forms = !options_.collections ? kColdCompounds
+                        : options_.scripts    ? kColdListsAndSets
+                                              : kColdCollections;
+    const Form form = options_.collections || options_.compound ? forms[cold_keys_ % forms.size()]
+                                                                : Form::kString;
     const KeyId key =
         KeyOf({Kind::kCold, form}, uint64_t{options_.recorder} << kRecorderShift | cold_keys_++);
     if (Chance(5)) return DrawRead(key);
@@ -149,7 +169,7 @@ Operation Workload::DrawRead(KeyId key) {
 
 Operation Workload::DrawWrite(KeyId key) {
   Operation op{.key = key, .verb = Verb::kIncr};
-  if (IsGroup(key) && options_.compound && Chance(20)) {
+  if (IsGroup(key) && (options_.compound || options_.collections) && Chance(20)) {
     op.verb = Verb::kDel;
   } else if (IsGroup(key)) {
     op.verb = Verb::kMSet;
@@ -188,6 +208,8 @@ void Workload::DrawVersioned(Operation& op) {
 }
 
 Request Workload::Issue(Operation op, Instant now) {
+  if (options_.scripts && !IsLarge(op.form) && HasAScript(op.verb) && Chance(80))
+    op.form = Form::kScript;
   KeyUse& use = Use(op.key);
   if (use.in_flight == 0) use.counted_from = now;
   ++use.in_flight;

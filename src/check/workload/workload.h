@@ -29,15 +29,20 @@ struct WorkloadOptions {
   bool plain = false;
   // Hashes, MULTI and WATCH, instead of single commands on strings.
   bool compound = false;
+  // Most commands on strings are sent as scripts.
+  bool scripts = false;
+  // Sorted sets and hashes that are large enough to have pages, instead of strings. With
+  // `scripts`, lists and sets.
+  bool collections = false;
   // Every key hashes into this range.
   SlotRange slots = kAllSlots;
   uint32_t hot_keys = 16;
-  // Hot keys then go cold and new ones take over, which bounds each key's history.
+  // After this time the hot keys go cold and new ones take over, which bounds each key's history.
   Duration hot_period = 10s;
   // Bounds the workload's memory and the time that the read-back takes.
   uint32_t cold_keys_max = 50'000;
   uint32_t value_bytes_max = 200;
-  // Bounds the judge's search, which can be exponential in it.
+  // Bounds the judge's search, whose time can be exponential in this number.
   uint8_t in_flight_per_key_max = 4;
   bool expiry = true;
 };

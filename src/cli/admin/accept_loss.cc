@@ -1,191 +1,166 @@
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
-#include <functional>
-#include <map>
-#include <random>
-#include <tuple>
+#include <filesystem>
+#include <string>
+#include <vector>
 
+#include "base/slot_set.h"
 #include "cli/admin/admin_command.h"
+#include "cli/admin/recovery_report.h"
 #include "cli/display.h"
 #include "cli/subcommand.h"
+#include "io/system_clock.h"
+#include "transfer/salvage.h"
 
-namespace gimbal {
+namespace gimbal::accept_loss_command {
 namespace {
+
+constexpr const char* kPath = "/v1/accept-loss";
+// The writes above a gap change only if a server fails or returns meanwhile.
+constexpr int kSalvagesMax = 3;
+// The coordinator may wait 5 s before it gives servers up, and as long for their leases to end.
+constexpr Duration kOrderTimeout = kAdminPatience + 15s;
 
 struct Flags : AdminFlags {
   SlotRange slots;
+  bool dry_run = false;
+  std::string salvage;
   client::Login server_login;
 };
 
-enum class Fate : uint8_t { kUnknown, kSound, kOnDisks, kLost };
-// By slot.
-using Fates = std::vector<Fate>;
-
-// Longer than a server holds a request.
-constexpr Duration kProbeTimeout = 3s;
-
-bool HasALiveMember(const Json& status, const Json& tablet) {
-  return std::ranges::any_of(status["servers"], [&](const Json& server) {
-    const Json& backups = tablet["backups"];
-    return server["state"] != "down" &&
-           (server["name"] == tablet["owner"] ||
-            std::find(backups.begin(), backups.end(), server["name"]) != backups.end());
-  });
+std::vector<Endpoint> EndpointsIn(const Json& addresses) {
+  std::vector<Endpoint> endpoints;
+  for (const Json& address : addresses) {
+    endpoints.push_back(Endpoint::Parse(address.get<std::string>()).value_or(Endpoint{}));
+  }
+  return endpoints;
 }
 
-// A coordinator knows only how many slots of a tablet are lost, and those that a move had finished
-// are not. So this asks each for a key that nobody has, which only a sound slot can call absent.
-Fates Probe(const Json& status, const Flags& flags) {
-  Fates fates(kSlotCount);
-  client::Options options{.login = flags.server_login, .timeout = kProbeTimeout};
-  if (options.login.tls_ca_file.empty()) options.login.tls_ca_file = flags.login.tls_ca_file;
-  for (const Json& server : status["servers"]) {
-    if (server["state"] != "down") options.seeds.push_back(server["address"]);
+std::vector<transfer::Fragments> FragmentsIn(const Json& plan) {
+  std::vector<transfer::Fragments> all;
+  for (const Json& cut : plan["cuts"]) {
+    if (!cut.contains("salvage")) continue;
+    const Json& salvage = cut["salvage"];
+    all.push_back({cut["slots"], salvage["after"], EndpointsIn(salvage["holders"]),
+                   EndpointsIn(salvage["sources"])});
   }
-  if (options.seeds.empty()) return fates;
-  client::Client client(options);
-  const std::string salt = std::to_string(std::random_device()());
-  for (const Json& tablet : status["tablets"]) {
-    const SlotRange slots = tablet["slots"];
-    if (tablet["state"] != "unavailable" || !slots.Overlaps(flags.slots) ||
-        !HasALiveMember(status, tablet)) {
-      continue;
-    }
-    for (const Slot slot : slots.Each()) {
-      const auto note = [&fate = fates[slot]](const client::Result& result) {
-        if (result.outcome == client::Outcome::kNotFound) fate = Fate::kSound;
-        if (result.error.starts_with("CLUSTERDOWN")) fate = Fate::kLost;
-      };
-      std::ignore = client.Get(fmt::format("{{{}}}accept-loss:{}", ShortKeyOf(slot), salt), note);
-    }
-  }
-  while (client.unfinished() > 0) client.Poll(100ms);
-  return fates;
+  return all;
 }
 
-struct Findings {
-  Fates fates;
-  // kLost for the slots that may be lost, and of which some server may have only a part.
-  Fates parts = Fates(kSlotCount);
-  // The tablets that the order is about.
-  std::vector<SlotRange> unavailable;
-  // Of the slots that are on disks, when the one that is furthest behind was last written.
-  std::optional<WallMs> saved_at;
-};
-
-// After a power cut every slot is unavailable, but a backup would only harm those that are saved.
-void NoteWhatIsOnDisks(const Json& tablet, Findings& found) {
-  // A partial copy has only the later writes. So a slot is made of a part from each epoch, back to
-  // its newest complete copy, and is saved only as far as the best disk of every one of them.
-  struct Part {
-    WallMs saved_at = 0;
-    std::optional<WallMs> complete_at;
-  };
-  std::map<Slot, std::map<uint32_t, Part, std::greater<>>> parts;
-  for (const Json& copy : tablet["disks"]) {
-    const WallMs at = copy["saved_at_ms"].get<WallMs>();
-    for (const Slot slot : copy["slots"].get<SlotRange>().Each()) {
-      Part& part = parts[slot][copy["epoch"].get<uint32_t>()];
-      part.saved_at = std::max(part.saved_at, at);
-      if (copy["complete"]) part.complete_at = std::max(part.complete_at.value_or(at), at);
-    }
+std::string DescribeSalvage(const Json& result) {
+  if (result.contains("fragments") && result["salvaged"].empty()) {
+    return "\nSome writes came after ones that are lost. They would be saved to a file, and not "
+           "served.";
   }
-  for (const auto& [slot, newest_first] : parts) {
-    if (found.fates[slot] == Fate::kSound) continue;
-    found.fates[slot] = Fate::kOnDisks;
-    for (const auto& [epoch, part] : newest_first) {
-      const WallMs at = part.complete_at.value_or(part.saved_at);
-      found.saved_at = std::min(found.saved_at.value_or(at), at);
-      if (part.complete_at) break;
-    }
+  std::string text;
+  for (const Json& saved : result["salvaged"]) {
+    text += fmt::format(
+        "\n{} keys were written after writes that are lost, so they are saved and not served. They "
+        "may be halves of transactions.",
+        ShowCount(saved["keys"]));
   }
+  return text;
 }
 
-// It can be learnt only before the loss is accepted.
-absl::StatusOr<Findings> FindFates(AdminClient& admin, const Flags& flags) {
-  const absl::StatusOr<Json> before = admin.Get("/v1/status");
-  if (!before.ok()) return before.status();
-  Findings found{Probe(*before, flags)};
-  const absl::StatusOr<Json> after = admin.Get("/v1/status");
-  if (!after.ok()) return after.status();
-  for (const Json& tablet : (*after)["tablets"]) {
-    const bool has_a_member = HasALiveMember(*after, tablet);
-    const bool was_filling = !tablet["filling"].empty() || !tablet["donors"].empty();
-    for (const Slot slot : tablet["slots"].get<SlotRange>().Each()) {
-      if (!has_a_member) found.fates[slot] = Fate::kLost;
-      if (was_filling && found.fates[slot] != Fate::kSound) found.parts[slot] = Fate::kLost;
-    }
-    const SlotRange slots = tablet["slots"];
-    if (tablet["state"] != "unavailable" || !slots.Overlaps(flags.slots)) continue;
-    found.unavailable.push_back(slots);
-    if (tablet.value("all_on_disks", false)) NoteWhatIsOnDisks(tablet, found);
+// One command, since only that can tell which file has a key's newest value.
+std::string DescribeRestore(const Json& result) {
+  const Json& salvaged = result["salvaged"];
+  if (salvaged.empty()) {
+    if (result["lost"].empty()) return "";
+    return "\nTo fill the lost ones from a backup: gimbal restore FILE --keep-newer --slots " +
+           ShowRanges(result["lost"], ",");
   }
-  return found;
+  std::string files;
+  SlotSet slots;
+  for (const Json& lost : result["lost"]) slots.Add(lost);
+  for (const Json& saved : salvaged) files += saved["file"].get<std::string>() + " ";
+  for (const Json& cut : result["cuts"]) {
+    if (cut.contains("salvage")) slots.Add(cut["slots"]);
+  }
+  return fmt::format(
+      "\nTo serve them, with the latest backup or else --no-backup: gimbal restore {}BACKUP "
+      "--keep-newer --slots {}",
+      files, ShowRanges(slots.ranges, ","));
 }
 
-std::vector<SlotRange> Select(const std::vector<SlotRange>& ranges, const Fates& fates, Fate fate) {
-  std::vector<SlotRange> chosen;
-  for (const SlotRange range : ranges) {
-    for (const Slot slot : range.Each()) {
-      if (fates[slot] != fate) continue;
-      if (chosen.empty() || chosen.back().last + 1 != slot) chosen.push_back({slot, slot});
-      chosen.back().last = slot;
-    }
+std::string DescribeLoss(const Json& result) {
+  std::string text = DescribeCuts(result) + DescribeSalvage(result);
+  if (!result["on_disks"].empty()) {
+    text +=
+        "\nRestore a slot that is whole only from a backup that is newer, since a backup brings "
+        "back deleted keys.";
   }
-  return chosen;
+  return text + DescribeRestore(result);
 }
 
 std::string Describe(const Json& result) {
-  if (result["slots"].empty()) return "None of those slots is unavailable: nothing has changed.";
-  std::string text =
-      "These slots go on with what has survived: " + ShowRanges(result["slots"], " ");
-  if (!result["unknown"].empty()) {
-    text += "\nNo server said whether these were lost: " + ShowRanges(result["unknown"], ",") +
-            "\nRestore them too if they lack keys; that brings back their deleted keys as well.";
-  }
-  if (!result["on_disks"].empty()) {
-    text += fmt::format(
-        "\nThese are taken from disks that were last written at {} or later: {}\nRestore them "
-        "only from a backup that is newer than that, since it brings back deleted keys.",
-        ShowTime(result["saved_at_ms"]), ShowRanges(result["on_disks"], ","));
-  }
-  if (!result["maybe_torn"].empty()) {
-    text += "\nThese were being copied, so each may be left with half of a transaction: " +
-            ShowRanges(result["maybe_torn"], ",");
-  }
-  if (result["lost"].empty()) return text;
-  return text + "\nTo fill the lost ones from a backup: gimbal restore FILE --keep-newer --slots " +
-         ShowRanges(result["lost"], ",");
+  return fmt::format("{} go on with what has survived: {}{}",
+                     result["dry_run"] ? "Nothing has changed. These slots would" : "These slots",
+                     ShowRanges(result["slots"], " "), DescribeLoss(result));
 }
 
-Json Sort(const std::vector<SlotRange>& accepted, const Findings& found) {
-  Json result = Json::object({{"slots", accepted},
-                              {"lost", Select(accepted, found.fates, Fate::kLost)},
-                              {"on_disks", Select(accepted, found.fates, Fate::kOnDisks)},
-                              {"unknown", Select(accepted, found.fates, Fate::kUnknown)},
-                              {"maybe_torn", Select(accepted, found.parts, Fate::kLost)}});
-  if (found.saved_at) result["saved_at_ms"] = *found.saved_at;
-  return result;
+// Each salvage has a file of its own, since a later one may lack what a failed server had.
+std::filesystem::path NameOfSalvage(const Flags& flags, size_t earlier) {
+  const std::time_t now = SystemClock().WallNow() / 1000;
+  const std::string name = flags.salvage.empty()
+                               ? fmt::format("salvage-{:%Y%m%d-%H%M%S}.gimbal", fmt::gmtime(now))
+                               : flags.salvage;
+  return earlier == 0 ? name : fmt::format("{}.{}", name, earlier + 1);
+}
+
+// Adds the file to `salvaged`.
+absl::Status SaveFragments(const Flags& flags, const Json& plan, Json& salvaged) {
+  client::Login login = flags.server_login;
+  if (login.tls_ca_file.empty()) login.tls_ca_file = flags.login.tls_ca_file;
+  const std::filesystem::path file = NameOfSalvage(flags, salvaged.size());
+  const std::vector<transfer::Fragments> fragments = FragmentsIn(plan);
+  const absl::StatusOr<uint64_t> keys = transfer::Salvage(fragments, login, file);
+  if (!keys.ok()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the loss is not accepted, since the writes that it would drop could not be saved: {}",
+        std::string(keys.status().message())));
+  }
+  const SlotRange slots{fragments.front().slots.first, fragments.back().slots.last};
+  salvaged.push_back({{"file", file.string()}, {"keys", *keys}, {"slots", slots}});
+  return absl::OkStatus();
 }
 
 absl::Status Run(const Flags& flags) {
   AdminClient admin = flags.Client();
-  const absl::StatusOr<Findings> found = FindFates(admin, flags);
-  if (!found.ok()) return found.status();
-  const absl::StatusOr<Json> result =
-      admin.Post("/v1/accept-loss", Json::object({{"slots", flags.slots}}));
-  std::vector<SlotRange> accepted;
-  if (result.ok()) accepted = (*result)["slots"].get<std::vector<SlotRange>>();
-  const auto is_accepted = [&](SlotRange slots) { return std::ranges::count(accepted, slots) > 0; };
-  if (!admin.has_an_unanswered_change() || std::ranges::all_of(found->unavailable, is_accepted)) {
-    return result.ok() ? flags.Print(Sort(accepted, *found), Describe) : result.status();
+  // A client of its own, since a try of this that gets no answer has changed nothing.
+  AdminClient surveyor = flags.Client();
+  const auto next_plan = [&] {
+    return surveyor.Post(kPath, {{"slots", flags.slots}, {"dry_run", true}});
+  };
+  absl::StatusOr<Json> plan = next_plan();
+  // etcd has no map. The order makes one, and is refused if it then finds something to salvage.
+  if (absl::IsNotFound(plan.status()) && !flags.dry_run) plan = Json::object();
+  if (!plan.ok()) return plan.status();
+  Json salvaged = Json::array();
+  absl::StatusOr<Json> result = plan;
+  for (int salvages = 1; !flags.dry_run; ++salvages) {
+    const std::string fragments = plan->value("fragments", "0");
+    if (fragments != "0") {
+      if (absl::Status saved = SaveFragments(flags, *plan, salvaged); !saved.ok()) return saved;
+    }
+    result = admin.Post(kPath, {{"slots", flags.slots}, {"salvaged", fragments}}, kOrderTimeout);
+    if (result.ok() || salvages == kSalvagesMax) break;
+    absl::StatusOr<Json> again = next_plan();
+    if (!again.ok() || again->value("fragments", fragments) == fragments) break;
+    plan = std::move(again);
   }
+
+  if (!result.ok() && plan->empty()) return result.status();
+  Json& shown = result.ok() ? *result : *plan;
+  shown["salvaged"] = salvaged;
+  if (result.ok()) return flags.Print(shown, Describe);
+  if (!admin.has_an_unanswered_change()) return result.status();
   // What was found cannot be found again, so it must not be dropped.
-  std::ranges::copy_if(found->unavailable, std::back_inserter(accepted), std::not_fn(is_accepted));
   return absl::AbortedError(
       "a try got no answer, so the loss may have been accepted. If `gimbal status` shows so, keep "
-      "what follows; if not, run this again.\n" +
-      Describe(Sort(accepted, *found)));
+      "what follows; if not, run this again." +
+      DescribeLoss(shown));
 }
 
 Action Define(CLI::App& app) {
@@ -193,16 +168,21 @@ Action Define(CLI::App& app) {
   AddSlotsArgument(app, flags->slots, "Only unavailable tablets among them are touched")
       ->required();
   flags->AddTo(app);
+  app.add_flag("--dry-run", flags->dry_run, "Say what would be lost, and change nothing");
+  app.add_option("--salvage", flags->salvage,
+                 "A new file for the writes that came after lost ones [salvage-TIME.gimbal]")
+      ->check(CLI::NonexistentPath);
   AddLoginFlags(app, flags->server_login, "server");
   app.footer(
       "Slots that have lost all three copies answer CLUSTERDOWN, and wait for one to return.\n"
-      "This gives up on those copies for good: keys may vanish, or go back to older values.\n"
-      "It first asks the servers which slots those are: give it their password, if they have one.\n"
-      "\nExample:\n  gimbal accept-loss 0-16383");
+      "This gives up on those copies for good: each slot goes back to the last state of which a\n"
+      "whole copy is left. Later writes that have survived are first saved from the servers to a\n"
+      "file, so give it their password, if they have one.\n"
+      "\nExample:\n  gimbal accept-loss 0-16383 --dry-run");
   return [flags] { return Run(*flags); };
 }
 
 const Subcommand kAcceptLoss("accept-loss", "Let slots that lost every copy serve again", Define);
 
 }  // namespace
-}  // namespace gimbal
+}  // namespace gimbal::accept_loss_command

@@ -5,7 +5,6 @@
 
 #include <thread>
 
-#include "io/net/http_client.h"
 #include "io/system_clock.h"
 #include "node/http/http_status.h"
 
@@ -63,30 +62,28 @@ absl::StatusOr<Json> AdminClient::Call(const std::string& path, const Json* body
 absl::StatusOr<Json> AdminClient::Attempt(const std::string& path, const Json* body,
                                           Duration timeout) {
   const Endpoint at = known_[current_];
-  const std::string& ca = login_.tls_ca_file;
-  const auto client = MakeHttpClient(at, ca.empty() ? std::nullopt : std::optional(TlsFiles{ca}));
-  httplib::ClientImpl& http = *client;
-  http.set_default_headers({{kNotABrowserHeader, "1"}});
-  if (!login_.token.empty()) http.set_bearer_token_auth(login_.token);
-  http.set_write_timeout(timeout);
-  http.set_connection_timeout(std::min(timeout, kQueryTimeout));
-  http.set_read_timeout(timeout);
-  HostAddresses& addresses = addresses_.try_emplace(at, at.host).first->second;
-  httplib::Result result(nullptr, httplib::Error::Connection);
-  if (addresses.Direct(http, std::min(timeout, kQueryTimeout))) {
-    result = body != nullptr ? http.Post(path, TextOf(*body), "application/json") : http.Get(path);
+  if (!clients_.contains(at)) clients_.try_emplace(at, at, TlsContext({login_.tls_ca_file}));
+  HttpClient& client = clients_.at(at);
+  HttpMessage request{.method = "GET", .path = path, .headers = {{kNotABrowserHeader, "1"}}};
+  if (!login_.token.empty()) request.headers["Authorization"] = "Bearer " + login_.token;
+  if (body != nullptr) {
+    request.method = "POST";
+    request.headers["Content-Type"] = "application/json";
+    request.body = TextOf(*body);
   }
-  if (WasCertificateRefused(result.error())) {
-    last_refusal_ = fmt::format("{}: {}", at.ToString(), kCertificateRefused);
+  const auto result = client.Send(std::move(request), std::min(timeout, kQueryTimeout), timeout);
+  if (absl::IsUnauthenticated(result.status())) {
+    last_refusal_ = fmt::format("{}: {}", at.ToString(), std::string(result.status().message()));
   }
-  Json reply = Json::parse(result ? result->body : "", nullptr, /*allow_exceptions=*/false);
+  Json reply = Json::parse(result.ok() ? result->body : "", nullptr, /*allow_exceptions=*/false);
 
   const int status = reply.is_object() ? result->status : kHttpUnavailable;
   found_active_ = status != kHttpUnavailable && status != kHttpRedirect;
   if (status == kHttpOk) return reply;
+  if (status == kHttpNotFound) return absl::NotFoundError(reply.value("error", "refused"));
   if (found_active_) return absl::FailedPreconditionError(reply.value("error", "refused"));
 
-  addresses.NoteFailure();
+  client.TryNextAddress();
   current_ = (current_ + 1) % known_.size();
   if (reply.is_object()) {
     last_refusal_ = reply.value("error", "");

@@ -10,7 +10,7 @@
 #include "base/time.h"
 #include "cli/credential_flags.h"
 #include "io/net/address.h"
-#include "io/net/host_addresses.h"
+#include "io/net/http_client.h"
 #include "node/coordinator/admin_json.h"
 
 namespace gimbal {
@@ -38,7 +38,7 @@ class AdminClient {
   void TurnTo(const std::string& address);
 
   std::vector<Endpoint> known_;
-  std::map<Endpoint, HostAddresses> addresses_;
+  std::map<Endpoint, HttpClient> clients_;
   AdminLogin login_;
   size_t current_ = 0;
   // The current one answered the last call as the active coordinator.

@@ -1,7 +1,7 @@
 #include "cli/admin/admin_command.h"
 #include "cli/subcommand.h"
 
-namespace gimbal {
+namespace gimbal::balancer_command {
 namespace {
 
 struct Flags : AdminFlags {
@@ -27,4 +27,4 @@ Action Define(CLI::App& app) {
 const Subcommand kBalancer("balancer", "Turn automatic balancing on or off", Define);
 
 }  // namespace
-}  // namespace gimbal
+}  // namespace gimbal::balancer_command

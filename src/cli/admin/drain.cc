@@ -4,7 +4,7 @@
 #include "cli/display.h"
 #include "cli/subcommand.h"
 
-namespace gimbal {
+namespace gimbal::drain_command {
 namespace {
 
 struct Flags : AdminFlags {
@@ -60,7 +60,7 @@ Action Define(CLI::App& app) {
   app.add_flag("--cancel", flags->cancel, "Stop draining, and let it take data again");
   // It lets a machine go though fewer than three remain. It is off because two machines' crashes
   // can then lose data; turn it on when a machine is gone for good or must go. No gain was
-  // measured. See journal/bug-copies-shared-a-machine-in-a-healthy-cluster.md.
+  // measured. See journal/bugs/bug-copies-shared-a-machine-in-a-healthy-cluster.md.
   app.add_flag("--force", flags->force,
                "Even if copies then share a machine, or the server is down for good");
   // It frees the caller at once. It is off because exit 0 then does not say that the work is done;
@@ -75,4 +75,4 @@ Action Define(CLI::App& app) {
 const Subcommand kDrain("drain", "Move everything off a server, so that it can be stopped", Define);
 
 }  // namespace
-}  // namespace gimbal
+}  // namespace gimbal::drain_command

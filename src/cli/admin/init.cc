@@ -9,18 +9,18 @@
 namespace gimbal {
 namespace {
 
-struct Flags : AdminFlags {
+struct InitFlags : AdminFlags {
   size_t servers = 0;
   int timeout_seconds = 120;
 };
 
-std::string Describe(const Json& status) {
+std::string DescribeInit(const Json& status) {
   return fmt::format("Serving: {} tablets on {} servers.", status["tablets"].size(),
                      status["servers"].size());
 }
 
-Action Define(CLI::App& app) {
-  auto flags = std::make_shared<Flags>();
+Action DefineInit(CLI::App& app) {
+  auto flags = std::make_shared<InitFlags>();
   app.add_option("--servers", flags->servers, "How many servers to wait for")
       ->required()
       ->check(CLI::Range(kCopies, kSlotCount));
@@ -33,11 +33,12 @@ Action Define(CLI::App& app) {
       "Example:\n  gimbal init --servers 5");
   return [flags] {
     AdminClient client = flags->Client();
-    return flags->Print(InitCluster(client, flags->servers, flags->timeout_seconds * 1s), Describe);
+    return flags->Print(InitCluster(client, flags->servers, flags->timeout_seconds * 1s),
+                        DescribeInit);
   };
 }
 
-const Subcommand kInit("init", "Lay the tablets out over a new cluster's servers", Define);
+const Subcommand kInit("init", "Lay the tablets out over a new cluster's servers", DefineInit);
 
 }  // namespace
 

@@ -5,7 +5,7 @@
 #include "cli/flags.h"
 #include "cli/subcommand.h"
 
-namespace gimbal {
+namespace gimbal::move_command {
 namespace {
 
 // Leaves --no-wait the time to return within a second.
@@ -15,10 +15,11 @@ struct Flags : AdminFlags {
   MoveRequest request;
   // Of a move that is running.
   uint64_t id = 0;
+  std::optional<uint32_t> waves;
   bool no_wait = false;
 };
 
-bool IsIn(const Json& move, MoveState state) { return move["state"] == NameOf(state); }
+bool IsIn(const Json& move, OperationState state) { return move["state"] == NameOf(state); }
 
 void ShowProgress(ProgressLine& line, const Json& move) {
   const double bytes = move["bytes"];
@@ -26,13 +27,17 @@ void ShowProgress(ProgressLine& line, const Json& move) {
   const double rate = bytes / std::max(move["seconds"].get<double>(), 1e-3);
   std::string left = "starting";
   if (bytes > 0) left = bytes < total ? ShowSeconds((total - bytes) / rate) + " left" : "finishing";
+  if (move["phase"] == NameOf(Phase::kPaused)) left = "paused";
   line.Show(bytes / std::max(total, 1.0), fmt::format("{} of {}  {}/s  {}", ShowBytes(bytes),
                                                       ShowBytes(total), ShowBytes(rate), left));
 }
 
 std::string DescribeWay(const Json& move) {
   const std::string why = move["why"];
-  return fmt::format("Way: {}{}{}.", move.value("way", "unknown"), why.empty() ? "" : "; ", why);
+  const int waves = move.value("waves", 1);
+  return fmt::format("Way: {}{}{}{}.", move.value("way", "unknown"),
+                     waves > 1 ? fmt::format(", in {} waves", waves) : "", why.empty() ? "" : "; ",
+                     why);
 }
 
 std::string DescribeLatency(const Json& move) {
@@ -46,12 +51,13 @@ std::string DescribeLatency(const Json& move) {
 }
 
 std::string Subject(const Json& move) {
+  if (!move.contains("slots")) return fmt::format("the copies of operation {}", move["id"].dump());
   return fmt::format("slots {} to {}", ShowSlots(move["slots"]), move["to"].get<std::string>());
 }
 
 std::string Describe(const Json& move) {
   const uint64_t id = move["id"];
-  if (IsIn(move, MoveState::kRunning)) {
+  if (IsIn(move, OperationState::kRunning)) {
     return fmt::format(
         "Moving {}. Follow it with `gimbal status`, or end it with `gimbal cancel {}`.\n{}",
         Subject(move), id, DescribeWay(move));
@@ -60,7 +66,7 @@ std::string Describe(const Json& move) {
       "{} {} (move {}), copying {} records, {}, in {}.\n{}\n{}\nThe handover took {:.1f} ms; {} "
       "keys "
       "were fetched early, in {} priority pulls.",
-      IsIn(move, MoveState::kDone) ? "Moved" : "Did not finish moving", Subject(move), id,
+      IsIn(move, OperationState::kDone) ? "Moved" : "Did not finish moving", Subject(move), id,
       ShowCount(move["records"]), ShowBytes(move["bytes"]), ShowSeconds(move["seconds"]),
       DescribeWay(move), DescribeLatency(move), move["handover_ms"].get<double>(),
       ShowCount(move["priority_keys"]), ShowCount(move["priority_pulls"]));
@@ -70,13 +76,13 @@ std::string Describe(const Json& move) {
 // owner.
 bool IsUnderWay(const Json& move) {
   return move["handed_over"] || move.value("way", "") != NameOf(Way::kOwnershipFirst) ||
-         move["seconds"] > Seconds(kHandoverWaitMax);
+         move.value("waves", 1) > 1 || move["seconds"] > Seconds(kHandoverWaitMax);
 }
 
 absl::StatusOr<Json> Await(AdminClient& client, uint64_t id, const Flags& flags) {
   ProgressLine line;
   return Follow(client, fmt::format("/v1/moves/{}", id), [&](const Json& move) {
-    if (!IsIn(move, MoveState::kRunning)) return true;
+    if (!IsIn(move, OperationState::kRunning)) return true;
     if (flags.no_wait) return IsUnderWay(move);
     ShowProgress(line, move);
     return false;
@@ -97,21 +103,19 @@ absl::Status Run(const Flags& flags) {
                                               std::string(move.status().message())));
   }
   absl::Status printed = flags.Print(move, Describe);
-  if (IsIn(*move, MoveState::kCancelled)) return absl::AbortedError("the move was cancelled");
-  if (!IsIn(*move, MoveState::kOvertaken)) return printed;
+  if (IsIn(*move, OperationState::kCancelled)) return absl::AbortedError("the move was cancelled");
+  if (!IsIn(*move, OperationState::kOvertaken)) return printed;
   return absl::AbortedError(
       fmt::format("the move was overtaken: {}. Any tablets that this did not touch go on moving, "
                   "and `gimbal cancel {}` sends them back",
                   move->at("why").get<std::string>(), id));
 }
 
-// Each of these forces one way. They are off because a move chooses its way from what it measures,
-// and changes it if p99 suffers; a forced one cannot. Turn one on to compare the ways, or when you
-// know better. --through-backups relieved an overloaded source in 0.15 s, where --ownership-first
-// took 18 s (journal/choosing-a-way.md). --copy-first spares stock clients a second hop, and gave
-// 1.1 times the steady p99 instead of 1.8, but relieves the source last
-// (journal/what-scale-broke.md). --ownership-first relieves it first without loading its backups;
-// no gain over the automatic choice was measured.
+// Each of these names one way, for the whole range at once. They are off because ownership first in
+// waves relieves the source as it goes, with few misses (journal/moving-in-waves.md).
+// --through-backups relieves an overloaded source at once: in 0.15 s (journal/choosing-a-way.md).
+// --copy-first costs stock clients one MOVED and no miss, but relieves the source last.
+// --ownership-first relieves it at once without loading its backups, but every read can miss.
 void AddWayFlags(CLI::App& app, Way& way) {
   std::vector<CLI::Option*> flags;
   for (const auto& [forced, help] :
@@ -135,9 +139,11 @@ Action Define(CLI::App& app) {
   // was not measured. See journal/choosing-a-way.md.
   app.add_flag("--new-backups", request.new_backups, "Replace the backups too (needs six servers)");
   AddWayFlags(app, request.way);
+  app.add_option("--waves", request.waves, "Move it in so many parts; by default its size decides")
+      ->check(CLI::Range(1U, kWavesMax));
   // A cap leaves the network and the servers more for requests. It is off because it lengthens the
-  // move, and the flow controller sets a pace by itself; set one when a move disturbs the traffic
-  // or shares a link with others. journal/one-flow-controller.md describes it, and records no gain.
+  // move, and the shards set a pace by themselves; set one when a move disturbs the traffic
+  // or shares a link with others. journal/pace-by-spare-time.md describes that pace.
   AddSizeFlag(app, "--max-rate", request.rate_max,
               "The most to copy in a second, in all, unless a copy is lost or memory runs short");
   // It frees the caller at once. It is off because exit 0 then does not say that the work is done;
@@ -146,9 +152,10 @@ Action Define(CLI::App& app) {
   app.add_flag("--no-wait", flags->no_wait, "Return without waiting for the data");
   flags->AddTo(app);
   app.footer(
-      "Ownership passes at once and the data follows, unless that would take p99 past 1.5 times\n"
-      "its steady value. The move then takes another way, and says why. The command returns when\n"
-      "all three copies are complete. Interrupting it does not stop the move.\n\n"
+      "The range moves in up to 16 waves, each of which changes its owner just before its data\n"
+      "comes. A small range that stock clients read is copied first instead. A named way takes\n"
+      "the whole range at once. The command returns when all three copies are complete.\n"
+      "Interrupting it does not stop the move.\n\n"
       "Examples:\n"
       "  gimbal move 0-4095 --to s5\n"
       "  gimbal move 866 --to s2 --max-rate 50M --no-wait");
@@ -158,17 +165,17 @@ Action Define(CLI::App& app) {
 const Subcommand kMove("move", "Move a range of slots to another server while it serves", Define);
 
 std::string DescribeCancelled(const Json& move) {
-  if (IsIn(move, MoveState::kDone)) return "Too late: moved " + Subject(move) + " already.";
-  const char* outcome = IsIn(move, MoveState::kRunning) ? "Cancelling" : "Cancelled";
+  if (IsIn(move, OperationState::kDone)) return "Too late: moved " + Subject(move) + " already.";
+  const char* outcome = IsIn(move, OperationState::kRunning) ? "Cancelling" : "Cancelled";
   const std::string why = move["why"];
   const size_t remark = why.find("; ");
-  const bool has_remark = IsIn(move, MoveState::kCancelled) && remark != std::string::npos;
+  const bool has_remark = IsIn(move, OperationState::kCancelled) && remark != std::string::npos;
   return fmt::format("{} the move of {}{}.", outcome, Subject(move),
                      has_remark ? why.substr(remark) : "");
 }
 
 void AddIdArgument(CLI::App& app, uint64_t& id) {
-  app.add_option("id", id, "The move's id, as `gimbal move` prints it")->required();
+  app.add_option("id", id, "As `gimbal move` or `gimbal status` prints it")->required();
 }
 
 absl::Status Cancel(const Flags& flags) {
@@ -178,9 +185,9 @@ absl::Status Cancel(const Flags& flags) {
   const auto accepted = client.Post(fmt::format("/v1/moves/{}/cancel", id), Json::object());
   if (!accepted.ok()) return accepted.status();
   const auto move = Follow(client, fmt::format("/v1/moves/{}", id), [&](const Json& now) {
-    return flags.no_wait || !IsIn(now, MoveState::kRunning);
+    return flags.no_wait || !IsIn(now, OperationState::kRunning);
   });
-  if (!move.ok() || !IsIn(*move, MoveState::kOvertaken))
+  if (!move.ok() || !IsIn(*move, OperationState::kOvertaken))
     return flags.Print(move, DescribeCancelled);
   return absl::AbortedError("the move was overtaken: " + move->at("why").get<std::string>());
 }
@@ -194,8 +201,9 @@ Action DefineCancel(CLI::App& app) {
   app.add_flag("--no-wait", flags->no_wait, "Return without waiting for three complete copies");
   flags->AddTo(app);
   app.footer(
-      "The slots go back to the servers that they came from, except for tablets that have already\n"
-      "arrived. The command returns when all have three complete copies.\n\n"
+      "The slots go back to the servers that they came from. The command returns when all have "
+      "three\n"
+      "complete copies.\n\n"
       "Example:\n"
       "  gimbal cancel 7");
   return [flags] { return Cancel(*flags); };
@@ -210,7 +218,7 @@ Action DefineSteer(CLI::App& app) {
   app.add_option("way", *way, "ownership-first, through-backups or copy-first")->required();
   flags->AddTo(app);
   app.footer(
-      "The move keeps what it has copied, and no longer chooses for itself.\n\n"
+      "The move keeps what it has copied.\n\n"
       "Example:\n"
       "  gimbal steer 7 through-backups");
   return [flags, way] {
@@ -223,5 +231,56 @@ Action DefineSteer(CLI::App& app) {
 
 const Subcommand kSteer("steer", "Make a running move take another way", DefineSteer);
 
+std::string DescribePhase(const Json& move) {
+  const bool has_ended = move["phase"] == NameOf(Phase::kEnded);
+  return fmt::format("Operation {} is {}, after {} of {} waves.", move["id"].dump(),
+                     move[has_ended ? "state" : "phase"].get<std::string>(),
+                     move["waves_done"].dump(), move["waves"].dump());
+}
+
+absl::Status PauseOrResume(const Flags& flags, std::string_view verb) {
+  AdminClient client = flags.Client();
+  const std::string path = fmt::format("/v1/operations/{}", flags.id);
+  const Json request = flags.waves ? Json::object({{"waves", *flags.waves}}) : Json::object();
+  const auto accepted = client.Post(fmt::format("{}/{}", path, verb), request);
+  if (!accepted.ok()) return accepted.status();
+  SayIfInterrupted("Interrupted. It still pauses when its wave has arrived.");
+  const bool waits = !flags.no_wait && (verb == "pause" || flags.waves);
+  const auto is_at_rest = [&](const Json& now) {
+    return !waits || now["phase"] == NameOf(Phase::kPaused) ||
+           now["phase"] == NameOf(Phase::kEnded);
+  };
+  return flags.Print(Follow(client, path, is_at_rest), DescribePhase);
+}
+
+Action DefinePause(CLI::App& app) {
+  auto flags = std::make_shared<Flags>();
+  AddIdArgument(app, flags->id);
+  app.add_flag("--no-wait", flags->no_wait, "Return without waiting for the wave to arrive");
+  flags->AddTo(app);
+  app.footer(
+      "The waves that have begun finish, so that no read has to wait for its key during the "
+      "pause.\n"
+      "The command returns when they have. Slots of a server that is drained or stopped meanwhile\n"
+      "move on all the same.\n\n"
+      "Example:\n"
+      "  gimbal pause 7");
+  return [flags] { return PauseOrResume(*flags, "pause"); };
+}
+
+const Subcommand kPause("pause", "Pause a move or a drain between two waves", DefinePause);
+
+Action DefineResume(CLI::App& app) {
+  auto flags = std::make_shared<Flags>();
+  AddIdArgument(app, flags->id);
+  app.add_option("--waves", flags->waves, "Pause again after so many, and return then")
+      ->check(CLI::Range(1U, kWavesMax));
+  flags->AddTo(app);
+  app.footer("Examples:\n  gimbal resume 7\n  gimbal resume 7 --waves 1");
+  return [flags] { return PauseOrResume(*flags, "resume"); };
+}
+
+const Subcommand kResume("resume", "Let a paused move or drain go on", DefineResume);
+
 }  // namespace
-}  // namespace gimbal
+}  // namespace gimbal::move_command

@@ -4,7 +4,7 @@
 #include "cli/display.h"
 #include "cli/subcommand.h"
 
-namespace gimbal {
+namespace gimbal::rebalance_command {
 namespace {
 
 // Under shifting load there may always be something to gain.
@@ -24,21 +24,19 @@ std::string Describe(const Json& result) {
   return ShowTable(rows);
 }
 
-// Such a move is an operator's, and may last for days.
-bool IsInACappedMove(const Json& tablet, const Json& moves) {
+// A capped or paused move may last for days.
+bool IsInASlowMove(const Json& tablet, const Json& moves) {
   return std::ranges::any_of(moves, [&](const Json& move) {
-    return move["state"] == NameOf(MoveState::kRunning) && move["max_rate"] != 0 &&
-           move["slots"][0] <= tablet["slots"][0] && tablet["slots"][1] <= move["slots"][1];
+    return move["id"] == tablet["operation"] &&
+           (move.value("max_rate", 0.0) != 0 || move["phase"] == NameOf(Phase::kPaused));
   });
 }
 
 absl::Status AwaitMoves(AdminClient& client, ProgressLine& line, size_t left, size_t planned) {
-  const auto ordered = client.Get("/v1/moves");
-  if (!ordered.ok()) return ordered.status();
   const auto status = Follow(client, "/v1/status", [&](const Json& now) {
     const auto moving = std::ranges::count_if(now["tablets"], [&](const Json& tablet) {
       return tablet["state"] == NameOf(TabletState::kMoving) &&
-             !IsInACappedMove(tablet, ordered->at("moves"));
+             !IsInASlowMove(tablet, now["operations"]);
     });
     line.Show(1 - static_cast<double>(left) / static_cast<double>(std::max(left, planned)),
               fmt::format("{} moves to go, {} running", left, moving));
@@ -82,4 +80,4 @@ Action Define(CLI::App& app) {
 const Subcommand kRebalance("rebalance", "Even out load and memory now", Define);
 
 }  // namespace
-}  // namespace gimbal
+}  // namespace gimbal::rebalance_command

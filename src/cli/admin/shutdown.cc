@@ -109,7 +109,7 @@ Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
   // It stops a cluster whose disks fail or that has none. It is off because what is not saved is
   // then lost; turn it on only to give that data up. No gain was measured. See
-  // journal/bug-shutdown-exited-without-saving.md.
+  // journal/bugs/bug-shutdown-exited-without-saving.md.
   app.add_flag("--force", flags->force, "Even if some server cannot save its data");
   flags->AddTo(app);
   app.footer(

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <cmath>
 
 #include <thread>
 
@@ -8,7 +9,7 @@
 #include "io/system_clock.h"
 #include "wire/timing.h"
 
-namespace gimbal {
+namespace gimbal::status_command {
 namespace {
 
 // It promises an answer or a failure within 3 s.
@@ -16,8 +17,8 @@ constexpr Duration kPatience = 2400ms;
 constexpr Duration kPatienceToConfirm = 300ms;
 
 std::string ShowServers(const Json& servers) {
-  std::vector<std::vector<std::string>> rows = {
-      {"SERVER", "ADDRESS", "STATE", "SLOTS", "RECORDS", "MEMORY", "READS/S", "WRITES/S"}};
+  std::vector<std::vector<std::string>> rows = {{"SERVER", "ADDRESS", "STATE", "SLOTS", "RECORDS",
+                                                 "MEMORY", "READS/S", "WRITES/S", "VERSION"}};
   for (const Json& server : servers) {
     std::string state = server["state"];
     if (server.value("limping", false)) state += ", limping";
@@ -27,7 +28,8 @@ std::string ShowServers(const Json& servers) {
     rows.push_back({server["name"], server["address"], state, ShowCount(server["slots_owned"]),
                     ShowCount(server["records"]),
                     ShowBytes(server["memory_used"]) + " of " + ShowBytes(server["memory_budget"]),
-                    ShowCount(server["reads_per_second"]), ShowCount(server["writes_per_second"])});
+                    ShowCount(server["reads_per_second"]), ShowCount(server["writes_per_second"]),
+                    server["version"]});
   }
   return ShowTable(rows);
 }
@@ -68,6 +70,30 @@ std::string ShowDisks(const Json& status) {
   return text.empty() ? text : text + "\n";
 }
 
+std::string ShowWrongClocks(const Json& status) {
+  std::string text;
+  for (const Json& server : status["servers"]) {
+    const double ahead = server.value("clock_ahead_ms", 0.0) / 1000;
+    if (std::abs(ahead) < Seconds(kClockSkewAlarm)) continue;
+    text += fmt::format(
+        "ALARM {}: its wall clock is {:.1f} s {} those of other servers. Set it right.\n",
+        server["name"].get<std::string>(), std::abs(ahead), ahead > 0 ? "ahead of" : "behind");
+  }
+  return text;
+}
+
+std::string ShowLoneCoordinator(const Json& servers) {
+  Json names = Json::array();
+  for (const Json& server : servers) {
+    if (server["coordinators_reached"] == 1) names.push_back(server["name"]);
+  }
+  if (names.empty()) return "";
+  return fmt::format(
+      "WARNING: only one coordinator is in reach of {}. If it stops, no failed server is replaced. "
+      "Run three, and name them all in --coordinators.\n",
+      ShowNames(names));
+}
+
 std::string ShowSharedMachines(const Json& status) {
   const auto count = std::ranges::count_if(status["tablets"], [](const Json& tablet) {
     return tablet.value("shares_a_machine", false);
@@ -77,15 +103,6 @@ std::string ShowSharedMachines(const Json& status) {
       "ALARM: {} of the tablets have two copies on one machine. They are parted as soon as a third "
       "machine has a server with room. To give a machine up, `gimbal drain --force` its servers.\n",
       count);
-}
-
-std::string ShowTornSlots(const Json& status) {
-  const Json torn = status.value("torn_slots", Json::array());
-  if (torn.empty()) return "";
-  return fmt::format(
-      "ALARM: slots {} have lost writes and kept later ones, so each may hold half of a "
-      "transaction. Check them, or restore them from a backup.\n",
-      ShowRanges(torn, ","));
 }
 
 std::string ShowMemoryForRepairs(const Json& status) {
@@ -98,8 +115,7 @@ std::string ShowMemoryForRepairs(const Json& status) {
         "{} of the tablets cannot be copied for lack of memory: add a server, or delete data.\n",
         waiting);
   }
-  // A coordinator of the previous format does not say.
-  if (status["tablets"].empty() || !status.contains("repairable_crashes")) return text;
+  if (status["tablets"].empty()) return text;
   const int crashes = status["repairable_crashes"];
   if (crashes == 0)
     return text + "The servers that would be left could not repair another crash.\n";
@@ -123,10 +139,30 @@ std::string Verdict(const Json& status) {
                      fmt::join(counts, ", "));
 }
 
+std::string ShowOperations(const Json& operations) {
+  if (operations.empty()) return "";
+  std::vector<std::vector<std::string>> rows = {
+      {"OPERATION", "CAUSE", "PHASE", "WAVES", "COPIED", "WHAT"}};
+  for (const Json& one : operations) {
+    std::string what = one["reason"];
+    if (one.contains("slots")) {
+      what =
+          fmt::format("{} to {}: {}", ShowSlots(one["slots"]), one["to"].get<std::string>(), what);
+    }
+    rows.push_back(
+        {one["id"].dump(), one["cause"], one["phase"],
+         one["waves"] == 0 ? "-" : one["waves_done"].dump() + " of " + one["waves"].dump(),
+         ShowBytes(one["bytes"]) + " of " + ShowBytes(one["bytes_total"]), what});
+  }
+  return ShowTable(rows) + "\n\n";
+}
+
 std::string Describe(const Json& status) {
   std::string text = ShowServers(status["servers"]) + "\n\n";
   if (!status["tablets"].empty()) text += ShowTablets(status["tablets"]) + "\n\n";
-  text += ShowDisks(status) + ShowSharedMachines(status) + ShowTornSlots(status) +
+  text += ShowOperations(status.value("operations", Json::array()));
+  text += ShowLoneCoordinator(status["servers"]);
+  text += ShowDisks(status) + ShowWrongClocks(status) + ShowSharedMachines(status) +
           ShowMemoryForRepairs(status);
   return text + fmt::format("{}. Coordinator {} is active; the balancer is {}.", Verdict(status),
                             status["coordinator"].get<std::string>(),
@@ -142,7 +178,6 @@ absl::StatusOr<Json> GetConfirmedStatus(AdminClient client) {
     const Duration waited = clock.Now() - began;
     auto status = client.Get("/v1/status", std::max(kPatience - waited, kPatienceToConfirm));
     if (!status.ok() || !status->value("healthy", false)) return status;
-    // A coordinator of format 3 does not say.
     if (status->value("unheard_ms", 0.0) <= waited / 1.0ms) return status;
     std::this_thread::sleep_for(began + waited + kReportInterval - clock.Now());
   }
@@ -161,4 +196,4 @@ Action Define(CLI::App& app) {
 const Subcommand kStatus("status", "Show the servers and the tablets", Define);
 
 }  // namespace
-}  // namespace gimbal
+}  // namespace gimbal::status_command

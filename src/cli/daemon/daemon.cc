@@ -4,10 +4,9 @@
 #include <spdlog/async.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <systemd/sd-daemon.h>
 
-#include <climits>
 #include <csignal>
-#include <locale>
 #include <utility>
 
 #include "cli/credential_flags.h"
@@ -33,11 +32,13 @@ void LogReload(const absl::Status& reloaded) {
   spdlog::error("SIGHUP: the old credentials stay in force: {}", std::string(reloaded.message()));
 }
 
-// libstdc++ fills this cache without a lock when it compiles a regular expression, which the HTTP
-// library does on several threads.
-void FillNarrowingCache() {
-  const auto& characters = std::use_facet<std::ctype<char>>(std::locale());
-  for (int c = 0; c <= UCHAR_MAX; ++c) characters.narrow(static_cast<char>(c), '\0');
+// A handover takes as long as the data does, so no fixed timeout suits it.
+void AskForTimeToStop() {
+  static std::chrono::steady_clock::time_point next;
+  const auto now = std::chrono::steady_clock::now();
+  if (now < next) return;
+  next = now + 1s;
+  sd_notify(0, "STOPPING=1\nEXTEND_TIMEOUT_USEC=60000000");
 }
 
 std::string CheckName(const std::string& name) {
@@ -66,10 +67,29 @@ void AddIdentityFlags(CLI::App& app, Identity& identity) {
   app.add_flag("--insecure", identity.insecure, "Listen beyond loopback without credentials");
 }
 
+void AddAnnounceFlags(CLI::App& app, Identity& identity) {
+  // It goes into MOVED and CLUSTER NODES as it is, and need not resolve here.
+  const auto check_host = [](const std::string& host) -> std::string {
+    const auto is_allowed = [](char c) {
+      return std::isalnum(static_cast<unsigned char>(c)) != 0 ||
+             std::string_view(".-_:").find(c) != std::string_view::npos;
+    };
+    const bool is_host = !host.empty() && host.size() <= 253 &&
+                         std::ranges::all_of(host, is_allowed) &&
+                         std::ranges::count(host, ':') != 1 && host != "0.0.0.0" && host != "::";
+    return is_host ? "" : "give an address or a name that clients can connect to, without a port";
+  };
+  app.add_option("--announce-host", identity.announced.host,
+                 "What clients are told instead of --host, as behind a NAT")
+      ->check(check_host);
+  app.add_option("--announce-port", identity.announced.port,
+                 "What clients are told instead of --port")
+      ->check(CLI::Range(1, UINT16_MAX).description(""));
+}
+
 void BeginDaemon(const std::string& name) {
   const sigset_t signals = HandledSignals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  FillNarrowingCache();
   // A limit on file sizes is a full disk: an alarm, not the end.
   std::signal(SIGXFSZ, SIG_IGN);
   spdlog::init_thread_pool(kLogLinesQueuedMax, 1,
@@ -82,7 +102,9 @@ void HandleSignals(const SignalHandlers& handlers) {
   const sigset_t signals = HandledSignals();
   const timespec gap{.tv_nsec = Duration(5ms).count()};
   bool signalled = false;
+  sd_notify(0, "READY=1");
   for (bool leaving = false; !leaving || !handlers.has_left();) {
+    if (leaving) AskForTimeToStop();
     siginfo_t details{};
     const int signal = sigtimedwait(&signals, &details, leaving ? &gap : nullptr);
     if (signal == SIGHUP) {

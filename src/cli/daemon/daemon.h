@@ -14,6 +14,8 @@ namespace gimbal {
 
 // With --config, and so before any other flag.
 void AddIdentityFlags(CLI::App& app, Identity& identity);
+// For those that tell clients where to connect.
+void AddAnnounceFlags(CLI::App& app, Identity& identity);
 
 // Sets up logging and signals. Call it before any thread starts.
 void BeginDaemon(const std::string& name);

@@ -8,7 +8,7 @@
 #include "cli/flags.h"
 #include "cli/subcommand.h"
 
-namespace gimbal {
+namespace gimbal::proxy_command {
 namespace {
 
 constexpr int kThreadsMax = 128;
@@ -36,10 +36,16 @@ Action Define(CLI::App& app) {
   auto options = std::make_shared<proxy::ProxyOptions>();
   options->identity.port = 6379;
   AddIdentityFlags(app, options->identity);
+  AddAnnounceFlags(app, options->identity);
   app.get_option("--name")->required(false)->description("For its log and metrics [proxy]");
   AddUsersFlag(app, options->identity.credentials);
   AddEndpointsFlag(app, "--servers", options->servers, "Any servers of the cluster")->required();
   AddLoginFlags(app, options->login, "cluster");
+  // It keeps reads from crossing zones, which clouds charge for. It is off because the proxy cannot
+  // find its zone out; turn it on if each zone has about as many clients. See
+  // journal/one-client-core.md.
+  app.add_option("--zone", options->zone,
+                 "Read from the copy whose server has this --zone, unless it is slow");
   // It spares local clients TCP, and lets a file's permissions say who may connect. It is off
   // because it needs a path; turn it on when the clients are on the proxy's machine. No gain was
   // measured. See journal/the-proxy.md for the proxy's other costs.
@@ -72,4 +78,4 @@ const Subcommand kProxy("proxy", "Run a proxy, through which any Redis client us
                         Define);
 
 }  // namespace
-}  // namespace gimbal
+}  // namespace gimbal::proxy_command

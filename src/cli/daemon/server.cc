@@ -8,31 +8,39 @@
 #include "cli/flags.h"
 #include "cli/subcommand.h"
 #include "node/server/cpus.h"
+#include "node/server/memory_budget.h"
 
-namespace gimbal {
+namespace gimbal::server_command {
 namespace {
 
 constexpr int kThreadsMax = 128;
-constexpr uint64_t kMemoryMin = uint64_t{16} << 20;
 
 // The other half is for the kernel's network work, which costs about as much as ours.
 uint16_t DefaultThreads() { return std::clamp<size_t>(CountCores() / 2, 1, 16); }
 
 absl::Status Run(ServerOptions options) {
-  if (options.memory_bytes < kMemoryMin) {
-    return absl::InvalidArgumentError("--memory must be at least 16M");
-  }
+  const auto budget = ChooseMemoryBudget(options.memory_bytes, MachineMemory::Read());
+  if (!budget.ok()) return budget.status();
+  options.memory_bytes = *budget;
   if (options.threads == 0) {
     options.threads = options.cpus.empty() ? DefaultThreads() : options.cpus.size();
   }
+  if (absl::Status fits = CheckAddressSpace(*budget, options.threads); !fits.ok()) return fits;
+  auto witness = Witness::Start(options.threads, options.CoordinatorsPeerPorts(),
+                                options.identity.credentials);
+  if (!witness.ok()) return witness.status();
+  options.witness = *std::move(witness);
   return RunUntilStopped<Server>(options);
 }
 
 Action Define(CLI::App& app) {
-  auto options = std::make_shared<ServerOptions>(ServerOptions{.threads = 0});
+  auto options = std::make_shared<ServerOptions>(ServerOptions{.threads = 0, .memory_bytes = 0});
   AddIdentityFlags(app, options->identity);
+  AddAnnounceFlags(app, options->identity);
   AddUsersFlag(app, options->identity.credentials);
-  AddEndpointsFlag(app, "--coordinators", options->coordinators, "Every coordinator")->required();
+  AddEndpointsFlag(app, "--coordinators", options->coordinators,
+                   "Every coordinator, or a name for them all")
+      ->required();
   app.add_option("--threads", options->threads,
                  "Shards, one thread each [half the cores, up to 16]")
       ->check(CLI::Range(1, kThreadsMax));
@@ -42,7 +50,8 @@ Action Define(CLI::App& app) {
   // See journal/crowded-machines.md.
   AddCpusFlag(app, options->cpus, "Pin the shards to these CPUs, as in 2,3,4,5");
   AddSizeFlag(app, "--memory", options->memory_bytes,
-              "The most that it may take; under 2G, allow for a little more [4G]");
+              "The most that it may take; under 2G, allow for a little more [what fits its control "
+              "group's limit, or else 4G]");
   // With zones, losing a rack takes only one copy. It is off because a server cannot find out where
   // it stands; set it when machines fail together. No gain was measured, and the journal has no
   // entry for it.
@@ -76,4 +85,4 @@ Action Define(CLI::App& app) {
 const Subcommand kServer("server", "Run a server, which holds data and answers clients", Define);
 
 }  // namespace
-}  // namespace gimbal
+}  // namespace gimbal::server_command

@@ -348,7 +348,7 @@ Action Define(CLI::App& app) {
   AddUpFlags(*up, flags->options);
   // It stops a cluster whose disks fail or that has none. It is off because what is not saved is
   // then lost; turn it on only to give that data up. No gain was measured. See
-  // journal/bug-local-down-saved-nothing.md.
+  // journal/bugs/bug-local-down-saved-nothing.md.
   down->add_flag("--force", flags->force, "Even if some server cannot save its data");
   up->footer("Example:\n  gimbal local up --dir /tmp/gimbal --servers 6 --memory 512M");
   down->footer("Example:\n  gimbal local down --dir /tmp/gimbal");

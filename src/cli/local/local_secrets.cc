@@ -29,8 +29,8 @@ absl::Status LocalSecrets::Make() const {
        {std::pair(kCertificate, tls.certificate), std::pair(kKey, tls.key),
         std::pair(kPeerSecret, NewSecretLine()), std::pair(kToken, NewSecretLine()),
         std::pair(kPassword, password),
-        std::pair(kUsers, fmt::format("default read-write {}reader read-only {}", password,
-                                      NewSecretLine()))}) {
+        std::pair(kUsers, fmt::format("default read-write {} +@scripting\nreader read-only {}",
+                                      password.substr(0, password.find('\n')), NewSecretLine()))}) {
     if (error || !(std::ofstream(PathOf(file)) << text << std::flush)) {
       return absl::PermissionDeniedError("cannot write " + PathOf(file));
     }

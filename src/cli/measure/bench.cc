@@ -5,17 +5,19 @@
 #include "bench/floor_server.h"
 #include "bench/report/report.h"
 #include "bench/run/run.h"
+#include "bench/run/sweep.h"
 #include "cli/flags.h"
 #include "cli/measure/bench_flags.h"
 #include "cli/subcommand.h"
 #include "io/net/socket.h"
 
-namespace gimbal {
+namespace gimbal::bench_command {
 namespace {
 
 struct Flags {
   BenchPlanFlags plan;
   bool load = false;
+  bool verify = false;
 
   bool json = false;
   std::string summary_path;
@@ -52,6 +54,20 @@ absl::Status Report(const Flags& flags, const bench::Recording& recording) {
   return status;
 }
 
+absl::Status Verify(const Flags& flags, const bench::Plan& plan) {
+  const bench::Audit audit = bench::Verify(plan);
+  if (flags.json) {
+    const bench::Summary json = {
+        {"keys", audit.keys}, {"faults", audit.faults}, {"examples", audit.examples}};
+    fmt::print("{}\n", json.dump(-1, ' ', false, bench::Summary::error_handler_t::replace));
+  } else {
+    fmt::print("Read {} keys, of which {} were wrong or got no answer.\n", audit.keys,
+               audit.faults);
+    for (const std::string& example : audit.examples) fmt::print("  {}\n", example);
+  }
+  return audit.faults == 0 ? absl::OkStatus() : absl::DataLossError("some keys are not right");
+}
+
 absl::Status Measure(const Flags& flags) {
   const auto plan = flags.plan.MakePlan();
   if (!plan.ok()) return plan.status();
@@ -60,6 +76,7 @@ absl::Status Measure(const Flags& flags) {
     if (!bytes.ok()) return bytes.status();
     fmt::print(stderr, "Loaded {:.1f} MB of keys and values.\n", static_cast<double>(*bytes) / 1e6);
   }
+  if (flags.verify) return Verify(flags, *plan);
   if (plan->schedule.events.empty() && plan->schedule.duration == 0ns) return absl::OkStatus();
   const auto recording = bench::Run(*plan);
   return recording.ok() ? Report(flags, *recording) : recording.status();
@@ -110,6 +127,9 @@ void DefineOutput(CLI::App& app, Flags& flags) {
 void DefineFloor(CLI::App& app, Flags& flags) {
   app.option_defaults()->always_capture_default();
   app.add_option("--host", flags.floor.first.host, "The address to listen on");
+  app.add_option("--hosts", flags.floor.hosts, "All that run this command; they share the slots")
+      ->delimiter(',')
+      ->default_str("");
   app.add_option("--port", flags.floor.first.port, "The first thread's port");
   app.add_option("--threads", flags.floor.threads, "Each is a node")->check(CLI::Range(1, 1024));
   AddCpusFlag(app, flags.floor.cpus, "Pin the threads to these");
@@ -131,6 +151,7 @@ Action Define(CLI::App& app) {
   // It makes reads find their keys. It is off because it overwrites them and takes time; turn it on
   // for the first run on a cluster. No gain was measured, and the journal has no entry for it.
   app.add_flag("--load", flags->load, "First write every key; with --duration 0, do only that");
+  app.add_flag("--verify", flags->verify, "Instead of sending traffic, read and check every key");
   DefineOutput(app, *flags);
   flags->plan.Define(app);
   app.footer(
@@ -148,4 +169,4 @@ const Subcommand kBench("bench", "Measure any Redis Cluster's latency, and check
                         Define);
 
 }  // namespace
-}  // namespace gimbal
+}  // namespace gimbal::bench_command

@@ -42,6 +42,7 @@ absl::Status ParseSlots(const std::vector<std::string>& texts, std::vector<SlotR
 void BenchPlanFlags::Define(CLI::App& app) {
   DefineClient(AddGroup(app, "Client"));
   DefineWorkload(AddGroup(app, "Workload"));
+  DefineChecks(AddGroup(app, "Checks"));
   DefineLoad(AddGroup(app, "Load"));
   DefineSchedule(AddGroup(app, "Schedule"));
 }
@@ -55,6 +56,8 @@ void BenchPlanFlags::DefineClient(CLI::App& app) {
   app.add_option("--hedge-share", plan_.client.hedge_share,
                  "The share of reads that Gimbal's client may send twice")
       ->check(kFraction);
+  app.add_option("--zone", plan_.client.zone,
+                 "Have Gimbal's client read from the copies in this zone");
   // It shows what gathering is worth, and gains nothing else, which is why it is off. Turn it on
   // for that comparison; journal/fuller-packets.md has one.
   app.add_flag("!--no-gather", plan_.client.gather,
@@ -85,6 +88,9 @@ void BenchPlanFlags::DefineWorkload(CLI::App& app) {
   app.add_option("--transient", churn.transient_share,
                  "The share of keys that are created, deleted and left to expire")
       ->check(kFraction);
+  app.add_option("--hashes-per-slot", workload.hashes_per_slot,
+                 "Keep the records as fields of this many hashes in each slot")
+      ->excludes("--transient");
   app.add_option("--deletes", churn.delete_share, "The share of writes to those that delete")
       ->check(kFraction);
   app.add_option("--expiring", churn.expiring_share,
@@ -100,6 +106,15 @@ void BenchPlanFlags::DefineWorkload(CLI::App& app) {
       ->excludes(auction);
   plan_.seed = std::random_device()();
   app.add_option("--seed", plan_.seed, "For the choice of keys and times")->default_str("random");
+}
+
+void BenchPlanFlags::DefineChecks(CLI::App& app) {
+  app.add_option("--remember", plan_.remembered_keys,
+                 "The most keys whose writes it remembers, so as to notice stale answers")
+      ->check(CLI::PositiveNumber);
+  app.add_flag("--read-back", plan_.read_back, "At the end, read every key that this run wrote");
+  app.add_option("--only", swept_, "Load or verify only these slots, FIRST-LAST. Repeatable")
+      ->default_str("");
 }
 
 void BenchPlanFlags::DefineLoad(CLI::App& app) {
@@ -176,6 +191,7 @@ absl::StatusOr<bench::Plan> BenchPlanFlags::MakePlan() const {
   }
   absl::Status status = ParseSlots(moving_, plan.moving);
   status.Update(ParseSlots(hot_, plan.workload.hot_slots));
+  status.Update(ParseSlots(swept_, plan.swept_slots));
   if (!status.ok()) return status;
   return plan;
 }

@@ -20,6 +20,7 @@ class BenchPlanFlags {
  private:
   void DefineClient(CLI::App& app);
   void DefineWorkload(CLI::App& app);
+  void DefineChecks(CLI::App& app);
   void DefineLoad(CLI::App& app);
   void DefineSchedule(CLI::App& app);
 
@@ -30,6 +31,7 @@ class BenchPlanFlags {
   std::vector<std::string> ranges_;
   std::vector<std::string> moving_;
   std::vector<std::string> hot_;
+  std::vector<std::string> swept_;
   bool other_writers_ = false;
   std::string value_sizes_ = "200";
   double start_at_ = 0;

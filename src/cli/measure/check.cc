@@ -15,7 +15,7 @@
 #include "cli/subcommand.h"
 #include "io/net/socket.h"
 
-namespace gimbal {
+namespace gimbal::check_command {
 namespace {
 
 using nlohmann::json;
@@ -169,6 +169,12 @@ void DefineRecording(CLI::App& app, Flags& flags) {
   // It checks the client library too. It is off because a library's resending hides what the
   // servers answered; turn it on if your program uses the library. No gain was measured. See
   // journal/history-checker.md.
+  app.add_flag("--collections", workload.collections,
+               "Use sorted sets and hashes that are large enough to be stored in pages")
+      ->excludes("--compound");
+  app.add_flag("--scripts", workload.scripts,
+               "Use Lua scripts that read and then write; with --collections, on lists and sets")
+      ->excludes("--compound");
   app.add_flag("--library", recorder.through_library,
                "Send everything through the client library, and GETs through its batch read")
       ->excludes("--compound");
@@ -218,7 +224,7 @@ void DefineJudging(CLI::App& app, Flags& flags) {
               "Fail if a slot goes unserved for longer [2000]");
   // It lets a run with more faults than are promised for be judged on its answers. It is off
   // because a store that serves nothing would pass; turn it on only for such a run. No gain was
-  // measured. See journal/bug-check-passed-a-store-that-refuses.md.
+  // measured. See journal/bugs/bug-check-passed-a-store-that-refuses.md.
   app.add_flag(
          "--allow-outages", flags.outages_allowed,
          "More failed than the 2 s are promised for; only measure how long slots were unserved")
@@ -228,7 +234,7 @@ void DefineJudging(CLI::App& app, Flags& flags) {
       ->allow_extra_args(false);
   // It lets a run that loses all copies of a tablet be judged. It is off because CLUSTERDOWN is
   // otherwise a wrong answer; turn it on only for such a run. No gain was measured. See
-  // journal/bug-check-skipped-keys.md.
+  // journal/bugs/bug-check-skipped-keys.md.
   app.add_flag("--allow-clusterdown", judge.cluster_down_allowed,
                "More copies were lost than the promises cover; implies --allow-outages");
   // It gains output that a program can read. It is off because people read text more easily; turn
@@ -248,4 +254,4 @@ const Subcommand kCheck("check", "Record what a cluster answers, and judge it ag
                         Define);
 
 }  // namespace
-}  // namespace gimbal
+}  // namespace gimbal::check_command

@@ -1,7 +1,7 @@
 #include "cli/subcommand.h"
 #include "cli/transfer/transfer_command.h"
 
-namespace gimbal {
+namespace gimbal::backup_command {
 namespace {
 
 struct Flags : TransferFlags {
@@ -14,8 +14,8 @@ Action Define(CLI::App& app) {
   flags->AddTo(app);
   flags->AddMaxRate(app);
   app.footer(
-      "The cluster goes on serving. Each key is saved as it was at some moment during the backup;\n"
-      "together they are not a snapshot.\n\n"
+      "The cluster goes on serving. Each slot is saved as it was at one moment during the backup,\n"
+      "so no transaction is split; different slots are of different moments.\n\n"
       "Example:\n  gimbal backup monday.gimbal --servers 127.0.0.1:7000");
   return [flags] {
     return flags->Run("Saved", [&](const auto& options) { return Backup(options, flags->file); });
@@ -25,4 +25,4 @@ Action Define(CLI::App& app) {
 const Subcommand kBackup("backup", "Copy every key to a file", Define);
 
 }  // namespace
-}  // namespace gimbal
+}  // namespace gimbal::backup_command

@@ -1,7 +1,7 @@
 #include "cli/subcommand.h"
 #include "cli/transfer/transfer_command.h"
 
-namespace gimbal {
+namespace gimbal::flush_command {
 namespace {
 
 Action Define(CLI::App& app) {
@@ -20,4 +20,4 @@ Action Define(CLI::App& app) {
 const Subcommand kFlush("flush", "Delete every key", Define);
 
 }  // namespace
-}  // namespace gimbal
+}  // namespace gimbal::flush_command

@@ -3,7 +3,7 @@
 #include "cli/subcommand.h"
 #include "cli/transfer/transfer_command.h"
 
-namespace gimbal {
+namespace gimbal::import_command {
 namespace {
 
 struct Flags : TransferFlags {
@@ -30,9 +30,9 @@ Action Define(CLI::App& app) {
   flags->AddTo(app);
   flags->AddMaxRate(app);
   app.footer(
-      "From Redis it copies the strings and hashes of database 0, with their expiry. It scans "
-      "once,\n"
-      "and does not follow later writes. For an RDB file, start a redis-server on it first.\n\n"
+      "From Redis it copies database 0 but for its streams and the types of modules, with the\n"
+      "expiry of keys and fields. It exits with 1 if it leaves anything out. It scans once, and\n"
+      "does not follow later writes. For an RDB file, start a redis-server on it first.\n\n"
       "Example:\n  gimbal import --redis 127.0.0.1:6379 --servers 127.0.0.1:7000");
   return [flags] {
     return flags->Run("Imported", [&](const auto& options) { return Import(*flags, options); });
@@ -42,4 +42,4 @@ Action Define(CLI::App& app) {
 const Subcommand kImport("import", "Load data from a running Redis, or from a file", Define);
 
 }  // namespace
-}  // namespace gimbal
+}  // namespace gimbal::import_command

@@ -17,10 +17,10 @@ std::string Show(const transfer::Tally& tally) {
 
 absl::Status WhatWasLeftOut(const transfer::Tally& tally) {
   std::vector<std::string> reasons;
-  if (tally.unsupported > 0) {
-    reasons.push_back(fmt::format(
-        "{} keys were left out, such as '{}': Gimbal holds only strings and hashes of up to 1 MiB",
-        tally.unsupported, tally.unsupported_example));
+  if (tally.left_out > 0) {
+    reasons.push_back(fmt::format("{} keys were left out: {}{}", tally.left_out,
+                                  fmt::join(tally.left_out_examples, "; "),
+                                  tally.left_out > tally.left_out_examples.size() ? "; ..." : ""));
   }
   if (tally.in_other_databases > 0) {
     reasons.push_back(fmt::format(
@@ -50,7 +50,7 @@ void TransferFlags::AddMaxRate(CLI::App& app) {
 void TransferFlags::AddKeepExisting(CLI::App& app) {
   // It spares what clients have written meanwhile. It is off because it spares stale values too;
   // turn it on when filling a cluster that already takes the writes. No gain was measured. See
-  // journal/bug-restore-kept-values-older-than-the-backup.md.
+  // journal/bugs/bug-restore-kept-values-older-than-the-backup.md.
   app.add_flag_callback(
       "--keep-existing", [this] { options.keep = transfer::Keep::kExisting; },
       "Leave keys that the cluster has already, however old");
@@ -74,7 +74,7 @@ absl::Status TransferFlags::Run(
   const double seconds = (SystemClock().Now() - began) / 1.0s;
   const Json result{{"records", tally->records},
                     {"bytes", tally->bytes},
-                    {"unsupported", tally->unsupported},
+                    {"unsupported", tally->left_out},
                     {"in_other_databases", tally->in_other_databases},
                     {"seconds", seconds}};
   fmt::print("{}\n", json ? result.dump()

@@ -1,89 +1,56 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <map>
+#include <memory>
 #include <span>
+#include <string>
 #include <vector>
 
-#include "base/time.h"
+#include "client/environment.h"
+#include "crypto/tls.h"
+#include "io/net/resolver.h"
 
 namespace gimbal::client {
 
-// The client library's event loop. It is apart from the servers' so that the library links nothing
-// else. Any number of routers can share one; it must outlive them, and not be polled after one of
-// them is destroyed.
-class Reactor {
+class SocketStream;
+
+// The client's environment in a real program: an event loop over sockets. It is apart from the
+// servers' loop so that the library links nothing else.
+class Reactor final : public Environment {
  public:
-  class Socket {
-   public:
-    virtual void OnReady(uint32_t epoll_events) = 0;
-    virtual void Flush() = 0;
-
-   protected:
-    ~Socket() = default;
-  };
-
-  // Setting and cancelling allocate nothing, since every request does both.
-  class Alarm {
-   public:
-    Alarm(Reactor& reactor, std::function<void()> ring);
-    Alarm(const Alarm&) = delete;
-    ~Alarm() { Cancel(); }
-
-    void Set(Instant when);
-    // Sets it unless it will ring by then anyway.
-    void SetNoLaterThan(Instant when);
-    void Cancel();
-
-   private:
-    friend Reactor;
-    using Queue = std::multimap<Instant, Alarm*>;
-
-    Queue& queue_;
-    std::function<void()> ring_;
-    Queue::iterator position_;
-    Queue::node_type idle_node_;  // Empty while the alarm is set.
-  };
-
   Reactor();
-  Reactor(const Reactor&) = delete;
-  ~Reactor();
+  ~Reactor() override;
 
   // It goes on counting while the machine is suspended, as the servers' clocks do.
   static Instant Now();
-  // It changes in the child of a fork(), from when the first reactor was made.
-  static uint64_t Forks();
+
+  uint64_t Entropy() override;
+  uint64_t forks() const override;
+  std::unique_ptr<Stream> NewStream(Stream::Listener& listener) override;
+  size_t CountAddresses(const std::string& host) override;
+  void Poll(Duration wait) override;
 
   // Returns true, once, in the child of a fork(). The reactor then no longer watches the sockets
   // that it shared with the parent, and their owners must close them.
   bool LeaveParent();
-
-  void Poll(Duration wait);
-  Duration NextTimeout() const;
-  // Sends what is queued. Poll() does that too, first and last.
-  void Flush();
-
-  // Edge-triggered, for reading and writing, until the descriptor is closed.
-  bool Watch(int descriptor, Socket& socket);
-  // So that all that one turn queues for a socket leaves in one system call.
-  void FlushSoon(Socket& socket) { unflushed_.push_back(&socket); }
-
-  // When the sockets were last looked at. A reply may have been waiting unseen since then.
-  Instant polled_at() const { return polled_at_; }
   int descriptor() const { return epoll_; }
+
+  // The rest is for its streams. Watching is edge-triggered, for reading and writing, until the
+  // descriptor is closed.
+  bool Watch(int descriptor, SocketStream& stream) const;
+  Resolver& resolver() { return resolver_; }
+  const TlsContext& TlsWith(const std::string& ca_file);
   // Shared by all sockets, so that thousands of them cost little memory and cache.
   std::span<char> read_buffer() { return read_buffer_; }
 
  private:
-  void Sleep(Duration wait);
-  void RingAlarms(Instant now);
+  void Sleep(Duration wait) const;
 
   int epoll_;
-  uint64_t forks_ = Forks();
-  Instant polled_at_;
-  Alarm::Queue alarms_;
-  std::vector<Socket*> unflushed_;
+  uint64_t forks_seen_;
+  Resolver resolver_;
+  std::map<std::string, TlsContext> tls_;
   std::vector<char> read_buffer_;
 };
 

@@ -17,7 +17,9 @@ constexpr float kNoise = 0.1F;
 // A read is taken to its owner, when that is being asked anyway, unless it costs this much more.
 constexpr float kOwnerCostRatioMax = 1.25F;
 
-int RankOf(const CopyChooser::Copy& copy) { return 2 * copy.is_slow + !copy.is_complete; }
+int RankOf(const CopyChooser::Copy& copy) {
+  return 4 * copy.is_slow + 2 * !copy.is_complete + !copy.is_near;
+}
 
 // The compiler calls a function for this unless it may assume a recent processor.
 int CountBits(uint64_t bits) {

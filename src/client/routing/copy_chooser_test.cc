@@ -7,7 +7,7 @@
 #include <set>
 #include <vector>
 
-#include "client/net/speed.h"
+#include "client/link/speed.h"
 
 namespace gimbal::client {
 namespace {
@@ -116,11 +116,11 @@ TEST(Speed, OneLongDelayMakesAServerSlowAndOnlySeveralQuickPingsUndoThat) {
 
   int pings = 0;
   for (; CopyChooser::IsSlow(speed.Expected(now), kUsual); ++pings) {
-    EXPECT_FALSE(speed.WantsProbe(now + kInterval, kUsual, kInterval));
+    EXPECT_FALSE(speed.IsInDoubt(now + kInterval, kUsual, kInterval));
     now += 2 * kInterval;
-    ASSERT_TRUE(speed.WantsProbe(now, kUsual, kInterval));
+    ASSERT_TRUE(speed.IsInDoubt(now, kUsual, kInterval));
     speed.NoteProbeSent(now);
-    EXPECT_FALSE(speed.WantsProbe(now + 1s, kUsual, kInterval)) << "one at a time";
+    EXPECT_FALSE(speed.IsInDoubt(now + 1s, kUsual, kInterval)) << "one at a time";
     speed.NoteProbeAnswered();
     speed.NoteRoundTrip(100us, now);
     speed.NoteWaitingSince(Instant::max());
@@ -134,7 +134,7 @@ TEST(Speed, SilenceCountsBeforeAnyAnswerComes) {
   speed.NoteReadSent(now);
   speed.NoteReadSent(now + 2ms);
   EXPECT_TRUE(CopyChooser::IsSlow(speed.Expected(now + 3ms), kUsual));
-  EXPECT_TRUE(speed.WantsProbe(now + 3ms, kUsual, 1h));
+  EXPECT_TRUE(speed.IsInDoubt(now + 3ms, kUsual, 1h));
 }
 
 }  // namespace

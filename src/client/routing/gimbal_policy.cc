@@ -10,16 +10,14 @@
 #include "client/resp_writer.h"
 #include "client/routing/copy_chooser.h"
 #include "client/routing/hedging.h"
-#include "client/routing/policy.h"
+#include "client/routing/naming_policy.h"
 
 namespace gimbal::client {
 namespace {
 
-// A write that takes this long may be at an owner that has been replaced.
-constexpr Duration kWritePatience = 20ms;
+// For a map or a large read.
+constexpr Duration kBulkyPatience = 20ms;
 constexpr Duration kPatienceMax = 50ms;
-// Several times the longest request that a ping may wait behind.
-constexpr Duration kSilenceMax = 200ms;
 constexpr Duration kBackoffFirst = 1ms;
 constexpr Duration kBackoffMax = 20ms;
 // Reading from a backup a little longer than needed costs less than thousands of clients polling.
@@ -32,54 +30,32 @@ constexpr int kPromptLooks = 2;
 constexpr Duration kUsualRoundTripMin = 500us;
 // A slow server gets a ping from each client this often, or up to half as long again.
 constexpr Duration kProbeInterval = 150ms;
+constexpr int kIntervalsToForgiveWithoutAPing = 4;
+// A read that has been in queues for half of an auction's time is a sign of overload.
+constexpr Duration kTimelyQueueingMax = 5ms;
 
-class GimbalPolicy final : public RoutingPolicy {
+class GimbalPolicy final : public NamingPolicy {
  public:
-  GimbalPolicy(const Reactor& reactor, const Options& options)
-      : reactor_(reactor),
+  GimbalPolicy(Environment& environment, const Options& options)
+      : NamingPolicy(environment),
         gather_(options.gather),
         large_apart_(options.large_apart),
-        hedging_(options.hedge_share),
-        chooser_(std::random_device()()) {
-    random_.seed(std::random_device()());
+        budget_(options.hedge_share),
+        chooser_(static_cast<uint32_t>(environment.Entropy())),
+        random_(static_cast<uint32_t>(environment.Entropy())) {
     probe_interval_ = Jittered(kProbeInterval);
   }
 
   void Configure(RemoteSettings& settings) const override {
     AppendCommand({"READONLY"}, settings.greeting.emplace_back());
-    // This tells a move that it can pass ownership first without making reads wait.
-    AppendCommand({"CLIENT", "CAPA", "SKIP-FILLING"}, settings.greeting.emplace_back());
+    // The first tells a move that it can pass ownership first without making reads wait.
+    AppendCommand({"CLIENT", "CAPA", "SKIP-FILLING", "MAP-CHANGES"},
+                  settings.greeting.emplace_back());
+    settings.multiplexes = true;
     settings.is_timed = true;
     settings.gathers = gather_;
     settings.sets_deadlines = true;
     settings.large_apart = large_apart_;
-  }
-
-  void Prepare(const Operation& operation, const SlotRoutes& routes, Request& request) override {
-    // Parent and child must not give different writes the same name.
-    if (std::exchange(named_at_forks_, Reactor::Forks()) != Reactor::Forks()) {
-      std::random_device entropy;
-      last_write_.client = std::uniform_int_distribution<uint64_t>()(entropy);
-    }
-    last_write_.sequence += request.IsWrite();
-    last_write_.since = routes.filling() ? routes.ReachedBy(request.slot) : 0;
-    request.progress.is_named = EncodeOperation(operation, last_write_, request.encoded);
-  }
-
-  // A large cluster's map takes milliseconds to read, and in an outage it is asked for often. Only
-  // servers that can multiplex understand the version. No map has version 0, which still tells a
-  // server that the client can do without for a while.
-  void AskForMap(const Remote* source, const SlotRoutes& routes, std::string& out) const override {
-    if (routes.loaded() && source != nullptr && source->IsWholeServer()) {
-      AppendCommand({"GIMBAL", "MAP", std::to_string(routes.exact_version().value_or(0))}, out);
-    } else {
-      AppendCommand({"GIMBAL", "MAP"}, out);
-    }
-  }
-
-  bool LoadMap(const RespValue& reply, Remotes& remotes, SlotRoutes& routes,
-               bool may_start_afresh) const override {
-    return routes.LoadGimbalMap(reply, remotes, may_start_afresh);
   }
 
   Duration MapLifetime(const SlotRoutes& routes) override {
@@ -87,37 +63,29 @@ class GimbalPolicy final : public RoutingPolicy {
     return Jittered(routes.filling() ? kMapLifetimeWhileFilling : kMapLifetime);
   }
 
-  bool paces_maps() const override { return true; }
-
-  Remote* Choose(const Request& request, std::span<RouteMember> route, Instant now) override {
+  Remote* Choose(const Request& request, std::span<const RouteMember> route, Instant now) override {
     if (!request.IsRead()) return OwnerUnlessAwaited(request, route);
     // A server that is cut off from the others still answers pings, but the map soon drops it.
     const auto is_awaited = [&](const RouteMember& member) {
-      return request.Awaits(member.RemoteFor(request));
+      return request.Awaits(member.remote);
     };
-    const bool starts_afresh = request.is_large && std::ranges::none_of(route, is_awaited);
+    const bool starts_afresh = std::ranges::none_of(route, is_awaited);
     if (request.is_large && !starts_afresh && AwaitsALiveServer(request, now)) return nullptr;
     const RouteMember* reader = BestReader(request, route, now);
     if (reader == nullptr) return nullptr;
-    Remote* remote = reader->RemoteFor(request);
-    if (starts_afresh) return remote;
-    // Leaving slow servers for a much quicker one adds no load in all, so it needs no credit.
-    const Duration expected = Expected(*remote);
-    const bool leaves = std::ranges::all_of(request.awaited, [&](Remote* asked) {
-      return IsSlow(*asked) && Expected(*asked) > 2 * expected;
-    });
-    // More reads would only lengthen the queue of one that is late itself.
-    return leaves || (expected <= Usual() && hedging_.TakeCredit()) ? remote : nullptr;
+    Remote* remote = reader->remote;
+    return starts_afresh || MayAlsoAsk(request, *remote) ? remote : nullptr;
   }
 
   // A backup holds the request until the owner is replaced, and then serves or redirects it.
-  Remote* ChooseStandIn(const Request& request, std::span<RouteMember> route,
+  Remote* ChooseStandIn(const Request& request, std::span<const RouteMember> route,
                         Instant now) override {
-    if (AwaitsALiveServer(request, now)) return nullptr;
+    const bool is_merely_late = !request.awaited.empty() && now - request.began < kBulkyPatience;
+    if (is_merely_late || AwaitsALiveServer(request, now)) return nullptr;
     const auto live = std::ranges::find_if(route, [&](const RouteMember& member) {
-      return !member.RemoteFor(request)->Unresponsive(now, kSilenceMax);
+      return !member.remote->Unresponsive(now, kSilenceMax);
     });
-    return live == route.end() ? nullptr : live->RemoteFor(request);
+    return live == route.end() ? nullptr : live->remote;
   }
 
   bool chooses_together() const override { return true; }
@@ -128,7 +96,7 @@ class GimbalPolicy final : public RoutingPolicy {
     const std::span<const uint32_t> servers = chooser_.Choose();
     chosen_.clear();
     for (size_t i = 0; i < reads.size(); ++i) {
-      const RouteMember* member = MemberAt(servers[i], *reads[i], routes.Of(reads[i]->slot));
+      const RouteMember* member = MemberAt(servers[i], routes.Of(reads[i]->slot));
       chosen_.push_back(member == nullptr ? nullptr : member->remote);
     }
     return chosen_;
@@ -138,35 +106,96 @@ class GimbalPolicy final : public RoutingPolicy {
   // comes, reads do better with them.
   Remote* Follow(const Request& request, Remote& from, Remote& owner, SlotRoutes& routes,
                  Instant now) override {
-    const std::span<RouteMember> route = routes.Of(request.slot);
-    routes.Doubt(request, from);
+    const std::span<const RouteMember> route = routes.Of(request.slot);
+    routes.Doubt(request.slot, from);
     const RouteMember* reader = request.IsRead() ? BestReader(request, route, now) : nullptr;
-    if (reader != nullptr && reader->complete && !IsSlow(*reader->RemoteFor(request))) {
-      return reader->RemoteFor(request);
+    if (reader != nullptr && reader->IsComplete() && !IsSlow(*reader->remote)) {
+      return reader->remote;
     }
-    return request.in_order ? &owner : &owner.Preferred();
+    return &owner;
   }
 
   Duration Patience(const Request& request) const override {
     const int doublings = std::max(request.progress.times_late - kPromptLooks, 0);
     const bool is_quick = request.IsRead() && !request.is_large;
-    return Doubled(is_quick ? hedging_.delay() : kWritePatience, doublings, kPatienceMax);
+    if (is_quick) return Doubled(hedging_.delay(), doublings, kPatienceMax);
+    const bool is_bulky = request.is_large || request.verb == Verb::kLoadMap;
+    return std::max(
+        Doubled(is_bulky ? kBulkyPatience : WriteTimer::kDelayMin, doublings, kPatienceMax),
+        request.progress.times_late == 0 ? write_timer_.delay() : 0ns);
   }
 
-  Duration Backoff(const Request& request, Duration hint) override {
-    // Another member can take a read at once; only once, or an overload would multiply.
+  Duration Backoff(const Request& request, std::optional<Duration> hint) override {
+    // An attempt that no server has answered has added to nobody's load.
+    if (hint && !budget_.TakeForRetry()) return Jittered(std::max(*hint, kUnpaidPause));
+    // Another member can take a read at once.
     if (request.IsRead() && request.progress.retries == 0) return 0ns;
-    return Jittered(std::max(hint, Doubled(kBackoffFirst, request.progress.retries, kBackoffMax)));
+    const Duration backoff = Doubled(kBackoffFirst, request.progress.retries, kBackoffMax);
+    return Jittered(std::max(hint.value_or(0ns), backoff));
   }
 
-  void OnReadAnswered(Duration round_trip) override { hedging_.NoteAnswer(round_trip); }
+  // A late write says little of the cluster, since one slow server delays those of all its tablets.
+  void OnAnswered(const Request& request, Remote& from, Duration round_trip) override {
+    const bool is_timed = request.IsRead() && !request.is_large;
+    if (is_timed) hedging_.NoteAnswer(round_trip);
+    const bool is_first = !request.progress.finished && request.progress.retries == 0;
+    if (is_first && request.IsWrite() && !request.is_large) write_timer_.NoteAnswer(round_trip);
+    if (!is_first) return;
+    if (from.speed().Queueing(round_trip) <= kTimelyQueueingMax) {
+      budget_.NoteTimely();
+    } else if (is_timed) {
+      budget_.NoteLate();
+    }
+  }
 
-  bool names_writes() const override { return true; }
+  RepeatBudget* budget() override { return &budget_; }
 
  private:
   Duration Usual() const { return std::max(hedging_.delay(), kUsualRoundTripMin); }
-  Duration Expected(Remote& remote) const { return remote.speed().Expected(reactor_.polled_at()); }
+  Duration Expected(Remote& remote) const {
+    return remote.speed().Expected(environment().polled_at());
+  }
   bool IsSlow(Remote& remote) const { return CopyChooser::IsSlow(Expected(remote), Usual()); }
+
+  // Whether a read that is still awaited elsewhere should go to `other` too.
+  bool MayAlsoAsk(const Request& read, Remote& other) {
+    const Duration expected = Expected(other);
+    const auto is_slower = [&](Remote* asked) {
+      return IsSlow(*asked) && Expected(*asked) > 2 * expected;
+    };
+    const auto seems_gone = [&](Remote* asked) {
+      return asked->speed().Silence(environment().polled_at()) >
+             std::max(kSilenceMax, 8 * expected);
+    };
+    if (std::ranges::all_of(read.awaited, seems_gone)) return true;
+    const bool leaves = std::ranges::all_of(read.awaited, is_slower);
+    // More reads would only lengthen the queue of one that is late itself.
+    if (!leaves && expected > Usual()) return false;
+    if (budget_.IsSpent() || AreManyServersLate(other.all(), read.began)) return false;
+    return leaves ? budget_.TakeForEvacuation() : budget_.TakeForHedge();
+  }
+
+  // Over a quarter of those that have been asked since then; the rest may only seem quick for want
+  // of news. One that has answered counts as late too unless it was much quicker. Up to half may be
+  // late if the others were so far ahead that no queue explains it, as when packets are lost.
+  bool AreManyServersLate(const Remotes& remotes, Instant since) const {
+    const Instant now = environment().polled_at();
+    const Duration quick = std::max(now - since, hedging_.delay()) / 4;
+    int late = 0;
+    int timely = 0;
+    int far_ahead = 0;
+    for (Remote* server : remotes.current()) {
+      const Speed& speed = server->speed();
+      if (speed.Silence(now) >= hedging_.delay() / 2) {
+        // One that has been silent for long says nothing of the others.
+        late += speed.Silence(now) < now - since + kSilenceMax;
+      } else if (speed.AnsweredSince(since)) {
+        ++(speed.LatestQueueing() <= quick ? timely : late);
+        far_ahead += speed.LatestQueueing() <= quick / 8;
+      }
+    }
+    return late > std::max({timely / 3, far_ahead, 1}) && !Planted("client.repeats_in_an_overload");
+  }
 
   // A large read or a write may well be late, and is too costly to repeat for that. So its server
   // is pinged, and is left only if it does not answer that either.
@@ -177,39 +206,53 @@ class GimbalPolicy final : public RoutingPolicy {
     });
   }
 
+  // A ping shows whether a server is still slow without making any read wait, but costs it as much
+  // as the reads would. Without one, the server gets the benefit of the doubt: gradually, and only
+  // rarely if it is avoided. Otherwise all clients could leave it idle and overload the rest.
+  void Reconsider(Remote& remote, const Request& read, Instant now) {
+    Speed& speed = remote.speed();
+    const bool is_silent = speed.Silence(environment().polled_at()) > Usual();
+    const bool is_avoided = is_silent || IsSlow(remote);
+    if (is_avoided && !budget_.IsSpent() && !AreManyServersLate(remote.all(), read.began) &&
+        budget_.TakeForPing()) {
+      remote.Probe(now);
+      probe_interval_ = Jittered(kProbeInterval);
+    } else if (!is_avoided || speed.Age(now) > kIntervalsToForgiveWithoutAPing * probe_interval_) {
+      speed.Forgive(now);
+    }
+  }
+
   // Gives the chooser the members that the read may go to, and pings those that are in doubt.
   void AddRead(const Request& read, std::span<const RouteMember> route, Instant now) {
     const Duration usual = Usual();
     copies_.clear();
     for (const RouteMember& member : route) {
-      Remote& remote = *member.RemoteFor(read);
-      if (remote.speed().WantsProbe(reactor_.polled_at(), usual, probe_interval_)) {
-        remote.Probe(now);
-        probe_interval_ = Jittered(kProbeInterval);
-      }
+      Remote& remote = *member.remote;
       if (read.Awaits(&remote)) continue;
+      if (remote.speed().IsInDoubt(environment().polled_at(), usual, probe_interval_))
+        Reconsider(remote, read, now);
       const Duration expected = Expected(remote);
       copies_.push_back(
           {.server = remote.id(),
            .cost = CopyChooser::CostOf(expected, remote.speed().reads_in_flight(), usual),
            .is_slow = CopyChooser::IsSlow(expected, usual) || &remote == read.progress.failed_at,
-           .is_complete = member.complete,
-           .is_owner = &member == route.data()});
+           .is_complete = member.IsComplete(),
+           .is_owner = &member == route.data(),
+           .is_near = remote.is_near()});
     }
     chooser_.AddRead(copies_);
   }
 
-  static const RouteMember* MemberAt(uint32_t server, const Request& read,
-                                     std::span<const RouteMember> route) {
+  static const RouteMember* MemberAt(uint32_t server, std::span<const RouteMember> route) {
     const auto found = std::ranges::find(
-        route, server, [&](const RouteMember& member) { return member.RemoteFor(read)->id(); });
+        route, server, [&](const RouteMember& member) { return member.remote->id(); });
     return found == route.end() ? nullptr : &*found;
   }
 
   const RouteMember* BestReader(const Request& read, std::span<const RouteMember> route,
                                 Instant now) {
     AddRead(read, route, now);
-    return MemberAt(chooser_.Choose().front(), read, route);
+    return MemberAt(chooser_.Choose().front(), route);
   }
 
   // Up to half as long again, so that clients which saw the same event do not act together.
@@ -217,24 +260,22 @@ class GimbalPolicy final : public RoutingPolicy {
     return duration + duration * static_cast<int>(random_() % 512) / 1024;
   }
 
-  const Reactor& reactor_;
   bool gather_;
   bool large_apart_;
   Hedging hedging_;
+  WriteTimer write_timer_;
+  RepeatBudget budget_;
   CopyChooser chooser_;
   Duration probe_interval_{};
   std::vector<CopyChooser::Copy> copies_;
   std::vector<Remote*> chosen_;
-  WriteName last_write_{};
-  // Reactor::Forks() when the client's part of the names was drawn.
-  std::optional<uint64_t> named_at_forks_;
   std::minstd_rand random_;
 };
 
 }  // namespace
 
-std::unique_ptr<RoutingPolicy> MakeGimbalPolicy(const Reactor& reactor, const Options& options) {
-  return std::make_unique<GimbalPolicy>(reactor, options);
+std::unique_ptr<RoutingPolicy> MakeGimbalPolicy(Environment& environment, const Options& options) {
+  return std::make_unique<GimbalPolicy>(environment, options);
 }
 
 }  // namespace gimbal::client

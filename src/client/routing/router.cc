@@ -1,33 +1,26 @@
 #include "client/routing/router.h"
 
 #include <algorithm>
-#include <array>
 #include <span>
 #include <stdexcept>
 #include <utility>
 
-#include "client/command_kinds.h"
+#include "base/marks.h"
+#include "base/once.h"
 #include "client/login.h"
+#include "client/names.h"
 #include "client/resp_writer.h"
 #include "client/routing/copy_chooser.h"
 
 namespace gimbal::client {
 namespace {
 
-// Servers remember a named write for 60 s; a repeat must not outlive that.
-constexpr Duration kTimeoutMax = 50s;
 // Servers that keep pointing at each other are between maps, and asking faster will not help.
 constexpr int kPromptRedirectsMax = 5;
-// An outage makes every request doubt the map; this keeps them from flooding the survivors.
-constexpr Duration kMapIntervalInTrouble = 20ms;
-// A map that is slower than this shows in the servers' silence, and is asked for elsewhere.
-constexpr Duration kMapSourcePatience = 5ms;
-// While the servers of the map do not answer, one attempt in this many goes to a seed.
-constexpr int kMapAttemptsPerSeed = 4;
-// A seed's address can pass to another cluster too, so its own cluster has this long to answer.
-constexpr Duration kStartAfreshAfter = 1s;
 // Shards learn of a new map at different moments, so a short run of redirects proves nothing.
 constexpr int kRetriesBeforeReconnecting = 8;
+// Until then, another copy is the better remedy.
+constexpr Duration kReadDoubtsMapAfter = 20ms;
 constexpr Duration kMapPoll = 1ms;
 // A request's buffer is kept for the next one, unless it is this large.
 constexpr size_t kKeptBytesMax = 16 * 1024;
@@ -37,10 +30,16 @@ constexpr size_t kSmallRequestBytesMax = 64 * 1024;
 constexpr std::string_view kTooLarge =
     "ERR request too large: it may have 8 MiB in 65536 arguments";
 
+std::unique_ptr<RoutingPolicy> PolicyFor(Environment& environment, const Options& options) {
+  if (options.policy == Policy::kStock) return MakeStockPolicy();
+  return MakeGimbalPolicy(environment, options);
+}
+
 RemoteSettings SettingsFor(const Options& options, const RoutingPolicy& policy) {
-  RemoteSettings settings{.tls = TlsFor(options.login), .connections = options.connections};
+  RemoteSettings settings{.tls_ca_file = options.login.tls_ca_file,
+                          .connections = options.connections};
   if (const auto auth = AuthCommand(options.login); !auth.empty()) {
-    AppendWords(auth, settings.greeting.emplace_back());
+    AppendWords(auth, settings.login);
   }
   policy.Configure(settings);
   return settings;
@@ -48,26 +47,26 @@ RemoteSettings SettingsFor(const Options& options, const RoutingPolicy& policy) 
 
 }  // namespace
 
-Router::Router(Reactor& reactor, Options options)
-    : reactor_(reactor),
+Router::Router(Environment& environment, Options options, std::unique_ptr<RoutingPolicy> policy)
+    : environment_(environment),
       options_(std::move(options)),
-      policy_(options_.policy == Policy::kStock ? MakeStockPolicy()
-                                                : MakeGimbalPolicy(reactor, options_)),
-      remotes_(reactor, SettingsFor(options_, *policy_)),
-      map_alarm_(reactor, [this] { LoadMap(); }) {
+      policy_(policy != nullptr ? std::move(policy) : PolicyFor(environment, options_)),
+      remotes_(environment, SettingsFor(options_, *policy_)),
+      routes_(remotes_, options_.zone),
+      maps_(environment, *policy_, remotes_, routes_, troubles_) {
   if (options_.seeds.empty()) throw std::invalid_argument("the client needs at least one seed");
   for (const std::string& seed : options_.seeds) {
     if (!remotes_.AddSeed(ReadAddress(seed))) {
       throw std::invalid_argument("the seed '" + seed + "' is not of the form host:port");
     }
   }
-  LoadMap();
+  maps_.Load();
 }
 
 bool Router::Submit(const Operation& operation, Client::Callback done) {
   if (room() == 0) return false;
   ++unfinished_;
-  const Instant now = Reactor::Now();
+  const Instant now = environment_.now();
   Request& request = Start(operation, now);
   request.done = std::move(done);
   request.progress.refusal = IsTooLarge(request.encoded) ? kTooLarge : operation.refusal;
@@ -78,8 +77,8 @@ bool Router::Submit(const Operation& operation, Client::Callback done) {
   }
   if (policy_->chooses_together() && ready()) {
     // Also for a write, so that the reads are placed before its connection is flushed.
-    if (!std::exchange(flush_due_, true)) reactor_.FlushSoon(*this);
-    if (request.IsRead() && !request.in_order) {
+    if (!std::exchange(flush_due_, true)) environment_.FlushSoon(*this);
+    if (request.IsRead()) {
       new_reads_.push_back(&request);
       return true;
     }
@@ -90,7 +89,7 @@ bool Router::Submit(const Operation& operation, Client::Callback done) {
 
 void Router::Flush() {
   flush_due_ = false;
-  const Instant now = Reactor::Now();
+  const Instant now = environment_.now();
   for (std::span<Request* const> left = new_reads_; !left.empty();) {
     const auto reads = left.first(std::min(left.size(), CopyChooser::kReadsMax));
     const auto remotes = policy_->ChooseTogether(reads, routes_, now);
@@ -101,43 +100,46 @@ void Router::Flush() {
 }
 
 Request& Router::Start(const Operation& operation, Instant now) {
-  Request& request = requests_.Acquire(reactor_, static_cast<Request::Owner&>(*this));
+  Request& request = requests_.Acquire(environment_, static_cast<Request::Owner&>(*this));
   request.verb = operation.verb;
-  request.in_order = operation.verb == Verb::kAskShard;
   request.slot = SlotOfKey(operation.key);
-  const bool may_be_a_repeat = request.IsWrite() && CarriesAName(operation.words);
+  const bool may_be_a_repeat = request.IsWrite() && CarriesABareName(operation.words);
   request.began = now;
-  request.deadline = now + std::min(operation.timeout.value_or(options_.timeout),
-                                    may_be_a_repeat ? kTimeoutOfARepeatMax : kTimeoutMax);
+  request.deadline =
+      now + std::min(operation.timeout.value_or(options_.timeout),
+                     may_be_a_repeat ? once::kTimeoutOfARepeatMax : once::kTimeoutMax);
   request.batch = batch_;
-  request.progress = {.has_witnesses = remotes_.lost_time().HasWitnesses(now)};
+  request.progress = {.is_unrepeatable = operation.repeats == Repeats::kNever &&
+                                         !Planted("client.repeats_an_unnamed_write"),
+                      .has_bare_name = may_be_a_repeat && policy_->names_writes(),
+                      .forks = environment_.forks()};
   request.encoded.clear();
-  if (operation.verb != Verb::kLoadMap) policy_->Prepare(operation, routes_, request);
+  policy_->Prepare(operation, routes_, time().At(now), request);
   request.is_large = options_.large_apart && request.encoded.size() > kSmallRequestBytesMax;
   return request;
 }
 
 void Router::Dispatch(Request& request, Instant now) {
-  if (request.verb == Verb::kLoadMap) {
-    Remote* source = ChooseMapSource(request, now);
-    request.encoded.clear();
-    policy_->AskForMap(source, routes_, request.encoded);
-    SendTo(request, source, false, now);
-  } else if (!ready()) {
+  if (!ready()) {
     request.alarm.Set(std::min(now + kMapPoll, request.deadline));
   } else {
+    // Only now, since the cluster's time comes with the first map.
+    if (std::exchange(request.progress.has_bare_name, false)) {
+      DateBareNames(time().At(request.deadline - once::kBareNameAge), request.encoded);
+    }
     SendTo(request, Choose(request, now), false, now);
   }
 }
 
 Remote* Router::Choose(const Request& request, Instant now) {
-  const std::span<RouteMember> route = routes_.Of(request.slot);
+  const std::span<const RouteMember> route = routes_.Of(request.slot);
   if (route.empty()) {
     // Any server can say whether the slot is lost.
-    Remote* shard = request.awaited.empty() ? remotes_.current().Next() : nullptr;
-    return shard == nullptr || request.in_order ? shard : &shard->Preferred();
+    const std::vector<Remote*>& servers = remotes_.current();
+    if (servers.empty() || !request.awaited.empty()) return nullptr;
+    return servers[(request.batch + request.progress.retries) % servers.size()];
   }
-  if (map_pace_.IsSlow() && !request.IsRead()) {
+  if (maps_.IsSlow() && !request.IsRead()) {
     if (Remote* backup = policy_->ChooseStandIn(request, route, now)) return backup;
   }
   return policy_->Choose(request, route, now);
@@ -146,65 +148,78 @@ Remote* Router::Choose(const Request& request, Instant now) {
 // Whatever happens, it leaves the request's alarm set.
 void Router::SendTo(Request& request, Remote* remote, bool asking, Instant now) {
   // In the child of a fork(), the parent may have gone on with it.
-  request.progress.maybe_applied |= request.progress.forks != Reactor::Forks();
+  request.progress.maybe_applied |= request.progress.forks != environment_.forks();
   if (request.progress.is_unrepeatable && request.progress.maybe_applied) {
     request.deadline = now;
     return request.alarm.Set(now);
   }
   if (request.progress.is_unrepeatable && !request.awaited.empty()) remote = nullptr;
+  if (request.IsWrite() && request.awaited.empty() && !request.progress.maybe_applied) {
+    request.progress.place = routes_.PlaceOf(request.slot);
+    request.progress.place.sent_at = now.time_since_epoch();
+  }
   if (remote != nullptr && !request.Awaits(remote) && remote->Send(request, asking, now)) {
-    counters_.hedges += !request.awaited.empty();
+    troubles_.counters.hedges += !request.awaited.empty();
     request.awaited.push_back(remote);
   }
-  if (request.awaited.empty()) return Retry(request, remote, 0ns);
-  Duration patience = policy_->Patience(request);
-  if (request.verb == Verb::kLoadMap) patience = std::max(patience, map_pace_.Patience());
-  request.alarm.Set(std::min(now + patience, request.deadline));
+  if (request.awaited.empty()) return Retry(request, remote);
+  request.alarm.Set(std::min(now + policy_->Patience(request), request.deadline));
 }
 
 void Router::OnAlarm(Request& request) {
-  const Instant now = Reactor::Now();
+  const Instant now = environment_.now();
   if (!request.progress.refusal.empty()) {
     return Finish(request, {.outcome = Outcome::kRefused, .error = request.progress.refusal});
   }
-  if (now >= request.deadline) {
-    // A request with a short timeout never lives to be called late.
-    const bool doubts_map = std::ranges::any_of(request.awaited, [&](const Remote* asked) {
-      return !request.IsRead() || asked->Unresponsive(now, kMapIntervalInTrouble);
-    });
-    if (doubts_map) LoadMapWithin(kMapIntervalInTrouble);
-    const std::string& own = request.progress.trouble;
-    return Finish(request,
-                  {.outcome = Outcome::kTimedOut, .error = own.empty() ? last_trouble_ : own});
+  if (request.settles && !Planted("client.tool_outruns_its_attempts")) {
+    Request::Progress& progress = request.progress;
+    if (!request.awaited.empty()) maps_.LoadWithin(kUnpaidPause);
+    const Instant at = request.awaited.empty() ? progress.settled_at : progress.attempt_expires_at;
+    if (now < at) return request.alarm.Set(at);
   }
+  if (now >= request.deadline) return TimeOut(request, now);
   if (!request.awaited.empty()) {
     ++request.progress.times_late;
-    if (policy_->Patience(request) >= kMapIntervalInTrouble) LoadMapWithin(kMapIntervalInTrouble);
+    if (!request.IsRead() || policy_->Patience(request) >= kReadDoubtsMapAfter)
+      maps_.NoteUnanswered(request, now);
   }
   // Late at two members, it may be stuck behind one of its batch that none can answer yet.
   if (request.awaited.size() > 1) request.batch = ++batch_;
   Dispatch(request, now);
 }
 
+void Router::TimeOut(Request& request, Instant now) {
+  // A request with a short timeout never lives to be called late.
+  const bool doubts_map = std::ranges::any_of(request.awaited, [&](const Remote* asked) {
+    return !request.IsRead() || asked->Unresponsive(now, kReadDoubtsMapAfter);
+  });
+  if (doubts_map) maps_.NoteUnanswered(request, now);
+  std::string& own = request.progress.trouble;
+  if (own.empty() && troubles_.latest.empty() && !request.awaited.empty()) {
+    own = request.awaited.front()->address() + " does not answer";
+  }
+  Finish(request, {.outcome = Outcome::kTimedOut, .error = own.empty() ? troubles_.latest : own});
+}
+
 void Router::OnReply(Request& request, Remote& from, const RespValue& reply, Duration round_trip) {
-  if (request.IsRead() && !request.is_large) policy_->OnReadAnswered(round_trip);
-  if (from.IsSeed() && (ready() || reply.type == RespValue::Type::kArray)) from.CloseIdleSoon();
-  if (request.verb == Verb::kLoadMap) NoteMapReply(reply, from);
-  if (!StillWanted(request, from)) return;
+  policy_->OnAnswered(request, from, round_trip);
+  const bool is_of_latest_attempt = request.awaited.back() == &from;
+  if (!StillWanted(request, from, requests_)) return;
+  if (is_of_latest_attempt) request.progress.attempt_expires_at = {};
+  if (request.settles && environment_.now() < request.progress.attempt_expires_at) {
+    request.progress.maybe_applied = true;
+    return;
+  }
   if (reply.type == RespValue::Type::kError && HandleError(request, from, reply.text)) return;
-  if (request.verb != Verb::kLoadMap) return Finish(request, request.Interpret(reply));
-  if (TakeMap(reply, from)) return Finish(request, {.outcome = Outcome::kOk});
-  last_trouble_ = reply.text.empty() ? "the server has no current map" : reply.text;
-  Retry(request, &from, 0ns);
+  Finish(request, request.Interpret(reply));
 }
 
 void Router::OnBroken(Request& request, Remote& from, bool sent) {
-  if (!StillWanted(request, from)) return;
-  const std::string trouble = sent ? "the connection to " + from.address() + " broke"
-                                   : from.address() + " could not be reached";
-  NoteTrouble(request, from.refusal().empty() ? trouble : from.refusal());
-  request.progress.maybe_applied |= sent;
-  Retry(request, &from, 0ns);
+  if (!StillWanted(request, from, requests_)) return;
+  NoteTrouble(request, from.WhyBroken(sent));
+  request.progress.maybe_applied |= sent && !Planted("client.forgets_a_lost_attempt");
+  if (sent) request.progress.settled_at = request.progress.attempt_expires_at;
+  Retry(request, &from);
 }
 
 // False if the error is the request's outcome.
@@ -214,14 +229,22 @@ bool Router::HandleError(Request& request, Remote& from, std::string_view error)
     Redirect(request, from, error);
     return true;
   }
-  if (request.DropNameAfter(error)) {
-    request.alarm.Set(Reactor::Now());
+  if (request.DropNameAfter(error) || request.RedateAfter(error)) {
+    request.alarm.Set(environment_.now());
     return true;
   }
   // Several servers may have been asked before it was known to be large.
   if (code == "LARGE" && options_.large_apart) {
     request.is_large = true;
-    if (request.awaited.empty()) request.alarm.Set(Reactor::Now());
+    if (request.awaited.empty()) request.alarm.Set(environment_.now());
+    return true;
+  }
+  // Only the same name can tell whether it was applied, and expiring outcomes may make room for it.
+  if (code == "OOM" && request.settles && request.progress.is_named &&
+      request.progress.maybe_applied) {
+    request.deadline = request.began + once::kTakesRoomFor;
+    NoteTrouble(request, error);
+    Retry(request, &from, 0ns);
     return true;
   }
   // Redis says CLUSTERDOWN during a failover, and LOADING while a replica starts.
@@ -230,23 +253,23 @@ bool Router::HandleError(Request& request, Remote& from, std::string_view error)
   }
   NoteTrouble(request, error);
   request.progress.maybe_applied |= code == "UNCERTAIN";
+  // A floor only rises.
+  if (error.starts_with(once::kTooOld) && request.awaited.empty()) return false;
   Retry(request, &from, RetryHintIn(error));
   return true;
 }
 
 // "MOVED <slot> <host>:<port>", or the same with ASK.
 void Router::Redirect(Request& request, Remote& from, std::string_view error) {
-  ++counters_.redirects;
+  ++troubles_.counters.redirects;
   Remote* target = remotes_.Find(ReadRedirect(error));
-  const Instant now = Reactor::Now();
+  const Instant now = environment_.now();
   // Past its deadline a write must not be sent: the servers may have forgotten an earlier attempt.
   if (target == nullptr || now >= request.deadline ||
       ++request.progress.redirects > kPromptRedirectsMax) {
     request.progress.redirects = 0;
     // It keeps naming the address that was dialled, so the name led to another server.
-    const bool names_itself =
-        target != nullptr && (target == &from || &target->Preferred() == &from);
-    if (names_itself && request.progress.retries >= kRetriesBeforeReconnecting)
+    if (target == &from && request.progress.retries >= kRetriesBeforeReconnecting)
       from.ReconnectSoon();
     NoteTrouble(request, error);
     return Retry(request, &from, 0ns);
@@ -254,28 +277,22 @@ void Router::Redirect(Request& request, Remote& from, std::string_view error) {
   const bool asking = error.starts_with("ASK");
   if (!asking) {
     target = policy_->Follow(request, from, *target, routes_, now);
-    LoadMapWithin(0ns);
+    maps_.LoadWithin(0ns);
   }
   SendTo(request, target, asking, now);
 }
 
 void Router::NoteTrouble(Request& request, std::string_view trouble) {
-  last_trouble_ = request.progress.trouble = trouble;
+  troubles_.latest = request.progress.trouble = trouble;
 }
 
-void Router::Retry(Request& request, Remote* failed_at, Duration hint) {
-  request.alarm.Set(std::min(Reactor::Now() + policy_->Backoff(request, hint), request.deadline));
+void Router::Retry(Request& request, Remote* failed_at, std::optional<Duration> hint) {
+  request.alarm.Set(
+      std::min(environment_.now() + policy_->Backoff(request, hint), request.deadline));
   request.progress.failed_at = failed_at;
   ++request.progress.retries;
-  ++counters_.retries;
-  LoadMapWithin(kMapIntervalInTrouble);
-}
-
-bool Router::StillWanted(Request& request, Remote& answered) {
-  std::erase(request.awaited, &answered);
-  if (!request.progress.finished) return true;
-  if (request.awaited.empty()) requests_.Release(request);
-  return false;
+  ++troubles_.counters.retries;
+  maps_.LoadSoon();
 }
 
 void Router::Finish(Request& request, Result result) {
@@ -287,68 +304,16 @@ void Router::Finish(Request& request, Result result) {
     if (in_doubt && failed) result.outcome = Outcome::kUncertain;
     result.may_repeat = in_doubt && !policy_->names_writes();
     if (!policy_->names_writes()) result.version = 0;
+    // A script keeps what it wrote before its error.
+    const bool got_an_error =
+        result.outcome == Outcome::kRefused && request.progress.place.sent_at != Duration{};
+    if (!failed || in_doubt || got_an_error) result.written = {&request.progress.place, 1};
+    writes_.Add(result);
   }
-  if (request.verb == Verb::kLoadMap) {
-    loading_map_ = false;
-    const bool loaded = result.outcome == Outcome::kOk;
-    map_alarm_.Set(Reactor::Now() + (loaded ? policy_->MapLifetime(routes_) : 0ns));
-  } else {
-    --unfinished_;
-    std::exchange(request.done, nullptr)(result);
-  }
+  --unfinished_;
+  std::exchange(request.done, nullptr)(result);
   if (request.encoded.capacity() > kKeptBytesMax) std::string().swap(request.encoded);
   if (request.awaited.empty()) requests_.Release(request);
-}
-
-void Router::NoteMapReply(const RespValue& reply, const Remote& from) {
-  const Instant now = Reactor::Now();
-  if (policy_->paces_maps()) map_pace_.NoteReply(reply, now);
-  // The cluster is there, so its seeds are not needed, and must not lead to another.
-  if (!from.IsSeed() && reply.text.starts_with("TRYAGAIN")) {
-    map_asked_at_ = now;
-    map_attempts_ = 0;
-  }
-}
-
-void Router::LoadMapWithin(Duration of_last_load) {
-  if (!loading_map_) map_alarm_.SetNoLaterThan(map_asked_at_ + of_last_load);
-}
-
-void Router::LoadMap() {
-  if (Reactor::Now() < map_pace_.ready_at()) return map_alarm_.Set(map_pace_.ready_at());
-  loading_map_ = true;
-  map_asked_at_ = Reactor::Now();
-  map_attempts_ = 0;
-  ++counters_.map_loads;
-  StartBatch();
-  Dispatch(Start({.verb = Verb::kLoadMap, .timeout = kTimeoutMax}, map_asked_at_), map_asked_at_);
-  StartBatch();
-}
-
-bool Router::TakeMap(const RespValue& reply, Remote& from) {
-  const bool may_start_afresh =
-      from.IsSeed() && Reactor::Now() - map_asked_at_ >= kStartAfreshAfter;
-  const int64_t cluster = remotes_.cluster();
-  if (!policy_->LoadMap(reply, remotes_, routes_, may_start_afresh)) return false;
-  remotes_.ReadClocks(Reactor::Now(), LostTime::kReadingInterval);
-  counters_.cluster_changes += cluster != 0 && cluster != remotes_.cluster();
-  return true;
-}
-
-Remote* Router::ChooseMapSource(const Request& request, Instant now) {
-  std::array rotas{&remotes_.current(), &remotes_.seeds()};
-  if (++map_attempts_ % kMapAttemptsPerSeed == 0) std::swap(rotas[0], rotas[1]);
-  for (Rota* rota : rotas) {
-    Remote* fallback = nullptr;
-    for (size_t tried = 0; tried < rota->all.size(); ++tried) {
-      Remote* candidate = &rota->Next()->Preferred();
-      if (request.Awaits(candidate)) continue;
-      if (!candidate->Unresponsive(now, kMapSourcePatience)) return candidate;
-      fallback = candidate;
-    }
-    if (fallback != nullptr) return fallback;
-  }
-  return nullptr;
 }
 
 }  // namespace gimbal::client

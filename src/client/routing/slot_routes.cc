@@ -1,108 +1,137 @@
 #include "client/routing/slot_routes.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace gimbal::client {
 
 // Stock clients leave the replicas alone.
-bool SlotRoutes::LoadClusterSlots(const RespValue& reply, Remotes& remotes) {
-  std::vector<Entry> entries;
+bool SlotRoutes::LoadClusterSlots(const RespValue& reply) {
+  std::vector<Route> routes;
+  std::vector<Remote*> owners;
   for (const auto& [slots, nodes] : ReadClusterSlots(reply)) {
-    Remote* owner = remotes.Find(nodes.front());
-    if (owner == nullptr) return false;
-    entries.push_back({slots, {{owner, owner, true}}});
+    owners.push_back(remotes_.Find(nodes.front()));
+    if (owners.back() == nullptr) return false;
+    routes.push_back({slots, {{owners.back()}}});
   }
-  return Replace(std::move(entries), {}, remotes);
+  if (routes.empty() || routes.size() > kSlotCount) return false;
+  Clear();
+  for (Route& route : routes) Put(std::move(route));
+  remotes_.SetCurrent(std::move(owners));
+  return true;
 }
 
-// [version, [[first, last, epoch, [[host, port, filling], ...], reached], ...],
-//  [[host, first port, shards], ...], cluster]. Older servers leave out the last one or two.
-// A server that was told the version that it has replies only [version].
-bool SlotRoutes::LoadGimbalMap(const RespValue& reply, Remotes& remotes, bool may_start_afresh) {
-  if (reply.elements.size() == 1) return reply.elements[0].integer == exact_version();
-  if (reply.elements.size() < 2) return false;
-  const int64_t version = reply.elements[0].integer;
-  const int64_t cluster = reply.elements.size() > 3 ? reply.elements[3].integer : remotes.cluster();
-  const bool is_foreign = remotes.cluster() != 0 && cluster != remotes.cluster();
-  if ((is_foreign || version < version_) && !may_start_afresh) return false;
-  std::vector<Remote*> listed;
-  if (reply.elements.size() > 2) {
-    for (const RespValue& server : reply.elements[2].elements) {
-      if (server.elements.size() < 3 ||
-          !remotes.AddServer(ReadAddress(server), server.elements[2].integer, listed)) {
-        return false;
-      }
-    }
+// [version, tablets, servers, cluster] is a whole map. With a fifth element it has only what has
+// changed since that version, and no servers if none has. [version] alone says that nothing has.
+bool SlotRoutes::LoadGimbalMap(const RespValue& reply, bool may_start_afresh) {
+  const std::vector<RespValue>& parts = reply.elements;
+  if (parts.size() == 1 && loaded() && parts[0].integer == version_) {
+    ForgetDoubts();
+    return true;
   }
-  std::vector<Entry> entries;
-  bool filling = false;
-  bool changing = false;
-  for (const RespValue& tablet : reply.elements[1].elements) {
-    const auto& fields = tablet.elements;
-    const std::optional<SlotRange> slots = ReadSlots(tablet);
-    if (!slots || fields.size() < 4) return false;
-    Entry& entry = entries.emplace_back(Entry{*slots});
-    if (fields.size() > 4) {
-      entry.reached = static_cast<uint64_t>(fields[4].integer);
-      changing |= entry.reached == 0;
-    }
-    for (const RespValue& member : fields[3].elements) {
-      Remote* shard = member.elements.size() < 3 ? nullptr : remotes.Find(ReadAddress(member));
-      if (shard == nullptr) return false;
-      entry.route.push_back({shard, &shard->Preferred(), member.elements[2].integer == 0});
-      filling |= !entry.route.back().complete;
-    }
+  if (parts.size() < 4 || parts[1].elements.size() > kSlotCount) return false;
+  const bool is_whole = parts.size() == 4 || parts[4].integer == 0;
+  const bool is_foreign = remotes_.cluster() != 0 && parts[3].integer != remotes_.cluster();
+  if ((is_foreign || parts[0].integer < version_) && !(may_start_afresh && is_whole)) return false;
+  if (is_whole ? parts[1].elements.empty() : !loaded() || parts[4].integer > version_) return false;
+
+  std::optional<std::vector<Remote*>> servers = ReadServers(parts[2]);
+  if (!servers) return false;
+  std::vector<Route> routes;
+  for (const RespValue& tablet : parts[1].elements) {
+    std::optional<Route> route = ReadTablet(tablet);
+    if (!route) return false;
+    routes.push_back(*std::move(route));
   }
-  if (entries.empty() || entries.size() > kSlotCount) return false;
   // First, since the connections that are opened demand it.
-  remotes.SetCluster(cluster);
-  Replace(std::move(entries), std::move(listed), remotes);
-  version_ = version;
-  is_exact_ = true;
-  filling_ = filling;
-  changing_ = changing;
+  remotes_.SetCluster(parts[3].integer);
+  ForgetDoubts();
+  if (is_whole) Clear();
+  for (Route& route : routes) Put(std::move(route));
+  if (!servers->empty()) remotes_.SetCurrent(*std::move(servers));
+  version_ = parts[0].integer;
   return true;
 }
 
-bool SlotRoutes::Replace(std::vector<Entry> entries, std::vector<Remote*> listed,
-                         Remotes& remotes) {
-  if (entries.empty() || entries.size() > kSlotCount) return false;
+// [[host, first port, ports, zone], ...]
+std::optional<std::vector<Remote*>> SlotRoutes::ReadServers(const RespValue& servers) {
+  std::vector<Remote*> listed;
+  for (const RespValue& server : servers.elements) {
+    const std::vector<RespValue>& fields = server.elements;
+    if (fields.size() < 3) return std::nullopt;
+    const bool is_near = !zone_.empty() && fields.size() > 3 && fields[3].text == zone_;
+    listed.push_back(remotes_.AddServer(ReadAddress(server), fields[2].integer, is_near));
+    if (listed.back() == nullptr) return std::nullopt;
+  }
+  return listed;
+}
+
+// [first, last, epoch, [[host, port, filling], ...], reached]
+std::optional<SlotRoutes::Route> SlotRoutes::ReadTablet(const RespValue& tablet) {
+  const std::vector<RespValue>& fields = tablet.elements;
+  const std::optional<SlotRange> slots = ReadSlots(tablet);
+  if (!slots || fields.size() < 5) return std::nullopt;
+  Route route{.slots = *slots,
+              .reached = static_cast<uint64_t>(fields[4].integer),
+              .epoch = static_cast<uint32_t>(fields[2].integer),
+              .is_changing = fields[4].integer == 0};
+  route.members.reserve(fields[3].elements.size());
+  for (const RespValue& member : fields[3].elements) {
+    const std::optional<HostAndPort> address = ReadAddress(member);
+    Remote* remote = member.elements.size() < 3 ? nullptr : remotes_.Find(address);
+    if (remote == nullptr) return std::nullopt;
+    route.members.push_back({remote, member.elements[2].integer != 0});
+    route.is_filling |= route.members.back().is_filling;
+  }
+  return route;
+}
+
+void SlotRoutes::Clear() {
   routes_.resize(1);
-  reached_ = {0};
+  free_routes_.clear();
+  doubted_routes_.clear();
   route_of_slot_.fill(0);
-  const bool lists_members = listed.empty();
-  for (Entry& entry : entries) {
-    for (const RouteMember& member : entry.route) {
-      member.remote->Open();
-      if (lists_members) listed.push_back(member.shard);
+  filling_ = changing_ = 0;
+}
+
+void SlotRoutes::Put(Route route) {
+  for (const RouteMember& member : route.members) member.remote->Open();
+  const auto slots = std::span(route_of_slot_).subspan(route.slots.first, route.slots.Size());
+  for (const uint16_t index : slots) {
+    if (index == 0 || --routes_[index].slots_left > 0) continue;
+    filling_ -= routes_[index].is_filling;
+    changing_ -= routes_[index].is_changing;
+    free_routes_.push_back(index);
+  }
+  if (free_routes_.empty()) {
+    free_routes_.push_back(static_cast<uint16_t>(routes_.size()));
+    routes_.emplace_back();
+  }
+  std::ranges::fill(slots, free_routes_.back());
+  route.slots_left = static_cast<uint16_t>(slots.size());
+  filling_ += route.is_filling;
+  changing_ += route.is_changing;
+  routes_[free_routes_.back()] = std::move(route);
+  free_routes_.pop_back();
+}
+
+WritePlace SlotRoutes::PlaceOf(Slot slot) const {
+  if (route_of_slot_[slot] == 0) return {slot, slot, slot};
+  const Route& route = routes_[route_of_slot_[slot]];
+  return {slot, route.slots.first, route.slots.last, route.epoch, route.reached};
+}
+
+void SlotRoutes::Doubt(Slot slot, const Remote& remote) {
+  for (RouteMember& member : routes_[route_of_slot_[slot]].members) {
+    if (member.remote == &remote && !std::exchange(member.is_doubted, true)) {
+      doubted_routes_.push_back(route_of_slot_[slot]);
     }
-    std::fill(route_of_slot_.begin() + entry.slots.first,
-              route_of_slot_.begin() + entry.slots.last + 1, static_cast<uint16_t>(routes_.size()));
-    routes_.push_back(std::move(entry.route));
-    reached_.push_back(entry.reached);
-  }
-  remotes.current().all = std::move(listed);
-  return true;
-}
-
-uint64_t SlotRoutes::ReachedBy(Slot slot) const {
-  return route_of_slot_[slot] < reached_.size() ? reached_[route_of_slot_[slot]] : 0;
-}
-
-void SlotRoutes::Doubt(const Request& request, const Remote& remote) {
-  is_exact_ = false;
-  for (RouteMember& member : Of(request.slot)) {
-    member.complete &= member.RemoteFor(request) != &remote;
   }
 }
 
-void SlotRoutes::SetOwner(Slot slot, Remote& owner) {
-  auto route = std::ranges::find_if(routes_, [&](const Route& candidate) {
-    return candidate.size() == 1 && candidate[0].remote == &owner;
-  });
-  if (route == routes_.end()) route = routes_.insert(route, {{&owner, &owner, true}});
-  route_of_slot_[slot] = static_cast<uint16_t>(route - routes_.begin());
+void SlotRoutes::ForgetDoubts() {
+  for (const uint16_t index : std::exchange(doubted_routes_, {})) {
+    for (RouteMember& member : routes_[index].members) member.is_doubted = false;
+  }
 }
 
 }  // namespace gimbal::client

@@ -4,68 +4,81 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "base/slot.h"
-#include "client/net/remote.h"
+#include "client/link/remote.h"
 #include "client/resp_reader.h"
 
 namespace gimbal::client {
 
 struct RouteMember {
-  Remote* shard;
-  // The shard's Preferred(), as it was when the map was loaded.
-  Remote* remote;
-  bool complete;  // It can answer a read without asking another server.
+  Remote* remote = nullptr;
+  bool is_filling = false;
+  // It has redirected a request since the map was last loaded.
+  bool is_doubted = false;
 
-  Remote* RemoteFor(const Request& request) const { return request.in_order ? shard : remote; }
+  // Whether it should be able to answer a read without asking another server.
+  bool IsComplete() const { return !is_filling && !is_doubted; }
 };
 
 // A client's view of the cluster: who holds each slot, the owner first.
 class SlotRoutes {
  public:
-  using Route = std::vector<RouteMember>;
+  // `zone` is the client's, or empty.
+  SlotRoutes(Remotes& remotes, std::string zone) : remotes_(remotes), zone_(std::move(zone)) {}
 
-  // Each returns false, and changes nothing, if the reply is not a map. So does the second for an
-  // older map or another cluster's, unless the client `may_start_afresh`.
-  bool LoadClusterSlots(const RespValue& reply, Remotes& remotes);
-  bool LoadGimbalMap(const RespValue& reply, Remotes& remotes, bool may_start_afresh = false);
+  // Each returns false, and changes no route, if the reply is not a map. So does the second for
+  // changes to a map that the client lacks, and for an older map or another cluster's, unless the
+  // client `may_start_afresh`.
+  bool LoadClusterSlots(const RespValue& reply);
+  bool LoadGimbalMap(const RespValue& reply, bool may_start_afresh = false);
 
   // Empty if nobody is known to hold the slot.
-  std::span<RouteMember> Of(Slot slot) { return routes_[route_of_slot_[slot]]; }
-  // A version that the slot's log is known to have reached, or 0.
-  uint64_t ReachedBy(Slot slot) const;
+  std::span<const RouteMember> Of(Slot slot) const { return routes_[route_of_slot_[slot]].members; }
+  WritePlace PlaceOf(Slot slot) const;
   // For a remote that has redirected a request. Until the next map, reads prefer the others.
-  void Doubt(const Request& request, const Remote& remote);
-  void SetOwner(Slot slot, Remote& owner);
+  void Doubt(Slot slot, const Remote& remote);
+  void SetOwner(Slot slot, Remote& owner) { Put({{slot, slot}, {{&owner}}}); }
 
   bool loaded() const { return routes_.size() > 1; }
-  // The version of Gimbal's map that the routes are an exact copy of, if they are.
-  std::optional<int64_t> exact_version() const {
-    return is_exact_ ? std::optional(version_) : std::nullopt;
-  }
-  // Whether some member was filling when the map was loaded.
-  bool filling() const { return filling_; }
-  // And whether some tablet was changing hands.
-  bool changing() const { return changing_; }
+  // Of Gimbal's map; 0 before the first.
+  int64_t version() const { return version_; }
+  // Whether some member is filling, and whether some tablet is changing hands.
+  bool filling() const { return filling_ > 0; }
+  bool changing() const { return changing_ > 0; }
 
  private:
-  struct Entry {
+  struct Route {
     SlotRange slots;
-    Route route;
+    std::vector<RouteMember> members;
+    // A version that its log is known to have reached, or 0.
     uint64_t reached = 0;
+    uint32_t epoch = 0;
+    // How many of its slots no later route has taken. With none, it is free.
+    uint16_t slots_left = 0;
+    bool is_filling = false;
+    bool is_changing = false;
   };
 
-  // `listed` has the shards that may be asked for the next map. If it is empty, the members are.
-  bool Replace(std::vector<Entry> entries, std::vector<Remote*> listed, Remotes& remotes);
+  std::optional<std::vector<Remote*>> ReadServers(const RespValue& servers);
+  std::optional<Route> ReadTablet(const RespValue& tablet);
+  void Clear();
+  void Put(Route route);
+  void ForgetDoubts();
 
-  std::vector<Route> routes_{1};   // The first is empty.
-  std::vector<uint64_t> reached_;  // By route; the later ones may have none.
+  Remotes& remotes_;
+  const std::string zone_;
+  std::vector<Route> routes_{1};  // The first is empty.
+  std::vector<uint16_t> free_routes_;
+  std::vector<uint16_t> doubted_routes_;
   std::array<uint16_t, kSlotCount> route_of_slot_{};
   int64_t version_ = 0;
-  bool is_exact_ = false;
-  bool filling_ = false;
-  bool changing_ = false;
+  // Counts of routes.
+  size_t filling_ = 0;
+  size_t changing_ = 0;
 };
 
 }  // namespace gimbal::client

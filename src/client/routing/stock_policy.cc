@@ -9,32 +9,33 @@ namespace {
 
 // Jedis's timeout, and about go-redis's first backoff and ioredis's constant one.
 constexpr Duration kPatience = 2s;
-constexpr Duration kBackoffFirst = 10ms;
-constexpr Duration kBackoffMax = 100ms;
-constexpr Duration kMapLifetime = 60s;
+constexpr Duration kStockBackoffFirst = 10ms;
+constexpr Duration kStockBackoffMax = 100ms;
+constexpr Duration kStockMapLifetime = 60s;
 
 class StockPolicy final : public RoutingPolicy {
  public:
   void Configure(RemoteSettings& /*settings*/) const override {}
 
-  void Prepare(const Operation& operation, const SlotRoutes& /*routes*/,
+  void Prepare(const Operation& operation, const SlotRoutes& /*routes*/, WallMs /*cluster_time*/,
                Request& request) override {
     EncodeOperation(operation, std::nullopt, request.encoded);
   }
 
-  void AskForMap(const Remote* /*source*/, const SlotRoutes& /*routes*/,
+  void AskForMap(const Remote& /*source*/, const SlotRoutes& /*routes*/,
                  std::string& out) const override {
     AppendCommand({"CLUSTER", "SLOTS"}, out);
   }
 
-  bool LoadMap(const RespValue& reply, Remotes& remotes, SlotRoutes& routes,
+  bool LoadMap(const RespValue& reply, SlotRoutes& routes,
                bool /*may_start_afresh*/) const override {
-    return routes.LoadClusterSlots(reply, remotes);
+    return routes.LoadClusterSlots(reply);
   }
 
-  Duration MapLifetime(const SlotRoutes& /*routes*/) override { return kMapLifetime; }
+  Duration MapLifetime(const SlotRoutes& /*routes*/) override { return kStockMapLifetime; }
 
-  Remote* Choose(const Request& request, std::span<RouteMember> route, Instant /*now*/) override {
+  Remote* Choose(const Request& request, std::span<const RouteMember> route,
+                 Instant /*now*/) override {
     return OwnerUnlessAwaited(request, route);
   }
 
@@ -45,11 +46,11 @@ class StockPolicy final : public RoutingPolicy {
   }
 
   Duration Patience(const Request& request) const override {
-    return request.progress.times_late == 0 ? kPatience : kBackoffMax;
+    return request.progress.times_late == 0 ? kPatience : kStockBackoffMax;
   }
 
-  Duration Backoff(const Request& request, Duration /*hint*/) override {
-    return Doubled(kBackoffFirst, request.progress.retries, kBackoffMax);
+  Duration Backoff(const Request& request, std::optional<Duration> /*hint*/) override {
+    return Doubled(kStockBackoffFirst, request.progress.retries, kStockBackoffMax);
   }
 
   bool names_writes() const override { return false; }

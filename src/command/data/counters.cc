@@ -11,7 +11,7 @@ namespace gimbal::handlers {
 namespace {
 
 void Add(std::string_view key, int64_t increment, Transaction& transaction, Reply& reply) {
-  const Found found = Find(key, ValueType::kString, transaction, reply);
+  const Found found = FindString(key, transaction, reply);
   if (found.refused) return;
   const std::optional<int64_t> old = IntegerArgument(found.ValueOr("0"), reply);
   if (!old) return;
@@ -45,7 +45,7 @@ void DecrBy(Args args, Transaction& transaction, Reply& reply) {
 }
 
 void IncrByFloat(Args args, Transaction& transaction, Reply& reply) {
-  const Found found = Find(args[1], ValueType::kString, transaction, reply);
+  const Found found = FindString(args[1], transaction, reply);
   if (found.refused) return;
   const std::optional<long double> old = ParseFloat(found.ValueOr("0"), transaction.meter());
   const std::optional<long double> increment = ParseFloat(args[2], transaction.meter());

@@ -3,8 +3,10 @@
 
 #include "base/slot.h"
 #include "command/arguments.h"
+#include "command/collection/collection.h"
+#include "command/collection/parts.h"
 #include "command/data/handlers.h"
-#include "command/data/hash_value.h"
+#include "command/data/snapshot_reply.h"
 #include "command/scan_options.h"
 
 namespace gimbal::handlers {
@@ -14,35 +16,39 @@ namespace {
 constexpr size_t kStepRecords = 128;
 constexpr size_t kDumpBytes = 32 * 1024;
 
-// A cursor is a position in the slot's scan, with this bit set. Servers of format 2 scan in another
-// order and give cursors without the bit. Each kind refuses the other's, and so skips no keys.
-constexpr uint64_t kKeyedOrder = uint64_t{1} << 32;
+// A cursor is a position in the slot's scan, with this bit set, so that only the ends are 0.
+constexpr uint64_t kUnderWayBit = uint64_t{1} << 32;
 
 int64_t CursorOf(std::optional<uint32_t> next) {
-  return next ? static_cast<int64_t>(kKeyedOrder | *next) : 0;
+  return next ? static_cast<int64_t>(kUnderWayBit | *next) : 0;
 }
 
 std::optional<uint32_t> ParseCursor(std::string_view text) {
   const std::optional<uint64_t> cursor = ParseInteger<uint64_t>(text);
-  if (!cursor || (*cursor != 0 && *cursor / kKeyedOrder != 1)) return std::nullopt;
+  if (!cursor || (*cursor != 0 && *cursor / kUnderWayBit != 1)) return std::nullopt;
   return static_cast<uint32_t>(*cursor);
 }
 
-// No command makes a hash that is empty or has a field twice, and none could handle one.
-bool IsSoundHash(std::string_view encoded, WorkMeter& meter) {
-  const HashValue hash(encoded, meter);
-  return !encoded.empty() && !hash.NamesAFieldTwice() && hash.Encode() == encoded;
-}
-
-bool AreUsersRecordsOf(Slot slot, std::string_view run, WorkMeter& meter) {
+// Returns the error, if there is one.
+std::string_view CheckRecords(Slot slot, std::string_view run, Transaction& transaction) {
+  constexpr std::string_view kMalformed = "ERR the records are malformed, or not all of that slot";
+  const size_t run_bytes = run.size();
   while (const std::optional<Record> record = TakeRecord(run)) {
     if (record->key.space != KeySpace::kUser || record->IsTombstone() ||
-        (record->type == ValueType::kHash && !IsSoundHash(record->value, meter)) ||
+        (record->type == ValueType::kHash &&
+         !collection::IsLoadableHash(*record, transaction.meter())) ||
         SlotOfKey(record->key.bytes) != slot) {
-      return false;
+      return kMalformed;
+    }
+    if (record->type != ValueType::kCollection) continue;
+    // Loading a part can fail, and must then leave nothing written.
+    const bool is_alone = EncodedSize(*record) == run_bytes;
+    if (!collection::IsLoadable(*record, transaction.meter()) ||
+        (collection::IsPart(*record) && !is_alone)) {
+      return kMalformed;
     }
   }
-  return run.empty();
+  return run.empty() ? "" : kMalformed;
 }
 
 bool AreOlderThan(Version version, std::string_view run) {
@@ -69,11 +75,28 @@ void SlotDump(Args args, Transaction& transaction, Reply& reply) {
       next = records[i].first;
       break;
     }
+    if (IdInHead(records[i].second)) {
+      return reply.Error("ERR the slot has a large collection, which only SLOTSNAPSHOT can read");
+    }
     AppendRecord(records[i].second, run);
   }
   reply.Array(2);
   reply.Integer(CursorOf(next));
   reply.Bulk(run);
+}
+
+void SlotSnapshot(Args args, Transaction& transaction, Reply& reply) {
+  const auto reader = ParseInteger<uint64_t>(args[2]);
+  const auto number = ParseInteger<uint64_t>(args[3]);
+  const auto version = ParseInteger<uint64_t>(args[4]);
+  if (!reader || !number || !version) return reply.Error(kInvalidCursor);
+  const SnapshotStep step = transaction.ReadSnapshot({*reader, *number, Version{*version}});
+  transaction.meter().ChargeRead(step.records.size());
+  reply.Array(4);
+  reply.Bulk(kSnapshotOutcomes[static_cast<size_t>(step.outcome)]);
+  reply.Integer(static_cast<int64_t>(step.version));
+  reply.Integer(step.position);
+  reply.Bulk(step.records);
 }
 
 void SlotLoad(Args args, Transaction& transaction, Reply& reply) {
@@ -84,23 +107,31 @@ void SlotLoad(Args args, Transaction& transaction, Reply& reply) {
   std::string joined;
   for (const std::string_view piece : args.subspan(3)) joined += piece;
   std::string_view run = joined;
-  if (!AreUsersRecordsOf(SlotOfKey(args[1]), run, transaction.meter())) {
-    return reply.Error("ERR the records are malformed, or not all of that slot");
-  }
+  std::string_view error = CheckRecords(SlotOfKey(args[1]), run, transaction);
+  if (!error.empty()) return reply.Error(error);
   if (keeps_newer && !AreOlderThan(transaction.WriteVersion(), run)) {
     return reply.Error(
         "ERR the records are another cluster's, so their versions mean nothing here");
   }
   int64_t stored = 0;
   while (const std::optional<Record> record = TakeRecord(run)) {
-    const std::optional<Record> existing = keeps_any ? transaction.Get(record->key) : std::nullopt;
-    if (existing && (!keeps_newer || existing->version >= record->version)) continue;
+    const std::optional<Record> existing = keeps_any ? transaction.Peek(record->key) : std::nullopt;
+    const bool stays = existing && (!keeps_newer || existing->version >= record->version);
+    if (collection::IsPart(*record)) {
+      error = collection::LoadPart(*record, /*discards=*/stays, transaction);
+      return error.empty() ? reply.Integer(stays ? 0 : 1) : reply.Error(error);
+    }
+    if (stays) continue;
     if (record->ExpiredAt(transaction.Now())) {
       // The saved record takes the key's place, and has expired since.
-      if (existing || (!keeps_any && transaction.Get(record->key))) transaction.Delete(record->key);
+      if (transaction.Peek(record->key)) transaction.Delete(record->key);
       continue;
     }
-    transaction.Put(record->key, record->type, record->value, record->expires_at);
+    if (record->type == ValueType::kCollection) {
+      collection::LoadWhole(*record, transaction);
+    } else {
+      transaction.Put(record->key, record->type, record->value, record->expires_at);
+    }
     ++stored;
   }
   reply.Integer(stored);
@@ -129,6 +160,22 @@ void SlotCount(Args /*args*/, Transaction& transaction, Reply& reply) {
   reply.Array(2);
   reply.Integer(static_cast<int64_t>(count.keys));
   reply.Integer(count.last_slot);
+}
+
+void SlotSync(Args args, Transaction& transaction, Reply& reply) {
+  const auto last_slot = ParseInteger<Slot>(args[2]);
+  const auto after = ParseInteger<uint64_t>(args[3]);
+  const auto version = ParseInteger<uint64_t>(args[4]);
+  if (!last_slot || !after || !version) return reply.Error(kSyntaxError);
+  const Transaction::DiskCount count =
+      transaction.CountDisks(*last_slot, Version{*after}, Version{*version});
+  reply.Array(6);
+  reply.Integer(static_cast<int64_t>(count.version));
+  reply.Integer(count.last_slot);
+  reply.Integer(static_cast<int64_t>(count.disks));
+  reply.Integer(count.owner_has_a_disk);
+  reply.Integer(static_cast<uint32_t>(count.recovered));
+  reply.Integer(count.known_for / 1us);
 }
 
 }  // namespace gimbal::handlers

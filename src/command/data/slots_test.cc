@@ -6,8 +6,7 @@
 namespace gimbal {
 namespace {
 
-// Servers of format 2 order keys differently, and give and take only cursors of 32 bits.
-TEST(Slots, CursorsOfTheOldOrderAreNeitherGivenNorTaken) {
+TEST(Slots, ACursorThatNoStepCouldGiveIsRefused) {
   FakeNode node;
   for (int key = 0; key < 200; ++key) node("set {k}" + std::to_string(key) + " v");
   EXPECT_THAT(node("slotdump k 12345"), testing::StartsWith("-ERR invalid cursor"));
@@ -20,7 +19,8 @@ TEST(Slots, CursorsOfTheOldOrderAreNeitherGivenNorTaken) {
 
 TEST(Slots, NoTransactionListsOrCountsKeys) {
   FakeNode node;
-  for (const std::string sweep : {"3 slotdump k 0", "3 slotflush k 0", "2 slotcount k"}) {
+  for (const std::string sweep :
+       {"3 slotdump k 0", "3 slotflush k 0", "2 slotcount k", "5 slotsnapshot k 1 0 0"}) {
     node.Receive("multi\nset k v\n");
     EXPECT_THAT(node(sweep.substr(2)), testing::StartsWith("-ERR"));
     EXPECT_THAT(node("exec"), testing::StartsWith("-EXECABORT"));

@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "command/arguments.h"
+#include "command/collection/bitmap.h"
 #include "command/data/handlers.h"
 #include "command/data/values.h"
 
@@ -67,16 +68,24 @@ void ReplyValue(const std::optional<Record>& record, Reply& reply) {
   record ? reply.Bulk(record->value) : reply.Nil();
 }
 
+// For a record that is not a plain string.
+void ReplyIfAString(const Record& record, Transaction& transaction, Reply& reply) {
+  Found found{.record = record};
+  const std::string_view error = Assemble(found, transaction);
+  if (error == kWrongType) return reply.Nil();
+  error.empty() ? reply.Bulk(found.record->value) : reply.Error(error);
+}
+
 void SetWith(std::string_view command, std::string_view key, std::string_view value,
              const SetOptions& options, Transaction& transaction, Reply& reply) {
   std::optional<WallMs> deadline;
   if (options.time) {
-    deadline = PositiveDeadline(*options.time, command, transaction.Now(), reply);
+    deadline = PositiveDeadline(*options.time, command, transaction.LatestNow(), reply);
     if (!deadline) return;
   }
   Found old;
   if (options.get || options.condition == SetOptions::If::kEqual) {
-    old = Find(key, kString, transaction, reply);
+    old = FindString(key, transaction, reply);
     if (old.refused) return;
   } else if (options.NeedsOldValue()) {
     old.record = transaction.Get({key});
@@ -99,12 +108,12 @@ void PutPairs(Args args, Transaction& transaction) {
 }  // namespace
 
 void Get(Args args, Transaction& transaction, Reply& reply) {
-  const Found found = Find(args[1], kString, transaction, reply);
+  const Found found = FindString(args[1], transaction, reply);
   if (!found.refused) ReplyValue(found.record, reply);
 }
 
 void GetDel(Args args, Transaction& transaction, Reply& reply) {
-  const Found found = Find(args[1], kString, transaction, reply);
+  const Found found = FindString(args[1], transaction, reply);
   if (found.refused) return;
   ReplyValue(found.record, reply);
   if (found.record) transaction.Delete({args[1]});
@@ -122,12 +131,12 @@ void GetEx(Args args, Transaction& transaction, Reply& reply) {
   }
   if (persist && time) return reply.Error(kSyntaxError);
 
-  const Found found = Find(args[1], kString, transaction, reply);
+  const Found found = FindString(args[1], transaction, reply);
   if (found.refused) return;
   if (!found.record) return reply.Nil();
   if (time) {
     const std::optional<WallMs> deadline =
-        PositiveDeadline(*time, "getex", transaction.Now(), reply);
+        PositiveDeadline(*time, "getex", transaction.LatestNow(), reply);
     if (!deadline) return;
     PutUntil(*found.record, *deadline, transaction);
   } else if (persist && found.ExpiresAt() != 0) {
@@ -144,36 +153,41 @@ void MGet(Args args, Transaction& transaction, Reply& reply) {
   reply.Array(args.size() - 1);
   for (const std::string_view key : args.subspan(1)) {
     const std::optional<Record> record = transaction.Get({key});
-    record && record->type == kString ? reply.Bulk(record->value) : reply.Nil();
+    if (record && record->type != kString) [[unlikely]] {
+      ReplyIfAString(*record, transaction, reply);
+    } else {
+      ReplyValue(record, reply);
+    }
   }
 }
 
 void Strlen(Args args, Transaction& transaction, Reply& reply) {
-  const Found found = Peek(args[1], kString, transaction, reply);
-  if (!found.refused) reply.Integer(std::ssize(found.ValueOr("")));
+  collection::WithBitmap(args[1], transaction, reply, [&](collection::Bitmap& value) {
+    reply.Integer(static_cast<int64_t>(value.size()));
+  });
 }
 
 void GetRange(Args args, Transaction& transaction, Reply& reply) {
   const std::optional<int64_t> first = IntegerArgument(args[2], reply);
   const std::optional<int64_t> last = first ? IntegerArgument(args[3], reply) : std::nullopt;
   if (!last) return;
-  const Found found = Peek(args[1], kString, transaction, reply);
-  if (found.refused) return;
-  const std::string_view value = found.ValueOr("");
-  const auto place = [&](int64_t index) {
-    return static_cast<size_t>(index < 0 ? std::max<int64_t>(index + std::ssize(value), 0) : index);
-  };
-  const size_t begin = place(*first);
-  const size_t end = std::min(place(*last) + 1, value.size());
-  const bool backwards = begin >= end || (*first < 0 && *last < *first);
-  reply.Bulk(backwards ? "" : value.substr(begin, end - begin));
+  collection::WithBitmap(args[1], transaction, reply, [&](collection::Bitmap& value) {
+    const auto size = static_cast<int64_t>(value.size());
+    const auto place = [&](int64_t index) {
+      return static_cast<size_t>(index < 0 ? std::max<int64_t>(index + size, 0) : index);
+    };
+    const size_t begin = place(*first);
+    const size_t end = std::min(place(*last) + 1, value.size());
+    const bool backwards = begin >= end || (*first < 0 && *last < *first);
+    reply.Bulk(backwards ? "" : value.Read(begin, end - begin));
+  });
 }
 
 void SetRange(Args args, Transaction& transaction, Reply& reply) {
   const std::optional<int64_t> offset = IntegerArgument(args[2], reply);
   if (!offset) return;
   if (*offset < 0) return reply.Error("ERR offset is out of range");
-  const Found found = Find(args[1], kString, transaction, reply);
+  const Found found = FindString(args[1], transaction, reply);
   if (found.refused) return;
   if (args[3].empty()) return reply.Integer(std::ssize(found.ValueOr("")));
   const size_t end = static_cast<size_t>(*offset) + args[3].size();
@@ -186,7 +200,7 @@ void SetRange(Args args, Transaction& transaction, Reply& reply) {
 }
 
 void Append(Args args, Transaction& transaction, Reply& reply) {
-  const Found found = Find(args[1], kString, transaction, reply);
+  const Found found = FindString(args[1], transaction, reply);
   if (found.refused) return;
   const std::string value = std::string(found.ValueOr("")).append(args[2]);
   if (value.size() > kValueBytesMax) return reply.Error(kValueTooLarge);

@@ -1,31 +1,47 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/marks.h"
+#include "base/once.h"
 #include "command/arguments.h"
 #include "command/data/handlers.h"
+#include "command/data/once_name.h"
 #include "command/data/values.h"
+#include "store/outcome_floor.h"
 
 namespace gimbal::handlers {
 namespace {
 
 constexpr uint64_t kVersionMax = uint64_t{1} << 53;
 
-// The promised 60 s, and a margin. A member keeps it for longer if LogAges says so.
-constexpr WallMs kOnceKeptMs = 60'000 + 15'000;
-
-// Client, then sequence number.
-using OnceId = std::array<uint64_t, 2>;
+constexpr WallMs kOutcomeLifeMs = once::kLifetime / 1ms;
 
 struct WriteOptions {
   // The version that the key must have; 0, from NX, for an absent key.
   std::optional<Version> expected;
   std::optional<TimeArgument> time;
   std::optional<OnceId> once;
+  // A wall time that is the same in every attempt, or else from before the first.
+  std::optional<WallMs> born;
   // The slot's log had come this far before the request was first sent.
   Version since{};
 };
+
+// Returns the error, if there is one.
+std::string_view ParseName(std::string_view client, std::string_view seq, WriteOptions& options) {
+  if (const size_t mark = seq.find(once::kBornMark); mark != std::string_view::npos) {
+    options.born = ParseInteger<WallMs>(seq.substr(mark + 1));
+    if (options.born.value_or(-1) < 0) return "ERR ONCE takes a Unix time in milliseconds after @";
+    seq = seq.substr(0, mark);
+  }
+  const std::optional<uint64_t> first = ParseInteger<uint64_t>(client);
+  const std::optional<uint64_t> second = ParseInteger<uint64_t>(seq);
+  if (!first || !second) return "ERR ONCE takes two unsigned 64-bit integers";
+  options.once = {*first, *second};
+  return {};
+}
 
 // Returns the error, if there is one. NX and PX are allowed only where there is a value.
 std::string_view ParseOptions(Args words, bool has_value, WriteOptions& options) {
@@ -42,10 +58,9 @@ std::string_view ParseOptions(Args words, bool has_value, WriteOptions& options)
     } else if (IsWord(words[i], "px") && has_value && left >= 1 && !options.time) {
       options.time = {kInMs, words[++i]};
     } else if (IsWord(words[i], "once") && left >= 2 && !options.once) {
-      const std::optional<uint64_t> client = ParseInteger<uint64_t>(words[++i]);
-      const std::optional<uint64_t> sequence = ParseInteger<uint64_t>(words[++i]);
-      if (!client || !sequence) return "ERR ONCE takes two unsigned 64-bit integers";
-      options.once = {*client, *sequence};
+      const std::string_view error = ParseName(words[i + 1], words[i + 2], options);
+      if (!error.empty()) return error;
+      i += 2;
     } else if (IsWord(words[i], "since") && left >= 1 && options.once) {
       const std::optional<uint64_t> version = ParseInteger<uint64_t>(words[++i]);
       if (!version || *version > kVersionMax) return "ERR SINCE takes an integer from 0 to 2^53";
@@ -56,24 +71,6 @@ std::string_view ParseOptions(Args words, bool has_value, WriteOptions& options)
   }
   return {};
 }
-
-// An outcome is the request's reply. One that is too long for a record is cut into parts, and a
-// part of the greatest size means that another follows.
-class OutcomeKey {
- public:
-  explicit OutcomeKey(const OnceId& id) : words_{id[0], id[1]} {}
-
-  // The view lasts until the next call.
-  Key OfPart(uint64_t part) {
-    words_[2] = part;
-    return {
-        {reinterpret_cast<const char*>(words_.data()), part == 0 ? sizeof(OnceId) : sizeof words_},
-        KeySpace::kOnce};
-  }
-
- private:
-  std::array<uint64_t, 3> words_;
-};
 
 // Returns false if the request has no outcome yet.
 bool RepeatOutcome(OutcomeKey key, Version since, Transaction& transaction, Reply& reply) {
@@ -92,11 +89,26 @@ bool RepeatOutcome(OutcomeKey key, Version since, Transaction& transaction, Repl
   }
 }
 
-void StoreOutcome(OutcomeKey key, std::string_view outcome, Transaction& transaction) {
+// For a request that has no outcome. Returns false after an error.
+bool MayRunAsNew(WallMs born, Version since, Transaction& transaction, Reply& reply) {
+  // Only a floor from after `since` can cover an outcome from after it.
+  const OutcomeFloor floor = OutcomeFloor::In(transaction.GetSince(OutcomeFloor::kKey, since));
+  const WallMs oldest = floor.expiry - kOutcomeLifeMs + 1;
+  // The floor is ahead of the time if most clocks have been set back.
+  const WallMs usual = std::max(transaction.Now(), oldest);
+  const bool is_too_old = born < oldest && !Planted("once.runs_below_the_floor");
+  if (!is_too_old && born <= usual + once::kBornAheadMax / 1ms) return true;
+  if (is_too_old) Mark("once.refused_below_the_floor");
+  reply.Error(fmt::format("{}{}", is_too_old ? once::kTooOld : once::kTooNew, usual));
+  return false;
+}
+
+void StoreOutcome(OutcomeKey key, WallMs born, std::string_view outcome, Transaction& transaction) {
+  if (Planted("once.outcome_ignores_its_date")) born = 0;
+  const WallMs expires_at = std::max(born, transaction.Now()) + kOutcomeLifeMs;
   for (uint64_t part = 0; part * kValueBytesMax <= outcome.size(); ++part) {
     transaction.Put(key.OfPart(part), ValueType::kString,
-                    outcome.substr(part * kValueBytesMax, kValueBytesMax),
-                    transaction.Now() + kOnceKeptMs);
+                    outcome.substr(part * kValueBytesMax, kValueBytesMax), expires_at);
   }
 }
 
@@ -118,8 +130,14 @@ void RunOnce(const WriteOptions& options, Transaction& transaction, Reply& reply
   }
   Reply outcome = reply.ContinuedInResp2();
   if (RepeatOutcome(key, since, transaction, outcome)) return;
+  if (options.born && !MayRunAsNew(*options.born, since, transaction, outcome)) return;
+  const size_t savepoint = transaction.Savepoint();
   write(outcome);
-  if (IsOutcome(outcome.Written())) StoreOutcome(key, outcome.Written(), transaction);
+  // A script may write and then return an error.
+  const bool wrote =
+      transaction.Savepoint() > savepoint && !Planted("once.forgets_a_scripts_error");
+  if (!wrote && !IsOutcome(outcome.Written())) return;
+  StoreOutcome(key, options.born.value_or(0), outcome.Written(), transaction);
 }
 
 Version VersionOf(std::string_view key, Transaction& transaction) {
@@ -136,7 +154,7 @@ void ReplyConflict(Version current, Reply& reply) {
 }  // namespace
 
 void GetV(Args args, Transaction& transaction, Reply& reply) {
-  const Found found = Find(args[1], ValueType::kString, transaction, reply);
+  const Found found = FindString(args[1], transaction, reply);
   if (found.refused) return;
   if (!found.record) return reply.Nil();
   reply.Array(2);
@@ -149,7 +167,8 @@ void SetV(Args args, Transaction& transaction, Reply& reply) {
   const std::string_view error = ParseOptions(args.subspan(3), /*has_value=*/true, options);
   if (!error.empty()) return reply.Error(error);
   std::optional<WallMs> deadline = 0;
-  if (options.time) deadline = PositiveDeadline(*options.time, "setv", transaction.Now(), reply);
+  if (options.time)
+    deadline = PositiveDeadline(*options.time, "setv", transaction.LatestNow(), reply);
   if (!deadline) return;
 
   RunOnce(options, transaction, reply, [&](Reply& outcome) {

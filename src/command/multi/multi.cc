@@ -103,7 +103,8 @@ Route PrepareExec(const Command& exec, MultiState& multi, std::vector<std::strin
   } else if (ended.cross_slot) {
     reply.Error(kCrossSlot);
   } else if (ended.LacksAWatch()) {
-    reply.NilArray();
+    ended.watch_refused ? reply.Error("EXECABORT Transaction discarded because WATCH was refused.")
+                        : reply.NilArray();
   } else if (!ended.slot) {
     reply.Array(ended.queued_count);
     ForEachQueued(ended.queued, [&](Args args) {
@@ -119,7 +120,8 @@ Route PrepareExec(const Command& exec, MultiState& multi, std::vector<std::strin
     return {.command = &exec,
             .slot = ended.slot,
             .writes = ended.writes || watches,
-            .watches = watches};
+            .watches = watches,
+            .counted_as = &exec};
   }
   return {};
 }

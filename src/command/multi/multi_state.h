@@ -22,6 +22,8 @@ struct MultiState {
   // A WATCH failed. If all that did were for one slot, this is it.
   bool watch_failed = false;
   std::optional<Slot> failed_slot;
+  // It would fail again, so EXEC gets an error: nil would have the client start over for ever.
+  bool watch_refused = false;
 
   // Of the keys watched and queued.
   std::optional<Slot> slot;

@@ -28,6 +28,18 @@ TEST(Multi, RefusesWhatItCannotDoAtomically) {
   EXPECT_EQ(node.commits, 0);
 }
 
+TEST(Multi, RefusesAWatchFromALibraryThatWouldLoseIt) {
+  for (const std::string library : {"ioredis", "ioredis(nest)", "GlideJS", "GlidePy"}) {
+    FakeNode node;
+    node("client setinfo lib-name " + library);
+    EXPECT_THAT(node("watch k"), HasSubstr("-ERR WATCH is refused"));
+    EXPECT_THAT(node("multi\nset k 1\nexec"), HasSubstr("+QUEUED\r\n-EXECABORT"));
+    EXPECT_EQ(node.commits, 0);
+    EXPECT_THAT(node("client capa keeps-watch\nwatch k\nmulti\nset k 1\nexec"),
+                EndsWith("*1\r\n+OK\r\n"));
+  }
+}
+
 TEST(Multi, WritesNothingIfItWouldWriteTooMuch) {
   FakeNode node;
   node.Run(std::vector<std::string_view>{"set", "k", std::string(1'000'000, 'v')});
@@ -39,16 +51,15 @@ TEST(Multi, WritesNothingIfItWouldWriteTooMuch) {
 
 TEST(Multi, DoesNothingIfItWouldTakeTooLong) {
   FakeNode node;
-  std::vector<std::string> words{"hset", "{k}hash"};
-  for (int i = 0; i < 90'000; ++i) words.insert(words.end(), {std::to_string(i), "v"});
-  node.Run(std::vector<std::string_view>(words.begin(), words.end()));
+  // A hash in one record is costly to search.
+  node.LoadFlatHash("{k}hash", 90'000);
   const auto exec = [&](std::string_view request, int times) {
     node("multi\nincr k");
     while (times-- > 0) node(request);
     return node("exec");
   };
   EXPECT_THAT(exec("hlen {k}hash", 5), EndsWith(":90000\r\n"));
-  EXPECT_THAT(exec("hget {k}hash 0", 1000), EndsWith("$1\r\nv\r\n"));
+  EXPECT_THAT(exec("hget {k}hash 0", 1000), EndsWith("$1\r\n7\r\n"));
   for (const std::string_view request : {"hlen {k}hash", "hget {k}hash absent"}) {
     EXPECT_THAT(exec(request, 100), testing::StartsWith("-ERR the request would take too"));
   }

@@ -1,3 +1,7 @@
+#include <absl/strings/match.h>
+
+#include <algorithm>
+#include <array>
 #include <memory>
 #include <utility>
 
@@ -9,14 +13,37 @@ namespace {
 // The key's string and its stamp's.
 constexpr size_t kBytesPerWatch = 2 * sizeof(std::string);
 
+// Once they have learnt of a move, these send the transaction to the new owner, which cannot tell
+// it from one that was never watched. See
+// journal/bugs/bug-ioredis-leaves-its-watch-behind-in-a-move.md.
+constexpr std::array kLibrariesThatLoseWatches{"ioredis", "glide"};
+constexpr std::string_view kWatchWouldBeLost =
+    "ERR WATCH is refused: this library loses it when a slot moves. Use SETV with IFVERSION, a "
+    "script, or `gimbal proxy`. On a connection that will also carry the EXEC, first send CLIENT "
+    "CAPA KEEPS-WATCH";
+
+bool MayLoseAWatch(const ClientState& client) {
+  return !client.keeps_watch && std::ranges::any_of(kLibrariesThatLoseWatches, [&](auto name) {
+    return absl::StartsWithIgnoreCase(client.library_name, name);
+  });
+}
+
 // Notes the keys' stamps, once the shard has vouched for reading them.
 class WatchKeys final : public Procedure {
  public:
-  WatchKeys(Args keys, MultiState& multi) : keys_(keys.begin(), keys.end()), multi_(multi) {}
+  WatchKeys(Args keys, ClientState& client)
+      : keys_(keys.begin(), keys.end()), client_(client), multi_(client.multi) {}
 
   std::vector<Slot> NextRound(const RoundOutcome& last, Reply& reply) override {
     const Slot slot = SlotOfKey(keys_.front());
     if (!std::exchange(begun_, true)) return {slot};
+    // Only after any redirect, so that it is the owner which stops a caller who ignores this.
+    if (MayLoseAWatch(client_) && !last.error.starts_with("-MOVED")) {
+      multi_.NoteFailedWatch(slot);
+      multi_.watch_refused = true;
+      reply.Error(kWatchWouldBeLost);
+      return {};
+    }
     if (!last.error.empty()) {
       // After a redirect the client watches elsewhere. Otherwise it may have sent EXEC already.
       if (!last.error.starts_with("-MOVED")) multi_.NoteFailedWatch(slot);
@@ -42,6 +69,7 @@ class WatchKeys final : public Procedure {
 
  private:
   std::vector<std::string> keys_;
+  const ClientState& client_;
   MultiState& multi_;
   std::vector<uint64_t> stamps_;
   bool begun_ = false;
@@ -59,7 +87,7 @@ void Watch(NodeCall& call) {
     multi.NoteFailedWatch(SlotOfKey(keys.front()));
     return call.reply.Error(kNoRoomForTransaction);
   }
-  call.client.procedure = std::make_unique<WatchKeys>(keys, multi);
+  call.client.procedure = std::make_unique<WatchKeys>(keys, call.client);
 }
 
 void Unwatch(NodeCall& call) {

@@ -1,79 +1,89 @@
 #include <fmt/format.h>
 
-#include <memory>
+#include <map>
 #include <optional>
-#include <vector>
 
 #include "command/arguments.h"
+#include "command/node/gimbal_map.h"
 #include "command/node/handlers.h"
-#include "command/node/map_replies.h"
+#include "command/node/survey.h"
 
 namespace gimbal::handlers {
 namespace {
 
-// Reads a few records in each round, so that other requests run in between.
-class DigestSlots final : public Procedure {
+// A question for a Survey. It reads a few records at a time.
+class SlotDigests {
  public:
-  DigestSlots(const NodeView& node, SlotRange slots) : node_(node), slots_(slots) {}
+  static constexpr bool kMayTakeLong = true;
 
-  std::vector<Slot> NextRound(const RoundOutcome& /*last*/, Reply& reply) override {
-    const auto slot = static_cast<Slot>(slots_.first + digests_.size());
-    const std::optional<DigestPart> part = node_.DigestOf(slot, so_far_.next.value_or(0));
-    if (part) so_far_ = {so_far_.sum + part->sum, part->next};
-    if (part && part->next) return {};
-    digests_.push_back(part ? std::optional(so_far_.sum) : std::nullopt);
-    so_far_ = {};
-    if (slot < slots_.last) return {};
-    reply.Array(digests_.size());
-    for (const std::optional<uint64_t> digest : digests_) {
-      digest ? reply.Bulk(fmt::format("{:016x}", *digest)) : reply.Nil();
+  explicit SlotDigests(SlotRange slots) : slots_(slots), next_(slots.first) {}
+
+  bool Ask(Commands& thread, WorkMeter& /*meter*/) {
+    for (bool has_read = false; !has_read && next_ <= slots_.last;) {
+      if (const auto part = thread.node().DigestOf(next_, so_far_.next.value_or(0))) {
+        so_far_ = {so_far_.sum + part->sum, part->next};
+        if (part->next) return false;
+        has_read = true;
+        digests_[next_] = so_far_.sum;
+      }
+      so_far_ = {};
+      ++next_;
     }
-    return {};
+    return next_ > slots_.last;
   }
-  void RunStep(Slot /*slot*/, Transaction& /*transaction*/) override {}
-  size_t MemoryBytes() const override { return digests_.capacity() * sizeof(digests_.front()); }
+  void Add(SlotDigests other) { digests_.merge(other.digests_); }
+  void Answer(Reply& reply) const {
+    reply.Array(slots_.Size());
+    for (const Slot slot : slots_.Each()) {
+      const auto found = digests_.find(slot);
+      found != digests_.end() ? reply.Bulk(fmt::format("{:016x}", found->second)) : reply.Nil();
+    }
+  }
+  size_t MemoryBytes() const { return digests_.size() * 6 * sizeof(void*); }
 
  private:
-  const NodeView& node_;
-  const SlotRange slots_;
-  std::vector<std::optional<uint64_t>> digests_;
+  SlotRange slots_;
+  Slot next_;
   DigestPart so_far_;
+  std::map<Slot, uint64_t> digests_;
 };
-
-using Kind = MapReplies::Kind;
-
-void ShowPrimaries(NodeCall& call, Kind kind) {
-  call.sweep_guard.OnMapShown();
-  call.map_replies.Write(kind, call.reply);
-}
 
 }  // namespace
 
-void ClusterSlots(NodeCall& call) { ShowPrimaries(call, Kind::kSlots); }
-
-void ClusterShards(NodeCall& call) { ShowPrimaries(call, Kind::kShards); }
-
-void ClusterNodes(NodeCall& call) {
-  ShowPrimaries(call, call.AtBackup() ? Kind::kNodesAtBackup : Kind::kNodes);
+void ClusterSlots(NodeCall& call) {
+  call.reply.Raw(call.commands.map_replies().Slots(call.reply.protocol()));
 }
 
-void ClusterInfo(NodeCall& call) { call.map_replies.Write(Kind::kInfo, call.reply); }
+void ClusterShards(NodeCall& call) {
+  call.reply.Raw(call.commands.map_replies().Shards(call.reply.protocol()));
+}
+
+void ClusterNodes(NodeCall& call) {
+  call.reply.Text(call.commands.map_replies().Nodes(call.client.port));
+}
+
+void ClusterInfo(NodeCall& call) { call.reply.Text(call.commands.map_replies().Info()); }
 
 void GimbalMap(NodeCall& call) {
   if (call.args.size() > 3) return call.reply.Error(kSyntaxError);
-  if (call.args.size() == 2) return call.map_replies.Write(Kind::kGimbal, call.reply);
-  const std::optional<int64_t> known = IntegerArgument(call.args[2], call.reply);
-  if (!known) return;
-  if (std::cmp_not_equal(*known, call.node.Map().version())) {
-    return call.map_replies.WriteRefresh(call.reply);
+  const auto since = [&](MapVersion version) {
+    return call.client.takes_map_changes ? std::optional(version) : std::nullopt;
+  };
+  if (call.args.size() == 2) return call.gimbal_map.Write(since(0), call.reply);
+  const std::optional<int64_t> given = IntegerArgument(call.args[2], call.reply);
+  if (!given) return;
+  const ClusterMap& map = call.node.Map();
+  const auto known = static_cast<MapVersion>(*given);
+  if (call.client.takes_map_changes ? known < map.version() : known != map.version()) {
+    return call.gimbal_map.WriteRefresh(since(map.DescendsFrom(known) ? known : 0), call.reply);
   }
   call.reply.Array(1);
-  call.reply.Integer(*known);
+  call.reply.Integer(static_cast<int64_t>(map.version()));
 }
 
 void GimbalCluster(NodeCall& call) {
   if (call.args.size() > 3) return call.reply.Error(kSyntaxError);
-  const int64_t tag = call.map_replies.ClusterTag();
+  const int64_t tag = call.gimbal_map.ClusterTag();
   if (call.args.size() == 2 || (tag != 0 && ParseInteger(call.args[2]) == tag)) {
     return call.reply.Integer(tag);
   }
@@ -83,9 +93,7 @@ void GimbalCluster(NodeCall& call) {
                             : "WRONGCLUSTER this server belongs to another cluster");
 }
 
-void ClusterMyId(NodeCall& call) {
-  call.reply.Bulk(ClientNodeId(call.node.Self(), call.client.role));
-}
+void ClusterMyId(NodeCall& call) { call.reply.Bulk(call.Myself().id); }
 
 void ClusterKeySlot(NodeCall& call) { call.reply.Integer(SlotOfKey(call.args[2])); }
 
@@ -93,7 +101,24 @@ void GimbalDigest(NodeCall& call) {
   const SlotRange slots{ParseInteger<Slot>(call.args[2]).value_or(kSlotCount),
                         ParseInteger<Slot>(call.args[3]).value_or(kSlotCount)};
   if (!slots.Valid()) return call.reply.Error("ERR Invalid or out of range slot");
-  call.client.procedure = std::make_unique<DigestSlots>(call.node, slots);
+  Survey<SlotDigests>::Run(call, SlotDigests(slots));
+}
+
+void GimbalSalvage(NodeCall& call) {
+  const Slot slot = ParseInteger<Slot>(call.args[2]).value_or(kSlotCount);
+  if (slot >= kSlotCount) return call.reply.Error("ERR Invalid or out of range slot");
+  const std::string_view cursor = call.args[4] == "0" ? "0.0" : call.args[4];
+  const size_t dot = std::min(cursor.find('.'), cursor.size());
+  const auto after = ParseInteger<uint64_t>(call.args[3]);
+  const auto copy = ParseInteger<uint64_t>(cursor.substr(0, dot));
+  const auto position = ParseInteger<uint64_t>(cursor.substr(std::min(dot + 1, cursor.size())));
+  if (!after || !copy || !position) return call.reply.Error(kSyntaxError);
+  const auto step = call.node.Salvage(slot, Version{*after}, {*copy, *position});
+  if (!step) return call.reply.Error("ERR this node does not have that copy any more");
+  call.reply.Array(2);
+  call.reply.Bulk(
+      step->next.copy == 0 ? "0" : fmt::format("{}.{}", step->next.copy, step->next.position));
+  call.reply.Bulk(step->records);
 }
 
 }  // namespace gimbal::handlers

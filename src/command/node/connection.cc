@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/marks.h"
 #include "command/arguments.h"
 #include "command/node/handlers.h"
 #include "crypto/secrets.h"
@@ -76,8 +77,8 @@ bool ApplyHelloOptions(NodeCall& call) {
   return true;
 }
 
-void ReplyGreeting(const ClientState& client, Reply reply) {
-  reply.Map(7);
+void ReplyGreeting(const ClientState& client, std::string_view zone, Reply reply) {
+  reply.Map(zone.empty() ? 7 : 8);
   for (const std::string_view word :
        {std::string_view("server"), {"redis"}, {"version"}, kRedisVersion}) {
     reply.Bulk(word);
@@ -87,9 +88,24 @@ void ReplyGreeting(const ClientState& client, Reply reply) {
   reply.Bulk("id");
   reply.Integer(static_cast<int64_t>(client.id));
   for (const char* word : {"mode", "cluster", "role"}) reply.Bulk(word);
-  reply.Bulk(client.role == Role::kBackup ? "replica" : "master");
+  reply.Bulk(client.port == kPrimaryPort ? "master" : "replica");
   reply.Bulk("modules");
   reply.Array(0);
+  if (zone.empty()) return;
+  reply.Bulk("availability_zone");
+  reply.Bulk(zone);
+}
+
+// Takes the optional reading of the monotonic clock after a subcommand. False after an error.
+bool TakeInstant(NodeCall& call, Instant& instant) {
+  if (call.args.size() == 2) return true;
+  const int64_t ms = ParseInteger<int64_t>(call.args[2]).value_or(-1);
+  if (call.args.size() > 3 || ms < 0 || ms > Duration::max() / 1ms) {
+    call.reply.Error(call.args.size() > 3 ? kSyntaxError : kNotAnInteger);
+    return false;
+  }
+  instant = Instant(ms * 1ms);
+  return true;
 }
 
 }  // namespace
@@ -130,7 +146,7 @@ void Hello(NodeCall& call) {
   }
   call.client.protocol = protocol;
   std::string greeting;
-  ReplyGreeting(call.client, Reply(greeting, call.client.protocol));
+  ReplyGreeting(call.client, call.node.Server().zone, Reply(greeting, call.client.protocol));
   call.reply.Raw(greeting);
 }
 
@@ -180,6 +196,8 @@ void ClientCapa(NodeCall& call) {
   for (size_t i = 2; i < call.args.size(); ++i) {
     call.client.skips_filling |= IsWord(call.args[i], "skip-filling");
     call.client.keeps_large_apart |= IsWord(call.args[i], "large-apart");
+    call.client.takes_map_changes |= IsWord(call.args[i], "map-changes");
+    call.client.keeps_watch |= IsWord(call.args[i], "keeps-watch");
   }
   call.reply.Ok();
 }
@@ -190,21 +208,33 @@ void GimbalMultiplex(NodeCall& call) {
 }
 
 void GimbalDeadline(NodeCall& call) {
-  if (call.args.size() > 3) return call.reply.Error(kSyntaxError);
-  if (call.args.size() == 3) {
-    const std::optional<int64_t> ms = ParseInteger<int64_t>(call.args[2]);
-    if (!ms || *ms < 0 || *ms > Duration::max() / 1ms) return call.reply.Error(kNotAnInteger);
-    call.client.writes_deadline = Instant(*ms * 1ms);
-  }
+  if (!TakeInstant(call, call.client.writes_deadline)) return;
   call.reply.Integer(call.node.MonotonicNow().time_since_epoch() / 1ms);
 }
 
-void ClientInfo(NodeCall& call) {
-  const ClientState& client = call.client;
-  call.reply.Text(fmt::format("id={} name={} flags={} db=0 resp={} lib-name={} lib-ver={}\n",
-                              client.id, client.name, client.read_only ? 'r' : 'N',
-                              static_cast<int>(client.protocol), client.library_name,
-                              client.library_version));
+void GimbalClock(NodeCall& call) {
+  Instant expected = Instant::min();
+  if (!TakeInstant(call, expected)) return;
+  const Instant now = call.node.MonotonicNow();
+  if (expected > now && !Planted("standstill.client_is_ignored")) {
+    Mark("standstill.seen_by_a_client");
+    call.client.clock_doubted_at = now;
+  }
+  call.reply.Array(2);
+  call.reply.Integer(now.time_since_epoch() / 1ms);
+  call.reply.Integer(call.node.ClusterTime().value_or(ClusterClock::Time{}).earliest);
+}
+
+void Reset(NodeCall& call) {
+  ClientState& client = call.client;
+  client.multi.End();
+  client.protocol = Protocol::kResp2;
+  client.read_only = false;
+  client.writes_deadline = Instant::max();
+  client.name.clear();
+  client.user.reset();
+  client.rights = call.commands.FirstRights();
+  call.reply.Simple("RESET");
 }
 
 }  // namespace gimbal::handlers

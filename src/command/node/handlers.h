@@ -8,23 +8,39 @@ namespace gimbal {
 
 // The release of Redis whose replies these are. Clients choose what to send by it.
 inline constexpr std::string_view kRedisVersion = "7.0.15";
+inline constexpr int kRedisVersionNumber = 0x07000f;
 
 namespace handlers {
 
 // connection.cc
 NodeHandler Ok, Ping, Echo, Quit, Select, Hello, Auth, ReadOnly, ReadWrite;
-NodeHandler ClientId, ClientGetName, ClientSetName, ClientSetInfo, ClientCapa, ClientInfo;
-NodeHandler GimbalMultiplex, GimbalDeadline;
+NodeHandler ClientId, ClientGetName, ClientSetName, ClientSetInfo, ClientCapa, Reset;
+NodeHandler GimbalMultiplex, GimbalDeadline, GimbalClock;
+
+// clients.cc
+NodeHandler ClientInfo, ListClients, ClientKill;
+
+// slot_contents.cc
+NodeHandler ClusterCountKeysInSlot, ClusterGetKeysInSlot;
 
 // cluster.cc
 NodeHandler ClusterSlots, ClusterShards, ClusterNodes, ClusterInfo, ClusterMyId, ClusterKeySlot;
-NodeHandler GimbalCluster, GimbalMap, GimbalDigest;
+NodeHandler GimbalCluster, GimbalMap, GimbalDigest, GimbalSalvage;
 
 // server.cc
-NodeHandler Info, ConfigGet, ShowRole;
+NodeHandler Info, ConfigGet, ShowRole, Time;
 
-// sweeps.cc
-NodeHandler Scan, GimbalScan, FlushAll, DbSize, Wait;
+// scans.cc
+NodeHandler Scan, GimbalScan, ClusterScan;
+
+// flushes.cc
+NodeHandler FlushAll;
+
+// counts.cc
+NodeHandler DbSize, Wait;
+
+// wait_aof.cc
+NodeHandler WaitAof;
 
 // slow_log.cc
 NodeHandler SlowLogGet, SlowLogLen, SlowLogReset, LatencyLatest;

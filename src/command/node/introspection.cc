@@ -28,22 +28,49 @@ std::vector<const Command*> NamedCommands(Args args) {
   return commands;
 }
 
-void WriteFlag(Access access, std::string_view read, std::string_view write, Reply& reply) {
-  reply.Set(access == Access::kNone ? 0 : 1);
+void WriteFlags(Access access, std::string_view read, std::string_view write, bool has_movable_keys,
+                Reply& reply) {
+  reply.Set((access != Access::kNone) + has_movable_keys);
   if (access != Access::kNone) reply.Simple(access == Access::kRead ? read : write);
+  if (has_movable_keys) reply.Simple("movablekeys");
+}
+
+// Those that are the same in every request.
+KeyPositions FixedPositions(KeyPositions keys) {
+  if (keys.count_at == 0) return keys;
+  return keys.first < keys.count_at ? KeyPositions{keys.first, keys.count_at - 1, 1}
+                                    : KeyPositions{};
+}
+
+// As in Redis 7, so that a client which reads them sends the command where it must go.
+void WriteTips(const Command& command, Reply& reply) {
+  std::vector<std::string_view> tips;
+  if (command.is_random) tips.emplace_back("nondeterministic_output");
+  if (command.split != Split::kNever) tips.emplace_back("request_policy:multi_shard");
+  if (command.routing == Routing::kScan) tips.emplace_back("request_policy:special");
+  if (command.routing == Routing::kCountKeys || command.routing == Routing::kFlush) {
+    tips.emplace_back("request_policy:all_shards");
+  }
+  if (command.split == Split::kSum || command.routing == Routing::kCountKeys) {
+    tips.emplace_back("response_policy:agg_sum");
+  }
+  if (command.split == Split::kAllOk || command.routing == Routing::kFlush) {
+    tips.emplace_back("response_policy:all_succeeded");
+  }
+  reply.Set(tips.size());
+  for (const std::string_view tip : tips) reply.Bulk(tip);
 }
 
 void WriteInfo(const Command& command, Reply& reply) {
   reply.Array(10);
   reply.Bulk(command.name);
   reply.Integer(command.arity);
-  WriteFlag(command.access, "readonly", "write", reply);
-  reply.Integer(command.keys.first);
-  reply.Integer(command.keys.last);
-  reply.Integer(command.keys.step);
-  WriteFlag(command.access, "@read", "@write", reply);
-  reply.Set(0);  // Tips.
-  reply.Set(0);  // Key specifications: the three positions say it all.
+  WriteFlags(command.access, "readonly", "write", command.keys.count_at != 0, reply);
+  const KeyPositions keys = FixedPositions(command.keys);
+  for (const int position : {keys.first, keys.last, keys.step}) reply.Integer(position);
+  WriteFlags(command.access, "@read", "@write", false, reply);
+  WriteTips(command, reply);
+  reply.Set(0);  // Key specifications.
   const std::span<const Command> subcommands = SubcommandsOf(command);
   reply.Array(subcommands.size());
   for (const Command& subcommand : subcommands) WriteInfo(subcommand, reply);
@@ -100,9 +127,13 @@ void CommandGetKeys(NodeCall& call) {
   if (!command->Accepts(request.size())) {
     return call.reply.Error("ERR Invalid number of arguments specified for command");
   }
-  const size_t last = keys.LastOf(request);
-  call.reply.Array((last - keys.first) / keys.step + 1);
-  for (size_t i = keys.first; i <= last; i += keys.step) call.reply.Bulk(request[i]);
+  if (keys.count_at != 0 && !CheckKeyCount(keys, request, call.reply)) return;
+  std::vector<std::string_view> found;
+  for (size_t i = keys.first; i <= keys.LastOf(request); i = keys.After(i)) {
+    found.push_back(request[i]);
+  }
+  call.reply.Array(found.size());
+  for (const std::string_view key : found) call.reply.Bulk(key);
 }
 
 }  // namespace gimbal::handlers

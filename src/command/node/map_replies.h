@@ -2,53 +2,69 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
+#include <mutex>
 #include <string>
+#include <string_view>
 
-#include "base/token_bucket.h"
-#include "command/command.h"
+#include "command/node/topology.h"
+#include "command/reply.h"
 
 namespace gimbal {
 
-// The 40 hexadecimal digits, and the port, by which clients know a shard in one of its roles.
-std::string ClientNodeId(NodeId node, Role role);
-uint16_t PortOfRole(const ServerInfo& server, uint16_t shard, Role role);
+// Every node gives the same, since none lags. Lettuce does not read from a replica that gives 0.
+inline constexpr int kReplicationOffset = 1;
 
-// The cluster map as clients see it.
-// Thousands of clients ask at once after a change, so each reply is made once for each map.
+// What one server tells stock clients of one map. Any thread may use it.
 class MapReplies {
  public:
-  enum class Kind : uint8_t {
-    kSlots,
-    kShards,
-    kNodes,
-    kNodesAtBackup,
-    kInfo,
-    kGimbal,
-    kCount,
-  };
+  MapReplies(const ClusterMap& map, const ServerInfo& self);
 
-  explicit MapReplies(const NodeView& node) : node_(node) {}
+  bool IsOlderThan(const ClusterMap& map) const {
+    return cluster_ != map.cluster() || version_ < map.version();
+  }
 
-  void Write(Kind kind, Reply& reply);
-  // GIMBAL MAP for a client that has an earlier map, and can go on with that. Such maps are held to
-  // a rate, so that they leave a slow link to a failover; beyond it the reply is TRYAGAIN.
-  void WriteRefresh(Reply& reply);
-  // By which clients tell this cluster from others. It is 0 while the map has no tablets.
-  int64_t ClusterTag();
+  // The replies to CLUSTER SLOTS and SHARDS.
+  std::string_view Slots(Protocol protocol) const;
+  std::string_view Shards(Protocol protocol) const;
+  // The texts of CLUSTER NODES and INFO.
+  std::string Nodes(PortOffset asked) const;
+  std::string_view Info() const { return info_; }
+
+  const Topology& topology() const { return topology_; }
+  // That of one of the server's ports. A port that stands for no replica must still name a primary,
+  // and names the server's own.
+  const Topology::Group& GroupAt(PortOffset offset) const;
 
  private:
-  struct Cached {
-    uint64_t cluster = 0;
-    MapVersion version = 0;
-    std::string resp;
+  struct LazyText {
+    std::once_flag made;
+    std::string text;
   };
+  using ByProtocol = std::array<LazyText, 2>;
+  using Writer = void (*)(const Topology&, Reply&);
 
-  const NodeView& node_;
-  // A map that has tablets never changes its cluster.
-  int64_t tag_ = 0;
-  TokenBucket refreshes_{500ms};
-  // By kind, then RESP2 and RESP3.
-  std::array<std::array<Cached, 2>, static_cast<size_t>(Kind::kCount)> cache_;
+  std::string_view Encoded(ByProtocol& texts, Protocol protocol, Writer write) const;
+
+  const ServerInfo self_;
+  const uint64_t cluster_;
+  const MapVersion version_;
+  const Topology topology_;
+  const std::string info_;
+  mutable ByProtocol slots_;
+  mutable ByProtocol shards_;
+  mutable LazyText nodes_;
+};
+
+// Thousands of clients ask at once after a change, so the threads of a server share the replies.
+class LatestMapReplies {
+ public:
+  // They are of that map, or of a newer one that another thread has.
+  std::shared_ptr<const MapReplies> For(const ClusterMap& map, const ServerInfo& self);
+
+ private:
+  std::mutex mutex_;
+  std::shared_ptr<const MapReplies> latest_;
 };
 
 }  // namespace gimbal

@@ -37,6 +37,10 @@ class MapRepliesTest : public testing::Test {
     CHECK(node_.map.Apply({.cluster = 9, .from = version, .to = version + 1, .servers = {server}}));
   }
 
+  std::string IdOf(uint64_t server, PortOffset port) const {
+    return ClientNode(*node_.map.FindServer(ServerId{server}), port).id;
+  }
+
   FakeNode node_;
 };
 
@@ -55,12 +59,12 @@ TEST_F(MapRepliesTest, EachProtocolHasItsOwnReply) {
 
 TEST_F(MapRepliesTest, SlotsWithNoLiveMemberStayCovered) {
   for (const uint64_t id : {2, 3, 4}) TakeDown(id);
-  EXPECT_THAT(node_("cluster slots"), HasSubstr("*3\r\n:100\r\n:16383\r\n*4\r\n$2\r\nh1\r\n"));
-  EXPECT_THAT(node_("cluster nodes"),
-              HasSubstr(ClientNodeId(Node(1), Role::kPrimary) +
-                        " h1:7000@7001 myself,master - 0 0 4 connected 0-16383\n"));
+  EXPECT_THAT(node_("cluster slots"), HasSubstr("*3\r\n:0\r\n:16383\r\n*4\r\n$2\r\nh1\r\n"));
+  EXPECT_THAT(
+      node_("cluster nodes"),
+      HasSubstr(IdOf(1, kPrimaryPort) + " h1:7000@7001 myself,master - 0 0 4 connected 0-16383\n"));
   EXPECT_THAT(node_("cluster info"), HasSubstr("cluster_slots_fail:16384\r\n"));
-  EXPECT_EQ(ClientNodeId(Node(1), Role::kPrimary).size(), 40);
+  EXPECT_EQ(IdOf(1, kPrimaryPort).size(), 40);
 }
 
 TEST_F(MapRepliesTest, InfoCountsOnlyTheSlotsThatCanServe) {
@@ -81,9 +85,9 @@ TEST_F(MapRepliesTest, EveryClientGetsTheSameSlots) {
   }
 }
 
-TEST_F(MapRepliesTest, AShardHasAnAddressAndAnIdForEachRole) {
-  const std::string as_primary = ClientNodeId(Node(2), Role::kPrimary);
-  const std::string as_backup = ClientNodeId(Node(2), Role::kBackup);
+TEST_F(MapRepliesTest, AServerHasAnAddressAndAnIdForEachRole) {
+  const std::string as_primary = IdOf(2, kPrimaryPort);
+  const std::string as_backup = IdOf(2, 1);
   EXPECT_NE(as_primary, as_backup);
   const std::string slots = node_("cluster slots");
   EXPECT_THAT(slots, HasSubstr(":16383\r\n*4\r\n$2\r\nh2\r\n:7000\r\n$40\r\n" + as_primary));
@@ -91,19 +95,30 @@ TEST_F(MapRepliesTest, AShardHasAnAddressAndAnIdForEachRole) {
   EXPECT_THAT(node_("cluster shards"), HasSubstr(as_backup + "\r\n$4\r\nport\r\n:7001"));
 }
 
+TEST_F(MapRepliesTest, ShardsGiveTheAnnouncedNameAndThePortForTls) {
+  EXPECT_THAT(node_("cluster shards"), Not(HasSubstr("tls-port")));
+  ServerInfo server = *node_.map.FindServer(ServerId{2});
+  server.announced = {"two.example", 9000};
+  server.has_tls = true;
+  CHECK(node_.map.Apply({.cluster = 9, .from = 1, .to = 2, .servers = {server}}));
+  EXPECT_THAT(node_("cluster shards"), HasSubstr("tls-port\r\n:9000\r\n"));
+  EXPECT_THAT(node_("cluster shards"), HasSubstr("hostname\r\n$11\r\ntwo.example\r\n"));
+  EXPECT_THAT(node_("cluster shards"), Not(HasSubstr("h2")));
+}
+
 TEST_F(MapRepliesTest, EachAddressKnowsWhichItIs) {
-  const std::string id = ClientNodeId(Node(1), Role::kBackup);
+  const std::string id = IdOf(1, 1);
   const auto requests = {"cluster myid", "cluster nodes", "info"};
   for (const char* request : requests) EXPECT_THAT(node_(request), Not(HasSubstr(id))) << request;
-  EXPECT_EQ(node_("role"), "*3\r\n$6\r\nmaster\r\n:0\r\n*0\r\n");
+  EXPECT_THAT(node_("role"), testing::StartsWith("*3\r\n$6\r\nmaster\r\n:1\r\n*2\r\n"));
 
-  node_.client.role = Role::kBackup;
+  node_.client.port = 1;
   for (const char* request : requests) EXPECT_THAT(node_(request), HasSubstr(id)) << request;
   EXPECT_THAT(node_("cluster nodes"), HasSubstr(id + " h1:7001@7001 myself,slave "));
   EXPECT_THAT(node_("cluster nodes"), Not(HasSubstr("myself,master")));
   EXPECT_THAT(node_("info"), HasSubstr("role:slave"));
   EXPECT_THAT(node_("hello"), HasSubstr("replica"));
-  EXPECT_EQ(node_("role"), "*5\r\n$5\r\nslave\r\n$2\r\nh1\r\n:7000\r\n$9\r\nconnected\r\n:0\r\n");
+  EXPECT_EQ(node_("role"), "*5\r\n$5\r\nslave\r\n$2\r\nh1\r\n:7000\r\n$9\r\nconnected\r\n:1\r\n");
 }
 
 TEST_F(MapRepliesTest, GimbalMapSaysWhoIsFilling) {
@@ -117,6 +132,22 @@ TEST_F(MapRepliesTest, GimbalMapIsNotSentAgainToAClientThatKnowsIt) {
   const std::string version = std::to_string(node_.map.version());
   EXPECT_EQ(node_("gimbal map " + version), "*1\r\n:" + version + "\r\n");
   EXPECT_EQ(node_("gimbal map 1" + version), whole);
+}
+
+TEST_F(MapRepliesTest, GimbalMapSendsOnlyWhatHasChangedToAClientThatAsksForThat) {
+  node_("client capa map-changes");
+  const std::string first_tablet = "*5\r\n:0\r\n";
+  Tablet moved = node_.map.tablets().back();
+  moved.filling.clear();
+  ASSERT_TRUE(node_.map.Apply({.cluster = 9, .from = 1, .to = 2, .tablets = {moved}}));
+  EXPECT_THAT(node_("gimbal map 1"), testing::StartsWith("*5\r\n:2\r\n*1\r\n*5\r\n:100\r\n"));
+  EXPECT_THAT(node_("gimbal map 1"), testing::ContainsRegex("\\*0\r\n:[0-9]+\r\n:1\r\n$"));
+  EXPECT_THAT(node_("gimbal map 0"), HasSubstr(first_tablet));
+  EXPECT_EQ(node_("gimbal map 3"), "*1\r\n:2\r\n");
+
+  const ServerId gone = node_.map.tablets().front().Owner().server;
+  ASSERT_TRUE(node_.map.Apply({.cluster = 9, .from = 2, .to = 3, .servers_removed = {gone}}));
+  EXPECT_THAT(node_("gimbal map 2"), HasSubstr(first_tablet)) << "it lists one member less";
 }
 
 TEST_F(MapRepliesTest, MapsForClientsThatHaveOneAreHeldToARate) {

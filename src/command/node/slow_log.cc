@@ -5,6 +5,16 @@
 #include "command/arguments.h"
 #include "command/node/handlers.h"
 
+namespace gimbal {
+
+std::string SlowLog::KeyExcerpt::ToString() const {
+  if (size_ <= bytes_.size()) return {bytes_.data(), size_};
+  return fmt::format("{}... ({} more bytes)", std::string_view(bytes_.data(), bytes_.size()),
+                     size_ - bytes_.size());
+}
+
+}  // namespace gimbal
+
 namespace gimbal::handlers {
 
 void SlowLogGet(NodeCall& call) {
@@ -21,11 +31,13 @@ void SlowLogGet(NodeCall& call) {
     reply.Integer(static_cast<int64_t>(entry.id));
     reply.Integer(entry.answered_at / 1000);
     reply.Integer(entry.waited / 1us);
-    reply.Array(2);
+    const std::string key = entry.key.ToString();
+    reply.Array(key.empty() ? 2 : 3);
     reply.Bulk(entry.command);
+    if (!key.empty()) reply.Bulk(key);
     reply.Bulk(fmt::format("(slot {})", entry.slot));
-    reply.Bulk("");  // The client's address, which a shard does not know.
-    reply.Bulk(entry.client_name);
+    reply.Bulk(entry.client.address);
+    reply.Bulk(entry.client.name);
   }
 }
 

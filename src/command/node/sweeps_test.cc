@@ -1,5 +1,6 @@
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "command/fake_node.h"
@@ -7,7 +8,9 @@
 namespace gimbal {
 namespace {
 
+using testing::HasSubstr;
 using testing::StartsWith;
+using testing::UnorderedElementsAre;
 
 TEST(Sweeps, ANodeWithoutAMapRefusesThem) {
   FakeNode node;
@@ -16,211 +19,75 @@ TEST(Sweeps, ANodeWithoutAMapRefusesThem) {
   }
 }
 
-class SweepGuardTest : public testing::Test {
+TEST(Sweeps, ACursorPastTheEndIsRefused) {
+  FakeNode node;
+  EXPECT_EQ(node("scan 70368744177665"), "-ERR invalid cursor\r\n");
+}
+
+class ClusterScanTest : public testing::Test {
  protected:
-  static constexpr NodeId kSelf{ServerId{1}, 0};
-  static constexpr NodeId kOther{ServerId{2}, 0};
-
-  // Gives every slot to `owner`, in a new epoch.
-  void Give(NodeId owner, ServerState state = ServerState::kUp) {
-    const MapVersion version = map_.version() + 1;
-    CHECK(map_.Apply({.cluster = 9,
-                      .to = version,
-                      .servers = {{.id = owner.server, .state = state}},
-                      .tablets = {{kAllSlots, static_cast<Epoch>(version), {owner}}}}));
-    guard_.OnMapChanged(kSelf, map_, map_.tablets(), now_);
+  ClusterScanTest() {
+    CHECK(node_.map.Apply({.cluster = 9,
+                           .to = 1,
+                           .servers = {node_.server},
+                           .tablets = {{kAllSlots, Epoch{1}, {{node_.server.id, 0}}}}}));
+    for (const char* key : {"{b}1", "{b}2", "{b}3", "{a}1"}) node_(fmt::format("set {} v", key));
   }
 
-  bool WarnsANewConnection(uint64_t host = 0) {
-    SweepGuard::Known known = guard_.KnownToANewConnection(host);
-    return guard_.TakeWarning(Sweep::kFlush, known);
+  static std::string StartOf(std::string_view key) {
+    return fmt::format("0-{{{}}}-0", ShortKeyOf(SlotOfKey(key)));
+  }
+  static std::string EmptyPage(std::string_view cursor) {
+    return fmt::format("*2\r\n${}\r\n{}\r\n*0\r\n", cursor.size(), cursor);
   }
 
-  Instant now_ = Instant{} + 1h;
-  ClusterMap map_;
-  SweepGuard guard_;
+  // From cursor 0 to the end.
+  std::vector<std::string> Scan(std::string_view options) {
+    std::vector<std::string> keys;
+    std::string cursor = "0";
+    do {
+      const std::vector<std::string> lines =
+          absl::StrSplit(node_(fmt::format("clusterscan {} {}", cursor, options)), "\r\n");
+      cursor = lines.at(2);
+      for (size_t i = 5; i < lines.size(); i += 2) keys.push_back(lines[i]);
+    } while (cursor != "0");
+    return keys;
+  }
+
+  FakeNode node_;
 };
 
-TEST_F(SweepGuardTest, AProcessThatStartsWithoutSlotsMayHaveReplacedAPrimary) {
-  Give(kOther);
-  EXPECT_TRUE(WarnsANewConnection());
-  EXPECT_FALSE(WarnsANewConnection());
-  EXPECT_TRUE(guard_.HasLostSince(/*tag=*/5, /*slot=*/0));
+TEST_F(ClusterScanTest, ListsEachKeyOnce) {
+  EXPECT_THAT(Scan("count 1"), UnorderedElementsAre("{b}1", "{b}2", "{b}3", "{a}1"));
+  EXPECT_THAT(Scan("slot 3300 count 1"), UnorderedElementsAre("{b}1", "{b}2", "{b}3"));
+  EXPECT_THAT(Scan("match *1"), UnorderedElementsAre("{b}1", "{a}1"));
+  EXPECT_THAT(Scan("type hash"), UnorderedElementsAre());
 }
 
-TEST_F(SweepGuardTest, AServerWithThisAddressStopsSweepsOnlyAsAPrimary) {
-  const ServerInfo self{.id = kSelf.server};
-  const ServerInfo other{.id = kOther.server};
-  for (const Nodes& members : {Nodes{kSelf, kOther}, Nodes{kOther, kSelf}}) {
-    const MapVersion version = map_.version() + 1;
-    CHECK(map_.Apply({.cluster = 9,
-                      .to = version,
-                      .servers = {self, other},
-                      .tablets = {{kAllSlots, static_cast<Epoch>(version), members}}}));
-    guard_.LookForPredecessor(self, map_, now_);
-    EXPECT_EQ(guard_.AwaitsFailover(), members.front() == kOther);
+TEST_F(ClusterScanTest, GoesStraightToTheSlotOfAPattern) {
+  EXPECT_EQ(node_("clusterscan 0 match x{b}*"), EmptyPage(StartOf("b")));
+  EXPECT_EQ(node_("clusterscan 0 match plain"), EmptyPage(StartOf("plain")));
+  EXPECT_EQ(node_("clusterscan 0-{b}-0 match {a}*"), EmptyPage(StartOf("a")));
+  EXPECT_EQ(node_("clusterscan 0-{a}-0 match {b}*"), EmptyPage("0"));
+  EXPECT_EQ(node_("clusterscan 0 match {b}* slot 5"), EmptyPage("0"));
+  for (const char* anywhere : {"*{b}", "{b*}", "{}{b}*", "\\{b}", "[{]b}"}) {
+    EXPECT_EQ(node_(fmt::format("clusterscan 0 match {}", anywhere)),
+              EmptyPage(StartOf(ShortKeyOf(0))));
   }
 }
 
-TEST_F(SweepGuardTest, AnHeirOfAShutdownThatJoinsWithItsSlotsHasLostNone) {
-  guard_.Inherit({kAllSlots});
-  Give(kOther, ServerState::kStopping);
-  Give(kSelf);
-  EXPECT_FALSE(WarnsANewConnection());
+TEST_F(ClusterScanTest, BeginsASlotAgainForACursorOfAnotherOrder) {
+  EXPECT_THAT(node_("clusterscan zz-{b}-4294967295 slot 3300"), HasSubstr("\r\n*3\r\n"));
 }
 
-TEST_F(SweepGuardTest, AProcessThatHasYetToJoinAfterAShutdownWarns) {
-  guard_.Inherit({{5, 5}});
-  Give(kOther, ServerState::kStopping);
-  EXPECT_TRUE(WarnsANewConnection());
-}
-
-TEST_F(SweepGuardTest, AnHeirMayHaveBeenSweptInItsAncestorsTime) {
-  guard_.Inherit({kAllSlots});
-  Give(kSelf);
-  EXPECT_FALSE(guard_.Advance(now_).by_scans);
-}
-
-TEST_F(SweepGuardTest, SlotsAreExpectedUntilTheirLossIsOld) {
-  guard_.Inherit({{5, 5}});
-  EXPECT_EQ(guard_.ExpectedSlots(), (std::vector{SlotRange{5, 5}}));
-  Give(kSelf);
-  Give(kOther);
-  EXPECT_EQ(guard_.ExpectedSlots(), std::vector{kAllSlots});
-  guard_.Advance(now_ + 11min);
-  EXPECT_TRUE(guard_.ExpectedSlots().empty());
-}
-
-TEST_F(SweepGuardTest, AProcessThatJoinsWithoutSlotsAfterAShutdownWarnsThoughItGetsSome) {
-  Give(kOther, ServerState::kStopping);
-  Give({kSelf.server, 1});
-  Give(kSelf);
-  EXPECT_TRUE(WarnsANewConnection());
-}
-
-TEST_F(SweepGuardTest, AProcessThatRestartedAloneWarnsThoughItJoinsWithSlots) {
-  Give(kOther);
-  Give(kSelf);
-  EXPECT_TRUE(WarnsANewConnection());
-}
-
-TEST_F(SweepGuardTest, ANewPrimaryMayBeUnknownToClients) {
-  Give(kOther);
-  Give(kSelf);
-  EXPECT_FALSE(guard_.Advance(now_).by_scans);
-  EXPECT_TRUE(guard_.Advance(now_ + 11min).by_scans);
-}
-
-TEST_F(SweepGuardTest, ALossCountsUntilItIsUndoneOrOld) {
-  for (const NodeId owner : {kSelf, kOther, kSelf}) Give(owner);
-  EXPECT_FALSE(WarnsANewConnection());
-  Give(kOther);
-  guard_.Advance(now_ + 11min);
-  EXPECT_FALSE(WarnsANewConnection());
-}
-
-TEST_F(SweepGuardTest, EachHostIsWarnedOnce) {
-  for (int loss = 0; loss < 2; ++loss) {
-    Give(kSelf);
-    Give(kOther);
-    for (const uint64_t host : {1, 2}) EXPECT_TRUE(WarnsANewConnection(host));
-    for (const uint64_t host : {1, 2}) EXPECT_FALSE(WarnsANewConnection(host));
+TEST_F(ClusterScanTest, RefusesBadArguments) {
+  for (const char* cursor : {"1", "00", "{b}", "0-{b}-", "0-{b}-0-1", "g1-{b}-4294967296"}) {
+    EXPECT_EQ(node_(fmt::format("clusterscan {}", cursor)), "-ERR Invalid cursor\r\n");
   }
-  // Too many to remember.
-  for (uint64_t host = 3; host < 5000; ++host) WarnsANewConnection(host);
-  EXPECT_FALSE(WarnsANewConnection(4999));
-  Give(kSelf);
-  Give(kOther);
-  EXPECT_TRUE(WarnsANewConnection(4999));
-}
-
-// A known issue, so this is expected to fail.
-TEST_F(SweepGuardTest, ASweepThatWasHeldUpForTenMinutesIsWarned) {
-  Give(kSelf);
-  SweepGuard::Known open_connection = guard_.KnownToANewConnection();
-  Give(kOther);
-  guard_.Advance(now_ + 11min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(guard_.TakeWarning(Sweep::kScan, open_connection)), "");
-}
-
-TEST_F(SweepGuardTest, AStandInWarnsOnlyIfAClientMayHaveSeenIt) {
-  Give(kOther, ServerState::kDown);
-  Give(kOther);
-  WarnsANewConnection();
-  for (const bool is_shown : {false, true}) {
-    Give(kOther, ServerState::kDown);
-    if (is_shown) guard_.OnMapShown();
-    Give(kOther);
-    EXPECT_EQ(WarnsANewConnection(), is_shown);
+  for (const char* options : {"slot", "slot -1", "slot 16384", "slot 3300 slot 3300", "slot 1",
+                              "count 0", "type none", "novalues"}) {
+    EXPECT_THAT(node_(fmt::format("clusterscan 0-{{b}}-0 {}", options)), StartsWith("-ERR"));
   }
-}
-
-TEST_F(SweepGuardTest, ANodeThatWasScannedSaysSoUntilAllScansHaveEnded) {
-  Give(kSelf);
-  guard_.OnSwept(Sweep::kScan);
-  guard_.Advance(now_);
-  guard_.OnScansGoOn(30s, now_ + 30s);
-  // As from a new coordinator, or after a pause.
-  guard_.OnScansGoOn(30s, now_ + 9min);
-  EXPECT_FALSE(guard_.Advance(now_ + 18min).by_scans);
-  EXPECT_TRUE(guard_.Advance(now_ + 18min).by_flushes);
-  EXPECT_TRUE(guard_.Advance(now_ + 20min).by_scans);
-}
-
-TEST_F(SweepGuardTest, ALossCountsForScansUntilAllHaveEnded) {
-  Give(kSelf);
-  Give(kOther);
-  const SweepGuard::Known older_connection{};
-  const auto warns = [&](Sweep sweep, SweepGuard::Known known) {
-    return guard_.TakeWarning(sweep, known);
-  };
-  for (Duration time = 1min; time < 1h; time += 1min) {
-    guard_.OnScansGoOn(time, now_ + time);
-    guard_.Advance(now_ + time);
-  }
-  EXPECT_FALSE(warns(Sweep::kFlush, older_connection));
-  EXPECT_TRUE(warns(Sweep::kScan, guard_.KnownToANewConnection()));
-  guard_.Advance(now_ + 61min);
-  EXPECT_FALSE(warns(Sweep::kScan, guard_.KnownToANewConnection()));
-  EXPECT_TRUE(warns(Sweep::kScan, older_connection));
-  guard_.Advance(now_ + 71min);
-  EXPECT_FALSE(warns(Sweep::kScan, older_connection));
-}
-
-// Slots left half an hour ago, the cluster has been scanned ever since, and host 1 has been warned.
-class OldLoss : public SweepGuardTest {
- protected:
-  void SetUp() override {
-    Give(kSelf);
-    Give(kOther);
-    ASSERT_TRUE(WarnsAScan(1));
-    for (Duration time = 1min; time <= 30min; time += 1min) {
-      guard_.OnScansGoOn(time, now_ + time);
-      guard_.Advance(now_ + time);
-    }
-  }
-
-  bool WarnsAScan(uint64_t host) {
-    SweepGuard::Known known = guard_.KnownToANewConnection(host);
-    return guard_.TakeWarning(Sweep::kScan, known);
-  }
-};
-
-TEST_F(OldLoss, FailsALongScanThatArrivesOnlyNowFromAnotherHost) {
-  EXPECT_FALSE(WarnsAScan(1));
-  EXPECT_TRUE(WarnsAScan(2));
-  EXPECT_FALSE(WarnsAScan(2));
-}
-
-TEST_F(OldLoss, FailsNoNewHostOnceAllScansHaveRested) {
-  guard_.Advance(now_ + 41min);
-  EXPECT_FALSE(WarnsAScan(2));
-}
-
-// A known issue, so this is expected to fail. The node cannot tell these tries from long scans:
-// see journal/bug-scans-from-new-addresses-keep-failing.md.
-TEST_F(OldLoss, LetsAJobWithANewAddressForEachTryThrough) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(WarnsAScan(2) && WarnsAScan(3) && WarnsAScan(4)), "");
 }
 
 }  // namespace

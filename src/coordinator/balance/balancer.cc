@@ -5,12 +5,16 @@
 
 #include "coordinator/balance/goals.h"
 #include "coordinator/decide/holders.h"
+#include "coordinator/decide/proposal.h"
 #include "coordinator/decide/refusal.h"
 
 namespace gimbal::coordination {
 namespace {
 
 constexpr Duration kRoundInterval = 500ms;
+// When one of its tablets has arrived the next round comes sooner, so that the data does not stop.
+constexpr Duration kRestMin = 20ms;
+constexpr Duration kRestPerTablet = 50us;
 // A shorter burst would be over before a move could help.
 constexpr Duration kUnevenFor = 3s;
 // Faults come in groups, and a move across a cut that nobody has noticed yet stalls its slots. So
@@ -38,9 +42,14 @@ void Balancer::Review() {
   const bool repairing =
       MustYieldToRepair() || context_.detector.network() >= NetworkState::kDisrupted;
   if (repairing) calm_at_ = now + kCalmFor;
+  const size_t moving = CountMoving();
+  if (moving < std::exchange(moving_, moving)) {
+    const Duration rest = kRestMin + kRestPerTablet * std::ssize(context_.map().tablets());
+    next_round_ = std::min(next_round_, last_round_ + rest);
+  }
   if (now < next_round_ || context_.map().tablets().empty()) return;
+  last_round_ = now;
   next_round_ = now + kRoundInterval;
-  overloaded_.clear();
   const bool on = (context_.map().balancer_on() || asked_) && now >= calm_at_;
   // A copy that is on its way out is not yet off its server's account, so one step waits for the
   // last.
@@ -48,11 +57,12 @@ void Balancer::Review() {
   const bool gives_room_back = now >= calm_at_ && HasRoomToGiveBack(context_);
   if (repairing || (!on && !HasCopiesToDrain() && !makes_room && !gives_room_back &&
                     !HasCopiesToPart(context_))) {
-    memory_ = ownership_ = present_requests_ = {};
+    memory_ = work_ = shards_ = {};
+    overloaded_since_.clear();
     return;
   }
 
-  Plan plan(context_, moves_.Pinned(), Plan::Pace::kLimited);
+  Plan plan(context_, context_.operations->Pinned(), Plan::Pace::kLimited);
   if (makes_room) PlanRoomForRepairs(plan);
   PlanParting(plan);
   if (gives_room_back && !HasARepairThatWaitsForMemory()) PlanRoomToServe(plan);
@@ -60,19 +70,34 @@ void Balancer::Review() {
     if (on) PlanOnlyRelief(plan);
     return plan.CarryOut(moves_);
   }
-  present_requests_ = {};
-  // Room may yet be made; the server stays draining meanwhile.
-  PlanDrains(plan, roster_.forced()).IgnoreError();
+  overloaded_since_.clear();
+  PlanUnpausedDrains(plan);
   if (on) {
     PlanSeparation(plan);
     PlanLevels(plan);
   }
   if (on && plan.steps().empty() && !IsMoving()) {
-    memory_.pulled = ownership_.pulled = {};
+    memory_.pulled = work_.pulled = shards_.pulled = {};
     asked_ = false;
     if (context_.map().balancer_on()) PlanGathering(plan);
   }
   plan.CarryOut(moves_);
+}
+
+// No later goal gets the tablets of the paused ones.
+void Balancer::PlanUnpausedDrains(Plan& plan) const {
+  std::set<ServerId> paused;
+  for (const Operation* drain : context_.operations->Unended()) {
+    if (drain->cause != Cause::kDrain || drain->waves_allowed != 0U || !drain->server) continue;
+    paused.insert(*drain->server);
+  }
+  // Room may yet be made; the server stays draining meanwhile.
+  PlanDrains(plan, roster_.forced(), paused).IgnoreError();
+  for (const ServerId server : paused) {
+    for (Plan::Stock& stock : plan.stocks()) {
+      if (NodeOn(stock.tablet->members, server)) stock.used_up = true;
+    }
+  }
 }
 
 void Balancer::PlanLevels(Plan& plan) {
@@ -82,30 +107,44 @@ void Balancer::PlanLevels(Plan& plan) {
            !plan.census().Of(entry.first).peers.empty();
   });
   const Instant now = context_.clock.Now();
-  memory_.Observe(MemoryLevels(plan), now);
-  if ((asked_ || !memory_.pulled.empty()) && !draining) {
-    PlanMemory(plan, [&](NodeId id) { return asked_ || memory_.pulled.contains(id); });
-  }
-  ownership_.Observe(OwnershipLevels(plan), now);
-  if (asked_ || !ownership_.pulled.empty()) {
-    PlanOwnership(plan, [&](NodeId id) { return asked_ || ownership_.pulled.contains(id); });
-  }
+  work_.Observe(LevelsOfServers(plan, kWork), now);
+  memory_.Observe(LevelsOfServers(plan, kData), now);
+  shards_.Observe(LevelsOfShards(plan, plan.willing(), kWork), now);
+  // A handover copies nothing, so it is tried first for an uneven shard too.
+  for (const NodeId shard : shards_.pulled) work_.pulled.insert({shard.server});
+  const auto pulled_by = [&](const Trigger& trigger) {
+    return [&](NodeId id) { return asked_ || trigger.pulled.contains(id); };
+  };
+  if (!draining) PlanServers(plan, kData, pulled_by(memory_));
+  PlanServers(plan, kWork, pulled_by(work_));
+  PlanShards(plan, pulled_by(shards_));
 }
 
 // Late requests are worse than a scan that misses keys.
 void Balancer::PlanOnlyRelief(Plan& plan) {
-  const Instant now = context_.clock.Now();
-  const Levels present = PresentRequestLevels(plan);
-  present_requests_.Observe(present, now);
-  for (const NodeId id : present_requests_.pulled) {
-    if (IsOverloaded(plan, present, id)) overloaded_.insert(id);
+  memory_ = work_ = shards_ = {};
+  const Census& census = plan.census();
+  const std::map<NodeId, Instant> earlier = std::exchange(overloaded_since_, {});
+  for (const ServerInfo* server : plan.willing()) {
+    for (NodeId id{server->id}; id.shard < server->shards; ++id.shard) {
+      if (!census.IsOverload(census.Of(id.server).shards[id.shard].work_now)) continue;
+      overloaded_since_[id] = earlier.contains(id) ? earlier.at(id) : context_.clock.Now();
+    }
   }
+  const auto needs_relief = [&](NodeId id) {
+    return StaysOverloaded(id) && census.IsOverloaded(id);
+  };
+  PlanServers(plan, kWork, [&](NodeId id) {
+    const uint16_t shards = context_.Server(id.server).shards;
+    while (id.shard < shards && !needs_relief(id)) ++id.shard;
+    return id.shard < shards;
+  });
+  PlanShards(plan, needs_relief);
+}
 
-  memory_ = {};
-  ownership_.Observe(OwnershipLevels(plan), now);
-  if (ownership_.pulled.empty()) return;
-  const auto is_pulled = [&](NodeId id) { return ownership_.pulled.contains(id); };
-  PlanOwnership(plan, is_pulled, Givers::kOverloaded);
+bool Balancer::StaysOverloaded(NodeId shard) const {
+  const auto since = overloaded_since_.find(shard);
+  return since != overloaded_since_.end() && context_.clock.Now() - since->second >= kUnevenFor;
 }
 
 absl::StatusOr<std::vector<PlannedMove>> Balancer::Rebalance(bool dry_run) {
@@ -113,13 +152,14 @@ absl::StatusOr<std::vector<PlannedMove>> Balancer::Rebalance(bool dry_run) {
     return Refusal("there are no tablets before `gimbal init`");
   }
   if (MustYieldToRepair()) return Refusal("tablets are being repaired");
-  Plan plan(context_, moves_.Pinned(), Plan::Pace::kUnlimited);
+  Plan plan(context_, context_.operations->Pinned(), Plan::Pace::kUnlimited);
   PlanParting(plan);
   PlanDrains(plan, roster_.forced()).IgnoreError();
   PlanSeparation(plan);
   const auto anyone = [](NodeId) { return true; };
-  PlanMemory(plan, anyone);
-  PlanOwnership(plan, anyone);
+  PlanServers(plan, kData, anyone);
+  PlanServers(plan, kWork, anyone);
+  PlanShards(plan, anyone);
   std::vector<PlannedMove> steps = plan.steps();
   if (!dry_run && !steps.empty()) {
     context_.events.Add("balancer", "rebalancing: an operator asked");
@@ -171,6 +211,7 @@ absl::Status Balancer::Drain(const std::string& name, bool force) {
   if (absl::Status status = PlanDrains(plan, forced); !status.ok()) return status;
 
   force ? roster_.ForceDrain(id) : roster_.SetDraining(id, true);
+  context_.operations->Standing(Cause::kDrain, id, name + " is draining");
   context_.events.Add("drain", "{} is draining: an operator asked", name);
   next_round_ = context_.clock.Now();
   return absl::OkStatus();
@@ -188,8 +229,8 @@ std::set<Slot> Balancer::HandoversThatWait() const {
   std::set<Slot> waiting;
   if (!WaitsForAScan()) return waiting;
   for (const Tablet& tablet : context_.map().tablets()) {
-    if (tablet.move == kBalancerMove && !tablet.next_members.empty() &&
-        tablet.next_members.front() != tablet.Owner() && !overloaded_.contains(tablet.Owner())) {
+    if (tablet.IsBalancing() && !tablet.next_members.empty() &&
+        tablet.next_members.front() != tablet.Owner() && !StaysOverloaded(tablet.Owner())) {
       waiting.insert(tablet.slots.first);
     }
   }
@@ -205,7 +246,7 @@ bool Balancer::WaitsForAScan() const {
 // Not to one that has to wait for lost copies, which may take days; nor to one that waits for
 // memory, since moving other tablets may make the room.
 bool Balancer::MustYieldToRepair() const {
-  return std::ranges::any_of(context_.map().tablets(), [&](const Tablet& tablet) {
+  return std::ranges::any_of(context_.Troubled(), [&](const Tablet& tablet) {
     const bool refilling = context_.IsCopying(tablet) && context_.map().IsRestoring(tablet);
     const bool broken =
         !context_.AllLive(tablet.members) || context_.detector.AnyBroken(tablet.members);
@@ -214,15 +255,19 @@ bool Balancer::MustYieldToRepair() const {
 }
 
 bool Balancer::HasARepairThatWaitsForMemory() const {
-  return std::ranges::any_of(context_.map().tablets(), [&](const Tablet& tablet) {
+  return std::ranges::any_of(context_.draft.Unsettled(), [&](const Tablet& tablet) {
     const auto waits = [&](NodeId filler) { return context_.reports.LacksMemory(filler, tablet); };
     return std::ranges::any_of(tablet.filling, waits) && context_.map().IsRestoring(tablet);
   });
 }
 
-bool Balancer::IsMoving() const {
-  return std::ranges::any_of(context_.map().tablets(),
-                             [](const Tablet& tablet) { return tablet.move == kBalancerMove; });
+size_t Balancer::CountMoving() const {
+  size_t tablets = 0;
+  for (const Operation* one : context_.operations->Unended()) {
+    if (one->cause != Cause::kBalancer && one->cause != Cause::kDrain) continue;
+    tablets += context_.operations->TabletsOf(*one).size();
+  }
+  return tablets;
 }
 
 // A server stays draining until it is stopped, which may be long after it is empty.

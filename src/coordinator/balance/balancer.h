@@ -10,8 +10,8 @@
 #include "coordinator/balance/levels.h"
 #include "coordinator/balance/plan.h"
 #include "coordinator/decide/context.h"
-#include "coordinator/decide/moves.h"
 #include "coordinator/decide/roster.h"
+#include "coordinator/move/moves.h"
 
 namespace gimbal::coordination {
 
@@ -41,26 +41,33 @@ class Balancer {
     void Observe(const Levels& levels, Instant now);
   };
 
+  void PlanUnpausedDrains(Plan& plan) const;
   void PlanLevels(Plan& plan);
   void PlanOnlyRelief(Plan& plan);
 
   // A client that scans one node after another would miss slots that changed owner meanwhile.
   bool WaitsForAScan() const;
+  bool StaysOverloaded(NodeId shard) const;
   bool MustYieldToRepair() const;
   bool HasARepairThatWaitsForMemory() const;
-  bool IsMoving() const;
+  // The tablets of its steps and of drains.
+  size_t CountMoving() const;
+  bool IsMoving() const { return CountMoving() > 0; }
   bool HasCopiesToDrain() const;
 
   const Context& context_;
   Roster& roster_;
   Moves& moves_;
+  Instant last_round_;
   Instant next_round_;
+  // CountMoving(), as of the last call of Review().
+  size_t moving_ = 0;
   Instant calm_at_ = Instant::min();
   Trigger memory_;
-  Trigger ownership_;
-  // Only during a scan: who is over its share with the handovers that wait, and who by too much.
-  Trigger present_requests_;
-  std::set<NodeId> overloaded_;
+  Trigger work_;
+  Trigger shards_;
+  // Only during a scan: since when each shard is overloaded, with the handovers that wait.
+  std::map<NodeId, Instant> overloaded_since_;
   // An operator has asked for a rebalance, which is not yet finished.
   bool asked_ = false;
 };

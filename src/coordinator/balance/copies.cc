@@ -14,8 +14,6 @@
 namespace gimbal::coordination {
 namespace {
 
-// Of its share. Only to relieve a server as full as this may anyone get too many peers.
-constexpr double kOutranksPeersFrom = 1.25;
 // A tablet that a repair has just changed is not moved again at once to make room for another.
 constexpr Duration kRestBeforeShedding = 5s;
 // Each search looks at many servers, and a round must not hold up the coordinator's beats.
@@ -25,14 +23,6 @@ constexpr size_t kSearchesPerRoundMax = 512;
 constexpr double kNearlyOutOfRoom = 0.97;
 // Neighbours whose fullness differs by less are as even as pieces of tablets can make them.
 constexpr double kFullnessGapMin = 0.02;
-
-// Whether a step must keep within the bound on peers.
-enum class Peers { kBounded, kAny };
-
-// Each piece that a server takes may bring it the tablet's other members as new peers.
-size_t PiecesLeftFor(const Share& taker) {
-  return std::max<size_t>(1, (kPeersMax - std::min(kPeersMax, taker.peers.size())) / (kCopies - 1));
-}
 
 // The newcomer takes the leaver's place, as owner or as backup.
 Nodes Substitute(const Plan& plan, const Tablet& tablet, Nodes members, ServerId leaver,
@@ -60,74 +50,9 @@ std::optional<Nodes> Replace(const Plan& plan, const Plan::Stock& stock, const N
 }
 
 // A tablet whose owner leaves may as well go to whichever member has least to do.
-Nodes WithIdlestAsOwner(const Plan& plan, const Nodes& members) {
-  return OwnedBy(*std::ranges::min_element(members, {},
-                                           [&](NodeId node) {
-                                             const Share::Shard& shard =
-                                                 plan.census().Of(node.server).shards[node.shard];
-                                             return std::pair(shard.requests, shard.slots_owned);
-                                           }),
-                 members);
-}
-
-bool StepTowardsEvenMemory(Plan& plan, const Levels& levels, const Levels& ownership,
-                           Levels::Concern concern, Peers peers, ServerId giver, ServerId taker) {
-  const Context& context = plan.context();
-  if (context.detector.IsShaky(taker)) return false;
-  if (peers == Peers::kAny && levels.Ratio({giver}) < kOutranksPeersFrom) return false;
-  // Ownership goes with the copy if it would otherwise have to follow.
-  const Share& from = plan.census().Of(giver);
-  const Share& to = plan.census().Of(taker);
-  const bool wants_owner = to.slots_owned * from.weight < from.slots_owned * to.weight;
-
-  struct Choice {
-    std::tuple<bool, bool, double> rank;
-    Plan::Stock* stock;
-    SlotRange slots;
-    Nodes members;
-  };
-  std::optional<Choice> best;
-  for (Plan::Stock* stock : plan.StocksOn(giver)) {
-    const Tablet& tablet = *stock->tablet;
-    if (NodeOn(tablet.members, taker)) continue;
-    const Nodes members = Substitute(plan, tablet, tablet.members, giver, taker);
-    if (Crowding(context, members) > Crowding(context, tablet.members)) continue;
-    if (peers == Peers::kBounded && plan.placement().StrainsPeers(members)) continue;
-    const auto cut = levels.FindCut(
-        concern, {giver}, {taker}, stock->slots,
-        [&](SlotRange slots) { return plan.census().Weight(slots); }, PiecesLeftFor(to));
-    if (!cut || !plan.MayCopy(*stock, cut->slots, members, /*urgent=*/false)) continue;
-    if (!ownership.Tolerates(tablet.Owner(), members.front(), OwnershipOf(plan, cut->slots))) {
-      continue;
-    }
-    const std::tuple rank((tablet.Owner().server == giver) != wants_owner,
-                          cut->slots != stock->slots, -cut->amount);
-    if (!best || rank < best->rank) best = {rank, stock, cut->slots, members};
-  }
-  if (!best) return false;
-  plan.Step(*best->stock, best->slots, best->members,
-            fmt::format("{} holds {:.2f} of its share of the data, and {} holds {:.2f}",
-                        context.Server(giver).name, levels.Ratio({giver}),
-                        context.Server(taker).name, levels.Ratio({taker})));
-  return true;
-}
-
-bool StepTowardsEvenMemory(Plan& plan, Levels::Concern concern) {
-  const Levels levels = MemoryLevels(plan);
-  const Levels ownership = OwnershipLevels(plan);
-  const std::vector<NodeId> givers = levels.Givers();
-  const std::vector<NodeId> takers = levels.Takers();
-  for (const Peers peers : {Peers::kBounded, Peers::kAny}) {
-    for (const NodeId taker : takers) {
-      if (std::ranges::any_of(givers, [&](NodeId giver) {
-            return StepTowardsEvenMemory(plan, levels, ownership, concern, peers, giver.server,
-                                         taker.server);
-          })) {
-        return true;
-      }
-    }
-  }
-  return false;
+Nodes WithIdlestAsOwner(const Plan& plan, const Tablet& tablet, const Nodes& members) {
+  const auto rank = [&](NodeId node) { return plan.census().RankAsHeir(node.server, tablet); };
+  return OwnedBy(std::ranges::min(members, {}, rank), members);
 }
 
 // A step that takes a copy, or the first part of one, off a server whose repair waits for memory.
@@ -311,7 +236,7 @@ void ClearTheWayToPart(Plan& plan, const Tablet& tablet, const Nodes& servers, d
 
 bool HasAStepUnderWay(const ClusterMap& map) {
   return std::ranges::any_of(map.tablets(),
-                             [](const Tablet& tablet) { return tablet.move == kBalancerMove; });
+                             [](const Tablet& tablet) { return tablet.IsBalancing(); });
 }
 
 struct Neighbours {
@@ -421,12 +346,14 @@ void PlanRoomForRepairs(Plan& plan) {
   }
 }
 
-absl::Status PlanDrains(Plan& plan, const std::set<ServerId>& forced) {
+absl::Status PlanDrains(Plan& plan, const std::set<ServerId>& forced,
+                        const std::set<ServerId>& paused) {
   const Context& context = plan.context();
   absl::Status status;
   for (Plan::Stock& stock : plan.stocks()) {
     Nodes leavers;
     for (const NodeId member : stock.tablet->members) {
+      if (paused.contains(member.server)) continue;
       if (context.Server(member.server).state == ServerState::kDraining) leavers.push_back(member);
     }
     if (leavers.empty() || stock.used_up || !plan.MayStep()) continue;
@@ -444,7 +371,8 @@ absl::Status PlanDrains(Plan& plan, const std::set<ServerId>& forced) {
           Describe(stock.slots));
     } else if (plan.MayCopy(stock, stock.slots, *members, /*urgent=*/false)) {
       const bool owner_leaves = Includes(leavers, stock.tablet->Owner());
-      plan.Step(stock, stock.slots, owner_leaves ? WithIdlestAsOwner(plan, *members) : *members,
+      plan.Step(stock, stock.slots,
+                owner_leaves ? WithIdlestAsOwner(plan, *stock.tablet, *members) : *members,
                 context.List(leavers) + " is draining");
     }
   }
@@ -469,21 +397,6 @@ void PlanSeparation(Plan& plan) {
       }
       break;
     }
-  }
-}
-
-Levels MemoryLevels(const Plan& plan) {
-  std::vector<Levels::Level> levels;
-  for (const ServerInfo* server : plan.willing()) {
-    levels.push_back({{server->id},
-                      plan.census().Of(server->id).weight,
-                      std::max<double>(1, server->memory_budget)});
-  }
-  return Levels(std::move(levels));
-}
-
-void PlanMemory(Plan& plan, Levels::Concern concern) {
-  while (plan.MaySplit() && StepTowardsEvenMemory(plan, concern)) {
   }
 }
 

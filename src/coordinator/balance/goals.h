@@ -9,6 +9,7 @@
 
 #include "coordinator/balance/levels.h"
 #include "coordinator/balance/plan.h"
+#include "coordinator/balance/step_search.h"
 
 namespace gimbal::coordination {
 
@@ -27,28 +28,21 @@ bool HasRoomToGiveBack(const Context& context);
 void PlanRoomToServe(Plan& plan);
 
 // Takes every copy off the draining servers. Says why, if some copy has nowhere to go. Only the
-// drains that are `forced` may leave a tablet on fewer machines.
-absl::Status PlanDrains(Plan& plan, const std::set<ServerId>& forced);
+// drains that are `forced` may leave a tablet on fewer machines. The `paused` keep their copies.
+absl::Status PlanDrains(Plan& plan, const std::set<ServerId>& forced,
+                        const std::set<ServerId>& paused = {});
 
 // Separates the other copies that a repair had to put in one zone or on one host.
 void PlanSeparation(Plan& plan);
 
-// Gives each server copies in proportion to its memory.
-Levels MemoryLevels(const Plan& plan);
-void PlanMemory(Plan& plan, Levels::Concern concern);
+// Gives each server the same work, or data in proportion to its memory.
+void PlanServers(Plan& plan, Quantity quantity, Levels::Concern concern);
 
-// Gives each shard the same requests to answer or, in an idle cluster, slots to own.
-Levels OwnershipLevels(const Plan& plan);
-double OwnershipOf(const Plan& plan, SlotRange slots);
-// As they are served now, whatever the moves under way will change.
-Levels PresentRequestLevels(const Plan& plan);
-// So far over its share that it cannot wait.
-bool IsOverloaded(const Plan& plan, const Levels& requests, NodeId shard);
-enum class Givers { kAny, kOverloaded };
-void PlanOwnership(Plan& plan, Levels::Concern concern, Givers givers = Givers::kAny);
+// Gives the shards of each server the same work, by moving slots between them.
+void PlanShards(Plan& plan, Levels::Concern concern);
 
-// In a map that has grown large, gives small tablets to the members of their neighbours, as far as
-// that upsets neither memory nor ownership. It must be the plan's only goal.
+// In a map that has grown, gives short ranges to the servers of their neighbours, and small tablets
+// to the shards of theirs.
 void PlanGathering(Plan& plan);
 
 }  // namespace gimbal::coordination

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/decide/layout.h"
 #include "coordinator/decide/proposal.h"
-#include "coordinator/decide/way_review.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -14,23 +14,48 @@ constexpr size_t kStepsPerRoundMin = 4;
 // A round must not hold up the coordinator's beats, or a failover.
 constexpr size_t kStepsPerRoundMax = 32;
 constexpr size_t kStepsShownMax = 512;
-// A server paces all its filling together, so more at once would only make each last longer.
-constexpr int kFillingPerServerMax = 2;
+// About 20 ms of searching, and twice that for an operator who asks to see the whole plan.
+constexpr size_t kEffortPerRoundMax = 500'000;
+// A shard paces all its filling together, so more at once would only make each last longer.
+constexpr int kFillingPerShardMax = 2;
 // Each filler paces itself, and takes whatever time its donors have to spare. Several would leave a
 // donor none for a burst of requests.
 constexpr int kCopyingPerShardMax = 2;
 
+// Of one more range or tablet: in a map that has not grown, and in one that has used its allowance.
+constexpr double kCostOfGrowthMin = 0.004;
+constexpr double kCostOfGrowthAtAllowance = 0.6;
+// A small cluster may double its ranges, up to so many more. A large one may add one for each
+// server.
+constexpr size_t kRangesAllowed = 48;
+
 }  // namespace
+
+double Growth::CostOf(int added) const {
+  const auto total = [&](double count) {
+    const double used = std::max(0.0, count) / allowance;
+    return kCostOfGrowthMin * count + kCostOfGrowthAtAllowance * allowance * used * used * used / 3;
+  };
+  return total(excess + added) - total(excess);
+}
 
 Plan::Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pace)
     : context_(context),
       pace_(pace),
       placement_(context),
       willing_(context.Willing()),
-      departures_(context) {
+      tablets_max_(TabletsMax(context.map())) {
   std::erase_if(willing_,
                 [&](const ServerInfo* server) { return context.detector.IsLimping(server->id); });
+  for (const ServerInfo* server : willing_) shards_ += server->shards;
+  if (!willing_.empty()) {
+    const auto [ranges, tablets] = SizeOfFirstMap(willing_);
+    const size_t allowed = std::max(willing_.size(), std::min(ranges, kRangesAllowed));
+    ranges_ = {1.0 - ranges, static_cast<double>(allowed)};
+    tablets_ = {1.0 - tablets, static_cast<double>(tablets)};
+  }
   for (const Tablet& tablet : context.map().tablets()) {
+    if (tablet.slots.first > 0) CountBorder(FinalMembers(*(&tablet - 1)), FinalMembers(tablet), 1);
     if (context.IsCopying(tablet) && !IsCapped(tablet)) ++copying_;
     if (!context.IsAtRest(tablet)) continue;
     const auto overlaps = [&](SlotRange slots) { return slots.Overlaps(tablet.slots); };
@@ -47,14 +72,46 @@ std::vector<Plan::Stock*> Plan::StocksOn(ServerId server) {
   return stocks;
 }
 
+Plan::Stock* Plan::FreeStockAt(Slot slot) {
+  const auto found = std::ranges::lower_bound(stocks_, slot, {},
+                                              [](const Stock& stock) { return stock.slots.last; });
+  const bool is_free =
+      found != stocks_.end() && found->slots.Contains(slot) && !found->pinned && !found->used_up;
+  return is_free ? &*found : nullptr;
+}
+
+const Nodes& Plan::MembersAt(Slot slot) const {
+  const auto found = target_ending_at_.lower_bound(slot);
+  if (found != target_ending_at_.end() && targets_[found->second].slots.Contains(slot)) {
+    return targets_[found->second].members;
+  }
+  return FinalMembers(*context_.map().FindTablet(slot));
+}
+
+const Burden& Plan::BurdenOf(Slot slot) {
+  if (burdens_.empty()) {
+    for (const Slot each : kAllSlots.Each()) burdens_.push_back(census().BurdenOf({each, each}));
+  }
+  return burdens_[slot];
+}
+
+// Neighbours with the same members are taken to be merged already.
+void Plan::CountBorder(const Nodes& one, const Nodes& other, int sign) {
+  if (!AreInOneRange(one, other)) ranges_.excess += sign;
+  if (!IsSameTeam(one, other)) tablets_.excess += sign;
+}
+
 // Operators keep some room for their own splits.
 bool Plan::MaySplit() const {
-  return MayStep() && context_.map().tablets().size() + steps_.size() < kTabletsMax * 7 / 8;
+  return MayStep() && context_.map().tablets().size() + steps_.size() < tablets_max_ * 7 / 8;
 }
 
 bool Plan::MayStep() const {
-  if (pace_ == Pace::kUnlimited) return steps_.size() < kStepsShownMax;
-  return steps_.size() < std::clamp(willing_.size() / 4, kStepsPerRoundMin, kStepsPerRoundMax);
+  if (pace_ == Pace::kUnlimited) {
+    return steps_counted_ < kStepsShownMax && effort_ < 2 * kEffortPerRoundMax;
+  }
+  return steps_counted_ < std::clamp(shards_ / 4, kStepsPerRoundMin, kStepsPerRoundMax) &&
+         effort_ < kEffortPerRoundMax;
 }
 
 bool Plan::MayCopy(const Stock& stock, SlotRange slots, const Nodes& members, bool urgent) const {
@@ -71,28 +128,46 @@ bool Plan::MayBeginACopy(const Stock& stock, const Nodes& members, bool urgent) 
   if (newcomers.empty() || pace_ == Pace::kUnlimited) return true;
 
   const auto fills_enough = [&](NodeId node) {
-    return census().Of(node.server).tablets_filling >= kFillingPerServerMax;
+    const Share& share = census().Of(node.server);
+    return share.tablets_filling >= kFillingPerShardMax * std::ssize(share.shards);
   };
   const auto gives_enough = [&](NodeId node) {
     return census().Of(node.server).shards[node.shard].copying >= kCopyingPerShardMax;
   };
-  return copying_ < context_.map().servers().size() &&
+  return copying_ < std::max(shards_, context_.map().servers().size()) &&
          std::ranges::none_of(newcomers, fills_enough) &&
          (urgent || std::ranges::none_of(old, gives_enough));
 }
 
+void Plan::Step(std::vector<Target> targets, const std::string& reason) {
+  // Each must be at an end of what is left of its stock.
+  const Slot first = targets.front().slots.first;
+  if (FreeStockAt(first)->slots.first != first) std::ranges::reverse(targets);
+  for (const Target& target : targets) {
+    Step(*FreeStockAt(target.slots.first), target.slots, target.members, reason);
+  }
+  steps_counted_ -= targets.size() - 1;
+}
+
 void Plan::Step(Stock& stock, SlotRange slots, const Nodes& members, std::string reason) {
   const Tablet& old = *stock.tablet;
-  const Leg leg{slots, old.members, members};
-  const Course& course = courses_.emplace_back(PlanCourse(context_, {leg}, Way::kAuto, 0));
+  for (const int beside : {slots.first - 1, slots.last + 1}) {
+    if (beside < 0 || beside > kAllSlots.last) continue;
+    CountBorder(MembersAt(beside), old.members, -1);
+    CountBorder(MembersAt(beside), members, 1);
+  }
+  target_ending_at_[slots.last] = targets_.size();
+  targets_.push_back({slots, members, reason});
+  ++steps_counted_;
+
   const size_t newcomers = NotIn(old.members, members).size();
   if (newcomers > 0) ++copying_;
 
   Tablet rest{.slots = stock.slots, .members = old.members};
   placement_.census().Remove(rest);
-  for (const Tablet& piece : departures_.Add(course, leg, kBalancerMove)) {
-    placement_.census().Add(piece);
-  }
+  Tablet piece = Propose(old, slots, members);
+  piece.cause = Cause::kBalancer;
+  placement_.census().Add(piece);
   if (slots == stock.slots) {
     stock.used_up = true;
   } else {
@@ -111,16 +186,11 @@ void Plan::Step(Stock& stock, SlotRange slots, const Nodes& members, std::string
 }
 
 void Plan::CarryOut(Moves& moves) const {
-  if (steps_.empty()) return;
-  context_.draft.PutTablets(departures_.Proposals());
-  for (size_t i = 0; i < steps_.size(); ++i) {
-    const PlannedMove& step = steps_[i];
-    const Course& course = courses_[i];
+  for (const PlannedMove& step : steps_) {
     context_.events.Add("balancer", "{} go from {} to {}: {}", Describe(step.slots),
                         fmt::join(step.from, ", "), fmt::join(step.to, ", "), step.reason);
-    if (course.way != Way::kOwnershipFirst) moves.AnnounceWay(step.slots, course);
-    moves.AddBalancerStep(course);
   }
+  moves.Begin(targets_);
 }
 
 }  // namespace gimbal::coordination

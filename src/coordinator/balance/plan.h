@@ -7,11 +7,21 @@
 
 #include "coordinator/admin.h"
 #include "coordinator/decide/context.h"
-#include "coordinator/decide/course.h"
-#include "coordinator/decide/moves.h"
 #include "coordinator/decide/placement.h"
+#include "coordinator/move/moves.h"
 
 namespace gimbal::coordination {
+
+// How many ranges or tablets the map has, against a new cluster's. Each one more costs more than
+// the last, so that only an overload can take the map past its allowance.
+struct Growth {
+  double excess = 0;
+  double allowance = 1;
+
+  bool HasGrown() const { return excess > 0; }
+  // In the units of step_search.cc.
+  double CostOf(int added) const;
+};
 
 // One round of the balancer's steps, as they are being chosen. Its census shows the cluster as it
 // would be after them. The draft must not change while it lives, other than by CarryOut().
@@ -39,12 +49,26 @@ class Plan {
   const Census& census() const { return placement_.census(); }
   // In order of id.
   const std::vector<const ServerInfo*>& willing() const { return willing_; }
+  // Of the willing servers.
+  size_t shards() const { return shards_; }
   const std::vector<PlannedMove>& steps() const { return steps_; }
+  const Growth& ranges() const { return ranges_; }
+  const Growth& tablets() const { return tablets_; }
+  // Once the moves under way and this plan's steps have ended.
+  const Nodes& MembersAt(Slot slot) const;
+  const Burden& BurdenOf(Slot slot);
+  std::vector<Target> Deal(SlotRange slots, const Nodes& servers) {
+    return placement_.Deal(slots, servers, MaySplit());
+  }
 
   std::deque<Stock>& stocks() { return stocks_; }
   // Those that the server is a member of, and that are neither pinned nor used up.
   std::vector<Stock*> StocksOn(ServerId server);
+  // Null if the slot is in none of those.
+  Stock* FreeStockAt(Slot slot);
 
+  // Searching is counted, in cuts that are judged, and a round ends when it has done too much.
+  void Spend(size_t effort) { effort_ += effort; }
   bool MayStep() const;
   // Also false if the map has too many tablets.
   bool MaySplit() const;
@@ -56,22 +80,34 @@ class Plan {
 
   // `slots` are at one end of the stock. The step chooses its way as an operator's move does.
   void Step(Stock& stock, SlotRange slots, const Nodes& members, std::string reason);
+  // The same for neighbouring targets, in slot order, which count as one step.
+  void Step(std::vector<Target> targets, const std::string& reason);
 
   void CarryOut(Moves& moves) const;
 
  private:
+  void CountBorder(const Nodes& one, const Nodes& other, int sign);
+
   const Context& context_;
   const Pace pace_;
   Placement placement_;
   std::vector<const ServerInfo*> willing_;
   std::deque<Stock> stocks_;
   std::map<ServerId, std::vector<Stock*>> stocks_by_server_;
+  std::map<Slot, size_t> target_ending_at_;
+  // By slot. Empty until one is asked for.
+  std::vector<Burden> burdens_;
+  size_t shards_ = 0;
+  size_t tablets_max_ = 0;
+  Growth ranges_;
+  Growth tablets_;
   size_t copying_ = 0;
+  size_t steps_counted_ = 0;
+  size_t effort_ = 0;
 
   std::vector<PlannedMove> steps_;
   // One for each step.
-  std::vector<Course> courses_;
-  Departures departures_;
+  std::vector<Target> targets_;
 };
 
 }  // namespace gimbal::coordination

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/marks.h"
+#include "coordinator/decide/operations.h"
 #include "coordinator/decide/placement.h"
 #include "coordinator/decide/proposal.h"
 
@@ -30,7 +31,7 @@ Tablet Absentees::ProposeAfterFault(const Tablet& old, const Nodes& members) {
   }
   // This is asked only now, because connections are also reset when a cut heals.
   const auto has_ended = [&](NodeId node) { return context_.reports.HasHungUp(node.server); };
-  if (IsWorthAwaiting(next) && std::ranges::none_of(next.absentees, has_ended)) next.rate_max = 1;
+  next.awaits_absentee = IsWorthAwaiting(next) && std::ranges::none_of(next.absentees, has_ended);
   return next;
 }
 
@@ -43,15 +44,16 @@ void Absentees::Review() {
     return context_.clock.Now() - entry.second >= kRelapseWithin;
   });
   std::vector<Tablet> changed;
-  for (const Tablet& tablet : context_.map().tablets()) {
+  for (const Tablet& tablet : context_.draft.Unsettled()) {
     if (tablet.absentees.empty()) continue;
     if (std::optional<Tablet> next = Recall(tablet)) {
       changed.push_back(*std::move(next));
     } else if (tablet.AwaitsAnAbsentee() && !IsWorthAwaiting(tablet)) {
-      changed.emplace_back(tablet).rate_max = 0;
+      changed.emplace_back(tablet).awaits_absentee = false;
     }
   }
-  if (!changed.empty()) context_.draft.PutTablets(std::move(changed));
+  context_.operations->Write(
+      {std::move(changed), Urgency::kPrompt, Cause::kRepair, "a server is back"});
   RestoreOwners();
 }
 
@@ -99,8 +101,7 @@ std::optional<Nodes> Absentees::MembersWith(const Tablet& tablet, NodeId absente
 }
 
 std::optional<Tablet> Absentees::Recall(const Tablet& tablet) {
-  if (tablet.move != MoveId{} || tablet.recovery || !HasEpochsToSpare(tablet) ||
-      !context_.IsSound(tablet)) {
+  if (tablet.IsMoving() || !HasEpochsToSpare(tablet) || !context_.IsSound(tablet)) {
     return std::nullopt;
   }
   for (const NodeId absentee : tablet.absentees) {
@@ -121,7 +122,7 @@ void Absentees::RestoreOwners() {
   std::erase_if(layouts_, [&](const auto& entry) {
     const auto& [slots, members] = entry;
     const Tablet& tablet = *context_.map().FindTablet(slots.first);
-    if (tablet.slots != slots || tablet.move != MoveId{}) return true;
+    if (tablet.slots != slots || tablet.IsMoving()) return true;
     if (!context_.IsAtRest(tablet)) return false;
     const NodeId owner = members.front();
     if (tablet.Owner() == owner || !std::ranges::is_permutation(members, tablet.members)) {
@@ -134,7 +135,7 @@ void Absentees::RestoreOwners() {
     restored.push_back(Propose(tablet, slots, members));
     return true;
   });
-  if (!restored.empty()) context_.draft.PutTablets(std::move(restored));
+  context_.operations->Write({std::move(restored)});
 }
 
 }  // namespace gimbal::coordination

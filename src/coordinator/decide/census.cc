@@ -1,6 +1,7 @@
 #include "coordinator/decide/census.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "coordinator/decide/proposal.h"
 
@@ -15,6 +16,11 @@ constexpr double kGrowthExpectedSeconds = 1800;
 // Of its budget. With one server as full as this, only the data that is there counts.
 constexpr double kNearlyFull = 0.75;
 constexpr double kWeightOfASlotMin = 16;
+
+// Requests a second. Lower rates are mostly chance, and hurt no shard.
+constexpr double kBusyFrom = 200;
+// Of the mean work of a shard.
+constexpr double kOverloadedFrom = 2;
 
 bool AnyNearlyFull(const Context& context) {
   return std::ranges::any_of(context.Willing(), [&](const ServerInfo* server) {
@@ -32,26 +38,93 @@ double WeightOfASlot(const Context& context) {
 
 }  // namespace
 
+bool IsSameTeam(const Nodes& a, const Nodes& b) {
+  return !a.empty() && !b.empty() && a.front() == b.front() && std::ranges::is_permutation(a, b);
+}
+
+bool AreInOneRange(const Nodes& a, const Nodes& b) {
+  return a.front().server == b.front().server &&
+         std::ranges::is_permutation(a, b, {}, &NodeId::server, &NodeId::server);
+}
+
 Census::Census(const Context& context)
     : context_(context), slot_weight_(WeightOfASlot(context)), memory_(context) {
-  for (const auto& [id, server] : context.map().servers()) shares_[id].shards.resize(server.shards);
+  double budgets = 0;
+  double shards = 0;
+  for (const ServerInfo* server : context.Willing()) {
+    budgets += server->memory_budget;
+    shards += server->shards;
+  }
+  shards = std::max(1.0, shards);
+  // Real requests replace the assumed ones gradually, so that no rate makes the work jump.
+  const double requests = context.load.Of(kAllSlots).recurring_requests;
+  credence_ = std::clamp(requests / kBusyFrom - 1, 0.0, 1.0);
+  assumed_work_of_a_slot_ = std::max(1.0, kBusyFrom * shards - credence_ * requests) / kSlotCount;
+  total_ = BurdenOf(kAllSlots);
+  work_of_a_shard_ = (total_.as_owner + (kCopies - 1) * total_.as_backup) / shards;
+  mean_fullness_ = kCopies * total_.weight / std::max(1.0, budgets);
+
+  for (const auto& [id, server] : context.map().servers()) {
+    shares_[id].budget = std::max<double>(1, server.memory_budget);
+    shares_[id].shards.resize(server.shards);
+  }
   for (const Tablet& tablet : context.map().tablets()) Count(tablet, 1);
 }
 
-double Census::Weight(SlotRange slots) const {
-  return static_cast<double>(context_.load.Of(slots).memory_bytes) + slot_weight_ * slots.Size();
+Burden Census::BurdenOf(SlotRange slots) const {
+  const Usage usage = context_.load.Of(slots);
+  const auto bytes = static_cast<double>(usage.memory_bytes);
+  return {.as_owner = credence_ * usage.recurring_requests + assumed_work_of_a_slot_ * slots.Size(),
+          .bytes = bytes,
+          .weight = bytes + slot_weight_ * slots.Size()};
+}
+
+double Census::DeviationOf(double work) const {
+  const double real = 1 - assumed_work_of_a_slot_ * kSlotCount / total_.as_owner;
+  return std::sqrt(std::max(0.0, real * work));
+}
+
+bool Census::IsOverload(double work) const {
+  return credence_ > 0 && work >= kOverloadedFrom * work_of_a_shard_;
+}
+
+const Nodes& Census::MembersBefore(Slot slot) const {
+  static const Nodes kNobody;
+  const auto found = members_before_.find(slot);
+  return found == members_before_.end() ? kNobody : found->second;
+}
+
+double Census::RankAsHeir(ServerId id, const Tablet& tablet) const {
+  const double own = Of(id).work;
+  const Nodes& before = MembersBefore(tablet.slots.first);
+  if (before.empty() || before.front().server != id) return own;
+  // It goes on for as long as the rest of the range would make another heir the busier.
+  SlotRange rest{static_cast<Slot>(tablet.slots.last + 1), tablet.slots.last};
+  while (rest.last < kAllSlots.last) {
+    const Tablet& next = *context_.map().FindTablet(rest.last + 1);
+    if (!AreInOneRange(next.members, tablet.members)) break;
+    rest.last = next.slots.last;
+  }
+  if (rest.last < rest.first) return own;
+  const Burden burden = BurdenOf(rest);
+  return own - (burden.as_owner - burden.as_backup);
 }
 
 double Census::Fullness(ServerId id, double more) const {
-  return (Of(id).weight + more) / std::max<double>(1, context_.Server(id).memory_budget);
+  const Share& share = Of(id);
+  return (share.weight + more) / share.budget;
 }
 
 void Census::Count(const Tablet& tablet, int sign) {
-  const Usage usage = context_.load.Of(tablet.slots);
-  const double weight = sign * (usage.memory_bytes + slot_weight_ * tablet.slots.Size());
+  const Burden burden = BurdenOf(tablet.slots);
+  const double weight = sign * burden.weight;
   const Nodes& members = FinalMembers(tablet);
+  if (sign > 0) members_before_[tablet.slots.last + 1] = members;
   for (const NodeId member : members) {
     Share& share = shares_.at(member.server);
+    const double work = sign * (member == members.front() ? burden.as_owner : burden.as_backup);
+    share.work += work;
+    share.shards[member.shard].work += work;
     share.weight += weight;
     share.shards[member.shard].weight += weight;
     if (Includes(tablet.filling, member) && !IsCapped(tablet)) share.tablets_filling += sign;
@@ -59,21 +132,11 @@ void Census::Count(const Tablet& tablet, int sign) {
       if (peer != member && (share.peers[peer.server] += sign) == 0) share.peers.erase(peer.server);
     }
   }
-  if (!tablet.filling.empty() && !IsCapped(tablet)) {
-    for (const NodeId member : tablet.members) {
-      shares_.at(member.server).shards[member.shard].copying += sign;
-    }
+  for (const NodeId member : tablet.members) {
+    Share::Shard& shard = shares_.at(member.server).shards[member.shard];
+    shard.work_now += sign * (member == tablet.Owner() ? burden.as_owner : burden.as_backup);
+    if (!tablet.filling.empty() && !IsCapped(tablet)) shard.copying += sign;
   }
-
-  Share& owner = shares_.at(members.front().server);
-  Share::Shard& shard = owner.shards[members.front().shard];
-  const double slots = sign * static_cast<double>(tablet.slots.Size());
-  owner.requests += sign * usage.recurring_requests;
-  shard.requests += sign * usage.recurring_requests;
-  owner.slots_owned += slots;
-  shard.slots_owned += slots;
-  const NodeId serving = tablet.Owner();
-  shares_.at(serving.server).shards[serving.shard].requests_now += sign * usage.recurring_requests;
 }
 
 }  // namespace gimbal::coordination

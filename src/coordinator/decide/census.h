@@ -11,22 +11,42 @@
 
 namespace gimbal::coordination {
 
+// The same owner and the same backups, in either order.
+bool IsSameTeam(const Nodes& a, const Nodes& b);
+// Whether neighbouring tablets with these members differ only in their shards.
+bool AreInOneRange(const Nodes& a, const Nodes& b);
+
+// What some slots mean for each server that has a copy.
+struct Burden {
+  // Work, in requests a second. An idle cluster is taken to have a few for every slot.
+  double as_owner = 0;
+  double as_backup = 0;
+  double bytes = 0;
+  // The bytes, with a little for each slot, so that an empty cluster is even too.
+  double weight = 0;
+
+  Burden operator+(const Burden& b) const {
+    return {as_owner + b.as_owner, as_backup + b.as_backup, bytes + b.bytes, weight + b.weight};
+  }
+  Burden operator-(const Burden& b) const {
+    return {as_owner - b.as_owner, as_backup - b.as_backup, bytes - b.bytes, weight - b.weight};
+  }
+};
+
 // What a server carries, once the moves under way have ended.
 struct Share {
-  // Of the tablets that it is a member of: see Census::Weight().
+  double budget = 1;
+  // Both as in Burden.
   double weight = 0;
+  double work = 0;
   // Here and in `copying`, capped moves do not count, since they leave the server time to spare.
   int tablets_filling = 0;
-  // Of the tablets that it owns.
-  double requests = 0;
-  double slots_owned = 0;
 
   struct Shard {
     double weight = 0;
-    double requests = 0;
-    // With those of the tablets that it has yet to hand over, and without those yet to come to it.
-    double requests_now = 0;
-    double slots_owned = 0;
+    double work = 0;
+    // As the tablets are owned now, whatever the moves under way will change.
+    double work_now = 0;
     // Tablets being copied, to it or from it.
     int copying = 0;
   };
@@ -51,10 +71,24 @@ class Census {
   }
 
   const Share& Of(ServerId id) const { return shares_.at(id); }
-  // Bytes of one copy, with a little for each slot, so that an empty cluster is even too.
-  double Weight(SlotRange slots) const;
+  Burden BurdenOf(SlotRange slots) const;
+  // Of all the slots.
+  const Burden& total() const { return total_; }
+  double work_of_a_shard() const { return work_of_a_shard_; }
+  // By how much a second's work differs from that rate by chance, as a standard deviation.
+  double DeviationOf(double work) const;
+  // In a cluster at half of its capacity, a shard with that much work is saturated.
+  bool IsOverload(double work) const;
+  bool IsOverloaded(NodeId id) const { return IsOverload(Of(id.server).shards[id.shard].work); }
   // Weight for each byte of its budget, were it to take `more`.
   double Fullness(ServerId id, double more = 0) const;
+  // What it would be for each willing server, if they held everything evenly.
+  double mean_fullness() const { return mean_fullness_; }
+  // Those of the tablet that ends just before this slot. Empty if none does.
+  const Nodes& MembersBefore(Slot slot) const;
+  // Orders the members that could take over a tablet from its owner, best first. When a range is
+  // taken over tablet by tablet, each gets one stretch of it, and they end up evenly loaded.
+  double RankAsHeir(ServerId id, const Tablet& tablet) const;
   const MemoryAccount& memory() const { return memory_; }
 
  private:
@@ -64,6 +98,14 @@ class Census {
   const double slot_weight_;
   MemoryAccount memory_;
   absl::flat_hash_map<ServerId, Share> shares_;
+  // By the slot after the tablet's last.
+  absl::flat_hash_map<size_t, Nodes> members_before_;
+  // From 0 in an idle cluster to 1 in a busy one: how much the reported requests count.
+  double credence_ = 0;
+  double assumed_work_of_a_slot_ = 0;
+  Burden total_;
+  double work_of_a_shard_ = 0;
+  double mean_fullness_ = 0;
 };
 
 }  // namespace gimbal::coordination

@@ -66,11 +66,15 @@ std::vector<const ServerInfo*> Context::Willing() const {
   return willing;
 }
 
+SomeTablets Context::Troubled() const {
+  if (!detector.IsAnyBroken()) return draft.UnsettledOrShort();
+  return {draft.map().tablets().begin(), draft.map().tablets().end()};
+}
+
 bool Context::IsStranded(const Tablet& tablet) const {
   if (Live(tablet.members).empty()) return true;
-  return std::ranges::any_of(tablet.history, [&](const Membership& earlier) {
-    return Live(earlier.members).empty() && !tablet.HasGivenUp(earlier);
-  });
+  return std::ranges::any_of(
+      tablet.history, [&](const Membership& earlier) { return Live(earlier.members).empty(); });
 }
 
 bool Context::IsUnavailable(const Tablet& tablet) const {
@@ -79,6 +83,14 @@ bool Context::IsUnavailable(const Tablet& tablet) const {
     const ReplicaStatus* status = reports.StatusOf(member, tablet);
     return status != nullptr && status->slots_lost > 0;
   });
+}
+
+// Every write is on three servers, but a recovery may have found only one.
+bool Context::MayBeLost(const Tablet& tablet) const {
+  Nodes holders = NotIn(tablet.members, tablet.donors);
+  holders.insert(holders.end(), tablet.members.begin(), tablet.members.end());
+  const size_t down = holders.size() - Live(holders).size();
+  return map().CountCompleteCopies(tablet) == 0 && down >= (tablet.IsRecovering() ? 1 : kCopies);
 }
 
 bool Context::IsSound(const Tablet& tablet) const {
@@ -94,7 +106,7 @@ bool Context::IsCopying(const Tablet& tablet) const {
 }
 
 bool Context::IsAtRest(const Tablet& tablet) const {
-  return tablet.IsSettled() && HasEpochsToSpare(tablet) && IsSound(tablet);
+  return tablet.IsSettled() && !tablet.IsQueued() && HasEpochsToSpare(tablet) && IsSound(tablet);
 }
 
 }  // namespace gimbal::coordination

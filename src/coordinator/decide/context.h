@@ -14,6 +14,10 @@
 
 namespace gimbal::coordination {
 
+class CommitNotes;
+class Operations;
+class Survey;
+
 // What every decision is made from, and where it goes.
 struct Context {
   // Counts only this coordinator's running time.
@@ -24,6 +28,10 @@ struct Context {
   const Latencies& latencies;
   Draft& draft;
   EventLog& events;
+  const Survey* survey = nullptr;
+  const CommitNotes* commit_notes = nullptr;
+  // Every change of tablets goes through it.
+  Operations* operations = nullptr;
   // Decisions are made on the draft; only the status is told from what is recorded.
   const ClusterMap* viewed = &draft.map();
 
@@ -47,15 +55,21 @@ struct Context {
   bool IsWilling(ServerId id) const;
   std::vector<const ServerInfo*> Willing() const;
 
+  // In slot order: at least the tablets that are unsettled, or have a member down or a link broken.
+  SomeTablets Troubled() const;
+
   // Nobody who could be asked for the log of one of its epochs is live.
   bool IsStranded(const Tablet& tablet) const;
   // More copies are lost than the promise covers.
   bool IsUnavailable(const Tablet& tablet) const;
+  // It may be, and its members have yet to find out: they are all filling, and too many holders are
+  // down.
+  bool MayBeLost(const Tablet& tablet) const;
   // Serving, with every member live and in touch with the others.
   bool IsSound(const Tablet& tablet) const;
   // It has a filling member that does not lack the memory to go on.
   bool IsCopying(const Tablet& tablet) const;
-  // Sound and settled: fit for a change that could wait.
+  // Sound, settled and in no move: fit for a change that could wait.
   bool IsAtRest(const Tablet& tablet) const;
 };
 

@@ -18,7 +18,7 @@ constexpr size_t kDoublingsMax = 8;
 }  // namespace
 
 std::string Diagnose(const Context& context, const Tablet& tablet) {
-  if (!HasEpochsLeft(tablet)) return "";
+  if (!HasEpochsLeft(tablet) || tablet.frozen) return "";
   const Nodes live = context.Live(tablet.members);
   if (live.empty()) return "";
   // As when the power comes back: the rest are about to be found dead too.

@@ -4,7 +4,6 @@
 #include <span>
 #include <tuple>
 
-#include "base/marks.h"
 #include "coordinator/decide/proposal.h"
 
 namespace gimbal::coordination {
@@ -23,7 +22,7 @@ void AddHolders(const Context& context, ServerId id, SlotRange slots,
     for (Holding holding : std::span(first, disk.holdings.end())) {
       if (!holding.slots.Overlaps(slots)) break;
       holding.slots = holding.slots.Intersect(slots);
-      holders.push_back({{id, shard}, holding, disk.saved_at, !disk.heir_of.empty()});
+      holders.push_back({{id, shard}, holding, disk.saved_at});
     }
   }
 }
@@ -39,24 +38,6 @@ void SortNewestFirst(std::vector<Holder>& holders) {
 std::vector<Holder> HoldersOf(const Context& context, SlotRange slots) {
   std::vector<Holder> holders;
   for (const auto& [id, server] : context.map().servers()) AddHolders(context, id, slots, holders);
-  SortNewestFirst(holders);
-  return holders;
-}
-
-std::vector<Holder> BelievedHoldersOf(const Context& context, const Tablet& tablet) {
-  std::vector<Holder> holders = HoldersOf(context, tablet.slots);
-  // With no donors, no member has left since the settled epoch, so none can have missed one.
-  if (tablet.donors.empty() || Planted("recover.believes_format_3")) return holders;
-  for (size_t i = 0, reported = holders.size(); i < reported; ++i) {
-    Holder older = holders[i];
-    if (!older.holding.complete || older.holding.epoch <= tablet.settled ||
-        context.reports.Latest(older.node)->lists_copies_apart) {
-      continue;
-    }
-    holders[i].holding.complete = false;
-    older.holding.epoch = tablet.settled;
-    holders.push_back(older);
-  }
   SortNewestFirst(holders);
   return holders;
 }
@@ -83,17 +64,13 @@ void AddAsDonors(const std::vector<Holder>& holders, Tablet& tablet) {
   }
 }
 
-size_t CountUnheld(const std::vector<Holder>& holders, SlotRange slots, Epoch epoch) {
+bool HoldAll(const std::vector<Holder>& holders, SlotRange slots) {
   std::vector<bool> held(slots.Size());
   for (const Holder& holder : holders) {
-    const uint32_t lag = holder.stopped_cleanly ? 0 : kEpochsUnsavedMax;
-    if (!holder.holding.complete ||
-        Epoch{static_cast<uint32_t>(holder.holding.epoch) + lag} < epoch) {
-      continue;
-    }
+    if (!holder.holding.complete) continue;
     for (const Slot slot : holder.holding.slots.Each()) held[slot - slots.first] = true;
   }
-  return std::ranges::count(held, false);
+  return std::ranges::count(held, false) == 0;
 }
 
 }  // namespace gimbal::coordination

@@ -88,6 +88,11 @@ MemoryAccount::MemoryAccount(const Context& context) : context_(context) {
 }
 
 void MemoryAccount::Count(const Tablet& tablet, int sign) {
+  if (tablet.IsQueued()) {
+    for (const NodeId newcomer : NotIn(tablet.members, tablet.next_members)) {
+      servers_.at(newcomer.server).queued += sign * SizeOf(tablet.slots);
+    }
+  }
   for (const NodeId filler : tablet.filling) {
     Server& server = servers_.at(filler.server);
     const double bytes = sign * Lacking(filler.server, tablet.slots);
@@ -132,7 +137,7 @@ std::optional<SlotRange> MemoryAccount::FirstHalf(SlotRange slots, ServerId id) 
 
 double MemoryAccount::Room(ServerId id) const {
   const Server& server = servers_.at(id);
-  return kFullnessForAnyCopy * server.budget - server.committed - server.incoming;
+  return kFullnessForAnyCopy * server.budget - server.committed - server.incoming - server.queued;
 }
 
 bool MemoryAccount::WouldAccept(ServerId id, SlotRange slots, size_t complete_copies) const {

@@ -81,6 +81,9 @@ class MemoryAccount {
     // What its fills still need, and the part of that which it has not been able to reserve.
     double incoming = 0;
     double awaited = 0;
+    // What waves that have not begun will need. Other moves leave it free, but a repair may take
+    // it.
+    double queued = 0;
     Sizes copies;
   };
 

@@ -1,6 +1,8 @@
 #include "coordinator/decide/placement.h"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 #include <set>
 #include <string_view>
 
@@ -16,6 +18,23 @@ constexpr size_t kCandidatesMax = 64;
 // More than any number of pairs in one zone.
 constexpr int kSameHost = 4;
 
+// Of the mean fullness. A server takes no more of a range once it would be fuller than this.
+constexpr double kFullnessForARangeMax = 1.15;
+
+// A tablet is split for a new owner until each part is about half of a shard's work.
+constexpr double kPartsOfAShardsWork = 2;
+
+// Pads each number with zeros, so that 10.0.0.9 comes before 10.0.0.10.
+std::string SortKey(std::string_view text) {
+  std::string key;
+  while (!text.empty()) {
+    const size_t digits = std::min(text.find_first_not_of("0123456789"), text.size());
+    key += digits == 0 ? std::string(1, text[0]) : fmt::format("{:0>8}", text.substr(0, digits));
+    text.remove_prefix(std::max<size_t>(1, digits));
+  }
+  return key;
+}
+
 template <typename Cost>
 NodeId ChooseShard(const Context& context, ServerId server, const Tablet& old, const Share& share,
                    Cost cost) {
@@ -27,6 +46,14 @@ NodeId ChooseShard(const Context& context, ServerId server, const Tablet& old, c
 }
 
 }  // namespace
+
+void SortByAddress(Servers& servers) {
+  std::multimap<std::pair<std::string, std::string>, const ServerInfo*> sorted;
+  for (const ServerInfo* server : servers) {
+    sorted.emplace(std::pair(SortKey(server->host), SortKey(server->name)), server);
+  }
+  std::ranges::copy(sorted | std::views::values, servers.begin());
+}
 
 int Crowding(const Context& context, const Nodes& nodes) {
   int crowding = 0;
@@ -62,78 +89,128 @@ int LeastCrowding(const Context& context) {
   return kSameHost * pairs(hosts.size()) + pairs(zones.size() + unzoned);
 }
 
-Placement::Placement(const Context& context) : context_(context), census_(context) {
+Placement::Placement(const Context& context)
+    : context_(context), census_(context), least_crowding_(LeastCrowding(context)) {
   std::set<std::string_view> hosts;
+  Servers unzoned;
   for (const auto& [id, server] : context.map().servers()) {
     if (server.state == ServerState::kDown) continue;
     live_.push_back(id);
     hosts.insert(server.host);
+    if (server.zone.empty()) unzoned.push_back(&server);
     if (server.state == ServerState::kDraining && context.IsLeaving(id)) leavers_.push_back({id});
   }
   machines_ = hosts.size();
+  SortByAddress(unzoned);
+  for (const ServerInfo* server : unzoned) places_.emplace(server->id, places_.size());
+}
+
+bool Placement::AreNeighbours(const Nodes& members) const {
+  if (members.size() < kCopies) return false;
+  size_t first = SIZE_MAX;
+  size_t last = 0;
+  for (const NodeId member : members) {
+    const auto place = places_.find(member.server);
+    if (place == places_.end()) return false;
+    first = std::min(first, place->second);
+    last = std::max(last, place->second);
+  }
+  return last - first < places_.size() / 4;
+}
+
+// The last of the members is the recruit.
+bool Placement::ContinuesARange(SlotRange slots, const Nodes& members, double weight) const {
+  const Nodes& before = census_.MembersBefore(slots.first);
+  const auto has_those = [&](NodeId member) { return NodeOn(before, member.server).has_value(); };
+  return std::ranges::all_of(members, has_those) && before[0].server == members[0].server &&
+         census_.Fullness(members.back().server, weight) <=
+             kFullnessForARangeMax * census_.mean_fullness();
 }
 
 std::optional<Nodes> Placement::Complete(const Tablet& old, SlotRange slots, Nodes members,
                                          Need need, const Nodes& avoid) const {
+  const double size = census_.memory().SizeOf(slots);
+  const double weight = census_.BurdenOf(slots).weight;
   while (members.size() < kCopies) {
-    const std::optional<ServerId> server = Recruit(old, slots, members, need, avoid);
+    const std::optional<ServerId> server =
+        Recruit({old, slots, members, need, size, weight}, avoid);
     if (!server) return std::nullopt;
     members.push_back(members.empty() ? OwnerShard(*server, old) : BackupShard(*server, old));
   }
   return members;
 }
 
-std::optional<ServerId> Placement::Recruit(const Tablet& old, SlotRange slots, const Nodes& members,
-                                           Need need, const Nodes& avoid) const {
+std::optional<Placement::Rank> Placement::RankOf(ServerId id, const Vacancy& seat) const {
+  const auto& [old, slots, members, need, size, weight] = seat;
   const MemoryAccount& memory = census_.memory();
-  const double size = memory.SizeOf(slots);
-  const double weight = census_.Weight(slots);
+  Nodes joined = members;
+  joined.push_back({id});
+  if (context_.detector.AnyBroken(joined)) return std::nullopt;
+  const ServerInfo& server = context_.Server(id);
+  const double lacking = memory.Lacking(id, slots, size);
+  const double overflow = std::clamp(lacking - memory.Room(id), 0.0, lacking);
+  const bool draining = server.state == ServerState::kDraining;
+  const auto would_accept = [&] {
+    return memory.WouldAccept(id, seat.slots, context_.map().CountCompleteCopies(seat.old));
+  };
+  const auto adds_no_machine = [&] {
+    const size_t used = context_.map().CountMachines(seat.members);
+    return used < machines_ && (draining || context_.map().CountMachines(joined) == used ||
+                                (overflow > 0 && !would_accept()));
+  };
+  Rank rank{.unheard = !context_.reports.Hears(id) || context_.detector.IsAccused(id) ||
+                       context_.detector.IsUnreachable(id),
+            .shaky = context_.detector.IsShaky(id),
+            .adds_no_machine = machines_ < live_.size() && adds_no_machine(),
+            .overflow = overflow / std::max<double>(1, server.memory_budget),
+            .draining = draining,
+            .limping = context_.detector.IsLimping(id),
+            .crowding = Crowding(context_, joined),
+            .lacks_most = need == Need::kRelief && lacking > size / 2,
+            .among_neighbours = AreNeighbours(joined),
+            .strains_peers = StrainsPeers(joined),
+            .begins_a_range = !ContinuesARange(slots, joined, weight),
+            .burden = BurdenWith(id, weight)};
+  rank.fit = !rank.unheard && !draining && (need == Need::kRelief ? would_accept() : overflow == 0);
+  return rank.fit || need == Need::kVital ? std::optional(rank) : std::nullopt;
+}
+
+// What it is already filling counts again, so that a repair is spread.
+double Placement::BurdenWith(ServerId id, double weight) const {
+  return census_.Fullness(id, weight * (1 + census_.Of(id).tablets_filling));
+}
+
+std::optional<ServerId> Placement::Recruit(const Vacancy& seat, const Nodes& avoid) const {
+  const Nodes& members = seat.members;
   std::optional<std::pair<Rank, ServerId>> best;
   size_t fit_seen = 0;
-  const size_t machines_used = context_.map().CountMachines(members);
-  const bool machines_matter = machines_used < machines_ && machines_ < live_.size();
-
   const auto consider = [&](ServerId id) {
-    if (!context_.map().IsLive(id) || NodeOn(members, id) || NodeOn(avoid, id)) return;
-    Nodes joined = members;
-    joined.push_back({id});
-    if (context_.detector.AnyBroken(joined)) return;
-    const double lacking = memory.Lacking(id, slots, size);
-    const double overflow = std::clamp(lacking - memory.Room(id), 0.0, lacking);
-    const bool draining = context_.Server(id).state == ServerState::kDraining;
-    const auto would_accept = [&] {
-      return memory.WouldAccept(id, slots, context_.map().CountCompleteCopies(old));
-    };
-    const auto adds_a_machine = [&] {
-      return !draining && context_.map().CountMachines(joined) > machines_used &&
-             (overflow == 0 || would_accept());
-    };
-    const Rank rank{.unheard = !context_.reports.Hears(id) || context_.detector.IsAccused(id) ||
-                               context_.detector.IsUnreachable(id),
-                    .shaky = context_.detector.IsShaky(id),
-                    .adds_no_machine = machines_matter && !adds_a_machine(),
-                    .overflow = overflow / std::max<double>(1, context_.Server(id).memory_budget),
-                    .draining = draining,
-                    .limping = context_.detector.IsLimping(id),
-                    .crowding = Crowding(context_, joined),
-                    .lacks_most = need == Need::kRelief && lacking > size / 2,
-                    .strains_peers = StrainsPeers(joined),
-                    // What it is already filling counts again, so that a repair is spread.
-                    .burden = census_.Fullness(id, weight * (1 + census_.Of(id).tablets_filling))};
-    const bool has_room = need == Need::kRelief ? would_accept() : overflow == 0;
-    const bool fit = !rank.unheard && has_room && !rank.draining;
-    if (!fit && need != Need::kVital) return;
-    if (fit && !rank.adds_no_machine) ++fit_seen;
-    if (!best || rank < best->first) best = {rank, id};
+    if (NodeOn(members, id) || NodeOn(avoid, id) || !context_.map().IsLive(id)) return;
+    const std::optional<Rank> rank = RankOf(id, seat);
+    if (!rank) return;
+    if (rank->fit && !rank->adds_no_machine) ++fit_seen;
+    if (!best || *rank < best->first) best = {*rank, id};
+  };
+  // After the loss of a zone this is asked a million times, and most are settled by the burden.
+  const auto consider_if_it_may_win = [&](ServerId id) {
+    const Rank at_best{.crowding = members.size() + 1 == kCopies ? least_crowding_ : 0,
+                       .begins_a_range = true,
+                       .burden = BurdenWith(id, seat.weight),
+                       .fit = true};
+    if (!best || at_best < best->first) return consider(id);
+    ++fit_seen;
   };
 
+  for (const NodeId node : census_.MembersBefore(seat.slots.first)) consider(node.server);
+  if (best && best->first.begins_a_range) best.reset();
   for (const NodeId member : members) {
-    for (const auto& [peer, tablets] : census_.Of(member.server).peers) consider(peer);
+    for (const auto& [peer, tablets] : census_.Of(member.server).peers)
+      consider_if_it_may_win(peer);
   }
   fit_seen = 0;
-  const size_t start = slots.first * live_.size() / kSlotCount;
+  const size_t start = seat.slots.first * live_.size() / kSlotCount;
   for (size_t i = 0; i < live_.size() && fit_seen < kCandidatesMax; ++i) {
-    consider(live_[(start + i) % live_.size()]);
+    consider_if_it_may_win(live_[(start + i) % live_.size()]);
   }
   return best ? std::optional(best->second) : std::nullopt;
 }
@@ -153,12 +230,31 @@ NodeId Placement::BackupShard(ServerId server, const Tablet& old) const {
 }
 
 NodeId Placement::OwnerShard(ServerId server, const Tablet& old) const {
-  const Share& share = census_.Of(server);
-  // Slots stand for the requests that are yet to come.
-  const double per_slot = (1 + share.requests) / (1 + share.slots_owned);
-  return ChooseShard(context_, server, old, share, [&](const Share::Shard& shard) {
-    return shard.requests + per_slot * shard.slots_owned;
-  });
+  return ChooseShard(context_, server, old, census_.Of(server), &Share::Shard::work);
+}
+
+std::vector<Target> Placement::Deal(SlotRange slots, const Nodes& servers, bool may_split) {
+  std::vector<Target> targets;
+  for (const Tablet& old : context_.map().Overlapping(slots)) {
+    const SlotRange own = old.slots.Intersect(slots);
+    size_t parts = 1;
+    if (may_split && !NodeOn(old.members, servers.front().server)) {
+      const auto wanted = static_cast<size_t>(kPartsOfAShardsWork * census_.BurdenOf(own).as_owner /
+                                              census_.work_of_a_shard());
+      const size_t shards = context_.Server(servers.front().server).shards;
+      parts = std::clamp<size_t>(wanted, 1, std::min(shards, own.Size()));
+    }
+    for (size_t part = 0; part < parts; ++part) {
+      Target& target = targets.emplace_back(Target{.slots = PartOf(own, part, parts)});
+      for (const NodeId node : servers) {
+        target.members.push_back(target.members.empty() ? OwnerShard(node.server, old)
+                                                        : BackupShard(node.server, old));
+      }
+      census_.Add({.slots = target.slots, .members = target.members});
+    }
+  }
+  for (const Target& part : targets) census_.Remove({.slots = part.slots, .members = part.members});
+  return targets;
 }
 
 Nodes Placement::HandOver(const Tablet& old, NodeId owner) const {

@@ -13,12 +13,23 @@ namespace gimbal::coordination {
 // enough for a repair to run in parallel.
 inline constexpr size_t kPeersMax = 16;
 
+using Servers = std::vector<const ServerInfo*>;
+// By host and then name, with numbers in their numerical order.
+void SortByAddress(Servers& servers);
+
 // How badly some copies would fail together: pairs in one zone, and, worse, pairs on one host.
 int Crowding(const Context& context, const Nodes& nodes);
 // Only a failure, a server that is told to stop, or an operator's force may bring this about.
 bool IsOnFewerMachines(const Context& context, const Nodes& members, const Nodes& than);
 // No kCopies of the willing servers are less crowded than this.
 int LeastCrowding(const Context& context);
+
+// What a policy wants: these members, owner first, for some slots of one tablet.
+struct Target {
+  SlotRange slots;
+  Nodes members;
+  std::string reason;
+};
 
 // Chooses servers and shards for copies, through one round of decisions.
 class Placement {
@@ -49,12 +60,20 @@ class Placement {
   NodeId BackupShard(ServerId server, const Tablet& old) const;
   NodeId OwnerShard(ServerId server, const Tablet& old) const;
 
+  // Gives a range to these servers, owner first, and deals its tablets to their shards by load. A
+  // hot tablet may be split among its new owner's shards. The census is left as it was.
+  std::vector<Target> Deal(SlotRange slots, const Nodes& servers, bool may_split);
+
   // The members once `owner` has taken over. A newcomer replaces the old owner, unless it shares a
   // zone or a host with a backup.
   Nodes HandOver(const Tablet& old, NodeId owner) const;
 
   // Whether a tablet with these members would give any of them more peers than the bound.
   bool StrainsPeers(const Nodes& members) const;
+
+  // Without zones, machines with neighbouring addresses are the likeliest to share a rack. This
+  // says whether three members lie within a quarter of the cluster's addresses.
+  bool AreNeighbours(const Nodes& members) const;
 
  private:
   // Lower is better, and earlier fields matter more.
@@ -69,21 +88,43 @@ class Placement {
     bool limping = false;
     int crowding = 0;
     bool lacks_most = false;
+    bool among_neighbours = false;
     bool strains_peers = false;
+    // The slots before these are on other servers, so the map would get one more range.
+    bool begins_a_range = false;
     double burden = 0;
+    // It could be given the copy even if that were not vital.
+    bool fit = false;
 
     auto operator<=>(const Rank&) const = default;
   };
 
-  std::optional<ServerId> Recruit(const Tablet& old, SlotRange slots, const Nodes& members,
-                                  Need need, const Nodes& avoid) const;
+  struct Vacancy {
+    const Tablet& old;
+    SlotRange slots;
+    // Those that are seated already.
+    const Nodes& members;
+    Need need;
+    // Of one copy: by the memory account, and by the census.
+    double size;
+    double weight;
+  };
+
+  std::optional<ServerId> Recruit(const Vacancy& seat, const Nodes& avoid) const;
+  // Nothing if it must not be recruited.
+  std::optional<Rank> RankOf(ServerId id, const Vacancy& seat) const;
+  double BurdenWith(ServerId id, double weight) const;
+  bool ContinuesARange(SlotRange slots, const Nodes& members, double weight) const;
 
   const Context& context_;
   Census census_;
+  const int least_crowding_;
   std::vector<ServerId> live_;
   // Of the live servers.
   size_t machines_ = 0;
   Nodes leavers_;
+  // The places of the live servers that have no zone, in order of address.
+  absl::flat_hash_map<ServerId, size_t> places_;
 };
 
 }  // namespace gimbal::coordination

@@ -7,6 +7,12 @@
 
 namespace gimbal::coordination {
 
+size_t TabletsMax(const ClusterMap& map) {
+  size_t shards = 0;
+  for (const auto& [id, server] : map.servers()) shards += server.shards;
+  return std::max(kTabletsMax, 2 * shards);
+}
+
 std::optional<NodeId> NodeOn(const Nodes& nodes, ServerId server) {
   const auto found = std::ranges::find(nodes, server, &NodeId::server);
   return found == nodes.end() ? std::nullopt : std::optional(*found);
@@ -37,10 +43,13 @@ Tablet Propose(const Tablet& old, SlotRange slots, const Nodes& members) {
   CHECK(HasEpochsLeft(old) && old.slots.Contains(slots));
   Tablet next{.slots = slots, .epoch = Next(old.epoch), .members = members};
   next.settled = old.settled;
-  next.accept_loss = old.accept_loss;
+  next.third_machine_is_full = old.third_machine_is_full;
   next.recovery = old.recovery;
-  // If it came back it would start an empty copy, and might decide otherwise.
-  if (next.recovery && !Includes(members, next.recovery->decider)) next.recovery->decider = {};
+  for (Void given_up : old.voids) {
+    if (!given_up.slots.Overlaps(slots)) continue;
+    given_up.slots = given_up.slots.Intersect(slots);
+    next.voids.push_back(given_up);
+  }
 
   next.history.push_back({old.slots, old.epoch, old.members});
   for (const Membership& earlier : old.history) {
@@ -50,11 +59,16 @@ Tablet Propose(const Tablet& old, SlotRange slots, const Nodes& members) {
 
   for (const NodeId member : members) {
     CHECK(std::ranges::count(members, member.server, &NodeId::server) == 1);
-    CHECK(NodeOn(old.members, member.server).value_or(member) == member);
     if (!Includes(old.members, member) || Includes(old.filling, member)) {
       next.filling.push_back(member);
     }
   }
+
+  const auto stays_if_complete = [&](NodeId member) {
+    return Includes(members, member) || Includes(old.filling, member);
+  };
+  next.saved_twice =
+      old.saved_twice && !old.frozen && std::ranges::all_of(old.members, stays_if_complete);
 
   if (!Planted("coordinator.forgets_lineage")) next.donors = old.donors;
   for (const NodeId member : old.members) {
@@ -68,19 +82,17 @@ Tablet Propose(const Tablet& old, SlotRange slots, const Nodes& members) {
 
 Tablet CarryOn(const Tablet& old, SlotRange slots) {
   Tablet next = Propose(old, slots, old.members);
-  next.move = old.move;
+  next.operation = old.operation;
+  next.cause = old.cause;
+  next.turn = old.turn;
+  next.bytes_expected = old.bytes_expected / old.slots.Size() * slots.Size();
+  next.awaits_absentee = old.awaits_absentee;
   next.next_members = old.next_members;
   if (old.rate_max > 0) {
     next.rate_max =
         static_cast<uint64_t>(std::max(1.0, 1.0 * old.rate_max * slots.Size() / old.slots.Size()));
   }
   return next;
-}
-
-void BeginRecovery(const ClusterMap& map, Tablet& proposal) {
-  proposal.accept_loss = true;
-  proposal.recovery = map.RecoveryFor(proposal);
-  proposal.filling = proposal.members;
 }
 
 std::vector<Tablet> WithRemainders(const Tablet& old, const std::vector<Tablet>& pieces) {
@@ -102,10 +114,13 @@ Tablet ProposeMerge(std::span<const Tablet> parts) {
                 .members = parts.front().members,
                 .settled = kEpochMax};
   for (const Tablet& part : parts) {
-    CHECK(HasEpochsLeft(part) && part.IsSettled() && part.members == merged.members);
+    CHECK(HasEpochsLeft(part) && part.IsSettled() && part.Owner() == merged.Owner());
+    CHECK(std::ranges::is_permutation(part.members, merged.members));
     merged.epoch = std::max(merged.epoch, Next(part.epoch));
     merged.settled = std::min(merged.settled, part.settled);
+    merged.third_machine_is_full |= part.third_machine_is_full;
     merged.history.push_back({part.slots, part.epoch, part.members});
+    merged.voids.insert(merged.voids.end(), part.voids.begin(), part.voids.end());
   }
   std::ranges::stable_sort(merged.history, std::greater(), &Membership::epoch);
   return merged;

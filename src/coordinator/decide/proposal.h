@@ -10,8 +10,10 @@
 
 namespace gimbal::coordination {
 
-// Bounds the map, which must fit in one etcd request.
+// Bounds the map, and with it the time of a failover. A cluster of very many shards may have two
+// tablets for each.
 inline constexpr size_t kTabletsMax = 6144;
+size_t TabletsMax(const ClusterMap& map);
 
 // The node that is on that server.
 std::optional<NodeId> NodeOn(const Nodes& nodes, ServerId server);
@@ -29,10 +31,14 @@ inline const Nodes& FinalMembers(const Tablet& tablet) {
   return tablet.next_members.empty() ? tablet.members : tablet.next_members;
 }
 
-// An operator's --max-rate holds its copying back, which may then last for days.
-inline bool IsCapped(const Tablet& tablet) {
-  return tablet.move != MoveId{} && tablet.rate_max > 0;
+// Three, on its members: nobody fills, donates or has an extra seat.
+inline bool HasOnlyCompleteCopies(const Tablet& tablet) {
+  return tablet.members.size() == kCopies && tablet.filling.empty() && tablet.donors.empty() &&
+         !tablet.IsRecovering();
 }
+
+// An operator's --max-rate holds its copying back, which may then last for days.
+inline bool IsCapped(const Tablet& tablet) { return tablet.rate_max > 0; }
 
 // Part `index` of `count` nearly equal ones; there must be that many slots.
 SlotRange PartOf(SlotRange slots, size_t index, size_t count);
@@ -45,14 +51,11 @@ inline bool HasEpochsToSpare(const Tablet& tablet) {
   return static_cast<uint32_t>(tablet.epoch) < static_cast<uint32_t>(kEpochMax) - kEpochsForRepairs;
 }
 
-// The next epoch of some or all of `old`'s slots. It belongs to no move.
+// The next epoch of some or all of `old`'s slots. It belongs to no operation.
 Tablet Propose(const Tablet& old, SlotRange slots, const Nodes& members);
 
-// The same, with the members, the move and the share of the cap that those slots had.
+// The same, with the members, the operation and the share of the cap that those slots had.
 Tablet CarryOn(const Tablet& old, SlotRange slots);
-
-// Makes a proposal, whose members and donors are final, accept the loss of whatever they lack.
-void BeginRecovery(const ClusterMap& map, Tablet& proposal);
 
 // `pieces`, which succeed `old` and are in order, together with proposals that carry the slots
 // between them on as they were.

@@ -1,317 +1,220 @@
 #include "coordinator/decide/recovery.h"
 
 #include <algorithm>
-#include <set>
-#include <string_view>
+#include <utility>
 
+#include "base/check.h"
 #include "base/keyed_hash.h"
 #include "base/marks.h"
-#include "coordinator/decide/holders.h"
+#include "coordinator/decide/operations.h"
 #include "coordinator/decide/proposal.h"
+#include "coordinator/decide/rebuild.h"
+#include "coordinator/decide/recovery_checks.h"
 #include "coordinator/decide/refusal.h"
 #include "coordinator/decide/roster.h"
 
 namespace gimbal::coordination {
 namespace {
 
-// Far more than a map can have counted, after its last writes to any disk.
-constexpr uint32_t kEpochsSkipped = 1000;
-constexpr size_t kRebuiltTabletsPerServer = 4;
+// For both surveys. Each takes a round trip, once the shards have the map.
+constexpr Duration kOrderTimeout = 3s;
 
-// The last epoch that is known to have started.
-Membership LastStarted(const Tablet& tablet) {
-  return tablet.history.empty() ? Membership{tablet.slots, tablet.epoch, tablet.members}
-                                : tablet.history.back();
+// To freeze it, and to cut it.
+bool HasTwoEpochsLeft(const Tablet& tablet) { return Next(tablet.epoch) < kEpochMax; }
+
+// If no slot is lost after all, a cut gives up nothing.
+bool NeedsACut(const Context& context, const Tablet& tablet) {
+  return context.IsUnavailable(tablet) ||
+         (context.MayBeLost(tablet) && !Planted("recover.passes_over_the_interrupted"));
 }
 
-Nodes DonorsNotGivenUp(const Tablet& tablet) {
-  return NotIn(tablet.recovery ? tablet.recovery->given_up : Nodes(), tablet.donors);
-}
-
-// Unlike HoldAll(), it allows no disk to lag.
-bool HoldAllSince(std::vector<Holder> holders, SlotRange slots, Epoch epoch) {
-  std::erase_if(holders, [&](const Holder& holder) { return holder.holding.epoch < epoch; });
-  return HoldAll(holders, slots, epoch);
-}
-
-// Those whose disks may have the newest state. The donors are among them until some disk has the
-// whole of the last epoch that is known to have started.
-Nodes LastHolders(const Tablet& tablet, const std::vector<Holder>& holders) {
-  Nodes last = tablet.members;
-  for (const Membership& earlier : tablet.history) {
-    last.insert(last.end(), earlier.members.begin(), earlier.members.end());
-  }
-  if (HoldAllSince(holders, tablet.slots, LastStarted(tablet).epoch) ||
-      Planted("recover.awaits_no_donors")) {
-    return last;
-  }
-  const Nodes donors = DonorsNotGivenUp(tablet);
-  last.insert(last.end(), donors.begin(), donors.end());
-  return last;
-}
-
-// A server that has restarted has another id, so only its name tells that it is the same.
-bool IsNamesakeOfAny(const Context& context, NodeId node, const Nodes& nodes) {
-  return std::ranges::any_of(nodes, [&](NodeId other) {
-    return context.Server(other.server).name == context.Server(node.server).name;
-  });
-}
-
-// A member's disk may lag behind the map. But an epoch settles without a server only when another
-// disk has the slots, so the disk of one that was replaced is known to be old.
-bool IsOfAReplacedServer(const Context& context, const Tablet& tablet, const Holder& holder) {
-  return holder.holding.epoch < tablet.settled &&
-         !IsNamesakeOfAny(context, holder.node, tablet.members) &&
-         !IsNamesakeOfAny(context, holder.node, tablet.donors) &&
-         !Planted("recover.trusts_a_replaced_server");
-}
-
-// The slots that an interrupted recovery has finished are no longer listed as loaded. Members
-// report only how many they have.
-size_t CountRecovered(const Context& context, const Tablet& tablet) {
-  if (!tablet.recovery || Planted("recover.cannot_resume")) return 0;
-  size_t most = 0;
-  for (const NodeId member : context.Live(tablet.members)) {
-    const ReplicaStatus* status = context.reports.StatusOf(member, tablet);
-    if (status != nullptr) most = std::max(most, tablet.slots.Size() - status->slots_incomplete);
-  }
-  return most;
-}
-
-// The server is away, or is back without its files.
-bool BringsNothing(const Context& context, NodeId node) {
-  const ServerId now = context.FindByName(context.Server(node.server).name)->id;
-  if (!context.reports.Hears(now)) return true;
-  const Reports::Server* server = context.reports.Find(now);
-  return now != node.server && server != nullptr &&
-         std::ranges::none_of(server->shards, [&](const Reports::Shard& shard) {
-           return shard.report.disk.cluster == context.map().cluster();
-         });
-}
-
-bool StillRuns(const Context& context, NodeId node) {
-  return context.map().IsLive(node.server) && context.reports.Hears(node.server);
-}
-
-// A disk may lack an epoch that began just before the cut. But if no disk has the last one that
-// started, and one of its members is away or back without its files, it may have served for hours:
-// the disks that are here may have hung. A member that has kept running still has its writes.
-bool HasAnEpochVanished(const Context& context, const Tablet& tablet,
-                        const std::vector<Holder>& holders) {
-  const Membership started = LastStarted(tablet);
-  const auto brings_nothing = [&](NodeId member) { return BringsNothing(context, member); };
-  const auto still_runs = [&](NodeId member) { return StillRuns(context, member); };
-  return started.epoch > tablet.settled && !tablet.HasGivenUp(started) &&
-         std::ranges::any_of(started.members, brings_nothing) &&
-         std::ranges::none_of(started.members, still_runs) &&
-         std::ranges::none_of(
-             holders, [&](const Holder& one) { return one.holding.epoch >= started.epoch; }) &&
-         !Planted("recover.forgets_a_started_epoch");
-}
-
-// A proposal may have served without the coordinator's hearing of it. Most of those that a power
-// cut leaves never did, so it counts only if none of its members can tell.
-bool MayAProposalHaveVanished(const Context& context, const Tablet& tablet,
-                              const std::vector<Holder>& holders) {
-  const auto brings_nothing = [&](NodeId member) { return BringsNothing(context, member); };
-  const auto has_vanished = [&](const Membership& proposal) {
-    return proposal.epoch > LastStarted(tablet).epoch && !tablet.HasGivenUp(proposal) &&
-           std::ranges::all_of(proposal.members, brings_nothing) &&
-           !HoldAllSince(holders, tablet.slots, proposal.epoch);
-  };
-  return (has_vanished({tablet.slots, tablet.epoch, tablet.members}) ||
-          std::ranges::any_of(tablet.history, has_vanished)) &&
-         !Planted("recover.forgets_a_proposal");
-}
-
-// The slots were sent on again before they were complete, and no disk has an epoch in between. The
-// map no longer says who its members were. If one of them had a sound disk here, that would have
-// the epoch's writes, perhaps in a copy that was carried on. So it takes three that have nothing.
-bool MayAMiddleEpochHaveVanished(const Context& context, const Tablet& tablet,
-                                 const std::vector<Holder>& holders) {
-  std::set<Epoch> on_disks;
-  std::set<std::string_view> with_copies;
-  for (const Holder& holder : holders) {
-    on_disks.insert(holder.holding.epoch);
-    // A disk that had hung may still have a copy from long before.
-    if (holder.holding.epoch < tablet.settled) continue;
-    with_copies.insert(context.Server(holder.node.server).name);
-  }
-  const auto before = [](Epoch epoch) { return Epoch{static_cast<uint32_t>(epoch) - 1}; };
-  Epoch missing = before(LastStarted(tablet).epoch);
-  while (on_disks.contains(missing)) missing = before(missing);
-  // An operator has already weighed the epochs before a recovery, of which most never started.
-  if (missing <= tablet.settled || (tablet.recovery && missing < tablet.recovery->epoch) ||
-      HoldAllSince(holders, tablet.slots, missing)) {
-    return false;
-  }
-
-  std::set<std::string_view> without_copies;
-  bool is_any_missed = false;
-  for (const Nodes& nodes : {tablet.members, DonorsNotGivenUp(tablet)}) {
-    for (const NodeId node : nodes) {
-      const std::string& name = context.Server(node.server).name;
-      if (StillRuns(context, node) || with_copies.contains(name)) continue;
-      without_copies.insert(name);
-      is_any_missed |= BringsNothing(context, node);
+// A cut gives up whoever is not in the survey, and the operator has weighed only those that are
+// down.
+absl::Status CheckHoldersAreSurveyed(const Context& context, const Tablet& tablet) {
+  for (const Nodes* nodes : {&tablet.members, &tablet.donors}) {
+    for (const NodeId node : *nodes) {
+      const bool is_heard = context.reports.Hears(node.server);
+      const bool is_live = context.map().IsLive(node.server);
+      if (is_live ? is_heard && context.IsRunning(node.server) : !is_heard) continue;
+      if (!is_live && Planted("loss.accepted_as_its_holder_returns")) continue;
+      return absl::UnavailableError(
+          fmt::format("{} {}, and may have {}", context.Server(node.server).name,
+                      is_live ? "is neither serving nor known to be down" : "is coming back",
+                      Describe(tablet.slots)));
     }
   }
-  return is_any_missed && without_copies.size() >= kCopies &&
-         !Planted("recover.forgets_a_middle_epoch");
+  return absl::OkStatus();
 }
 
-absl::Status CheckDisksSuffice(const Context& context, const Tablet& tablet) {
-  for (const NodeId node : LastHolders(tablet, BelievedHoldersOf(context, tablet))) {
-    const std::string& name = context.Server(node.server).name;
-    if (context.reports.Hears(context.FindByName(name)->id)) continue;
-    return Refusal(
-        "{} is not back, and its disk may have the newest state of {}. Start it, or go on without "
-        "it by `gimbal accept-loss`",
-        name, Describe(tablet.slots));
-  }
-  if (IsAllOnDisks(context, tablet)) return absl::OkStatus();
-  return Refusal(
-      "the disks have only old or partial copies of {}, or none. Bring better ones, or take what "
-      "there is by `gimbal accept-loss`",
-      Describe(tablet.slots));
-}
-
-// Nobody has all of it, and nobody may skip a gap any more. It is called unavailable only once
-// every holder has refused some slot, which can take a busy member seconds.
-bool IsInterrupted(const Context& context, const Tablet& tablet) {
-  return tablet.recovery && context.map().CountCompleteCopies(tablet) == 0 &&
-         (!tablet.accept_loss || !Includes(tablet.members, tablet.recovery->decider)) &&
-         !Planted("recover.passes_over_the_interrupted");
-}
-
-// Where the holders change, so that each copy can stay where it is; and often enough to share out.
-std::set<Slot> RebuiltTabletEnds(const Context& context, const std::vector<Holder>& holders) {
-  std::set<Slot> ends;
-  const size_t parts =
-      std::min(context.Willing().size() * kRebuiltTabletsPerServer, kTabletsMax / 2);
-  for (size_t i = 0; i < parts; ++i) ends.insert(PartOf(kAllSlots, i, parts).last);
-  for (const Holder& holder : holders) {
-    if (ends.size() < kTabletsMax / 2) ends.insert(holder.holding.slots.last);
-  }
-  return ends;
-}
-
-bool AreOneWholeCluster(const Context& context, const std::vector<Holder>& holders) {
-  std::set<uint64_t> clusters;
-  for (const Holder& holder : holders) {
-    clusters.insert(context.reports.Latest(holder.node)->disk.cluster);
-  }
-  return clusters.size() == 1 && HoldAll(holders, kAllSlots, Epoch{});
-}
-
-MapVersion NewestMapOnDisks(const Context& context, uint64_t cluster) {
-  MapVersion newest = 0;
-  for (const auto& [id, server] : context.reports.servers()) {
-    for (const Reports::Shard& shard : server.shards) {
-      const DiskStatus& disk = shard.report.disk;
-      if (disk.cluster == cluster) newest = std::max(newest, disk.map_version);
+// It changes with every write to a fragment, and not with who else has that.
+uint64_t FingerprintOfFragments(const std::vector<Cut>& cuts) {
+  std::string text;
+  for (const Cut& cut : cuts) {
+    if (cut.fragments.empty()) continue;
+    for (const Slot slot : cut.slots.Each()) {
+      fmt::format_to(std::back_inserter(text), "{} {} {},", slot,
+                     static_cast<uint64_t>(cut.version), static_cast<uint64_t>(cut.last_write));
     }
   }
-  return newest;
-}
-
-// As if `ghost` had had every slot in the epoch `lost`, and an operator had accepted its loss.
-absl::StatusOr<std::vector<Tablet>> RebuildTablets(const Context& context,
-                                                   const std::set<Slot>& ends, NodeId ghost,
-                                                   Epoch lost) {
-  const Placement placement(context);
-  std::vector<Tablet> tablets;
-  for (const Slot last : ends) {
-    const SlotRange slots{static_cast<Slot>(tablets.empty() ? 0 : tablets.back().slots.last + 1),
-                          last};
-    Tablet tablet{.slots = slots,
-                  .epoch = Next(lost),
-                  .history = {{slots, lost, {ghost}}},
-                  .donors = {ghost}};
-    const std::vector<Holder> holders = HoldersOf(context, slots);
-    AddAsDonors(holders, tablet);
-    const auto members = placement.Complete(tablet, slots, WithHolders(context, {}, holders),
-                                            Placement::Need::kVital);
-    if (!members) return absl::UnavailableError("the servers do not all reach each other yet");
-    tablet.members = OwnedBy((*members)[tablets.size() % kCopies], *members);
-    BeginRecovery(context.map(), tablet);
-    tablets.push_back(std::move(tablet));
-  }
-  return tablets;
-}
-
-absl::StatusOr<std::vector<SlotRange>> RebuildMap(const Context& context) {
-  const std::vector<Holder> all = HoldersOf(context, kAllSlots);
-  if (!AreOneWholeCluster(context, all) || context.Willing().size() < kCopies) {
-    return Refusal(
-        "etcd has no map, and the disks of the servers that are up do not make up one whole "
-        "cluster");
-  }
-  const Epoch lost{static_cast<uint32_t>(all.front().holding.epoch) + kEpochsSkipped};
-  if (lost >= kEpochMax) return Refusal("the epochs are used up");
-
-  // Stands for the forgotten members, so that no owner takes the slots for new and empty.
-  ServerInfo ghost = context.Server(all.front().node.server);
-  // Clients may see this id, so it must not give the cluster's number away.
-  ghost.id = ServerId{HashWith(StretchSecret(context.map().cluster()), "ghost") | 1};
-  ghost.state = ServerState::kDown;
-  auto tablets = RebuildTablets(context, RebuiltTabletEnds(context, all), {ghost.id}, lost);
-  if (!tablets.ok()) return tablets.status();
-
-  Mark("coordinator.rebuilt_the_map");
-  // So the files stay the cluster's own, and its keys keep their order.
-  const uint64_t cluster = context.reports.Latest(all.front().node)->disk.cluster;
-  if (!Planted("rebuild.keeps_the_drawn_number")) {
-    context.draft.ContinueCluster(cluster, NewestMapOnDisks(context, cluster));
-  }
-  context.draft.PutServer(ghost);
-  context.draft.PutTablets(*std::move(tablets));
-  context.draft.SetBalancer(true);
-  context.events.Add("loss", "the map is made anew from the servers' disks");
-  return std::vector{kAllSlots};
+  return text.empty() ? 0 : HashWith(StretchSecret(0), text) | 1;
 }
 
 }  // namespace
 
-bool IsAllOnDisks(const Context& context, const Tablet& tablet) {
-  std::vector<Holder> holders = BelievedHoldersOf(context, tablet);
-  std::erase_if(holders,
-                [&](const Holder& one) { return IsOfAReplacedServer(context, tablet, one); });
-  return CountUnheld(holders, tablet.slots, tablet.settled) <= CountRecovered(context, tablet) &&
-         !HasAnEpochVanished(context, tablet, holders) &&
-         !MayAProposalHaveVanished(context, tablet, holders) &&
-         !MayAMiddleEpochHaveVanished(context, tablet, holders);
+void Recovery::Start(const RecoveryRequest& request, Admin::Reply<RecoveryPlan> reply) {
+  if (order_) return reply(absl::UnavailableError("another recovery is being decided"));
+  if (context_.map().tablets().empty()) {
+    const absl::Status rebuilt = RebuildMap(context_, request);
+    if (!rebuilt.ok()) return reply(rebuilt);
+    if (request.dry_run) return reply(RecoveryPlan{.slots = {kAllSlots}});
+  }
+  order_ = {request, std::move(reply), context_.clock.Now()};
+  survey_.Refresh();
+  if (const auto tablets = TabletsOfTheOrder(); !tablets.ok()) End(tablets.status());
 }
 
-bool NeedsAnAcceptance(const Context& context, const Tablet& tablet) {
-  const auto is_given_up = [&](const Membership& earlier) { return tablet.HasGivenUp(earlier); };
-  return context.IsUnavailable(tablet) ||
-         (!tablet.accept_loss && std::ranges::any_of(tablet.history, is_given_up));
+void Recovery::Review(bool any_unavailable) {
+  if (order_) Advance();
+  if (!order_) Thaw();
+  survey_.Review(any_unavailable || order_);
 }
 
-absl::StatusOr<std::vector<SlotRange>> RecoverFromDisks(const Context& context, Repair& repair) {
-  if (context.map().tablets().empty()) return RebuildMap(context);
-  for (const auto& [id, server] : context.map().servers()) {
-    if (server.state == ServerState::kDown || context.reports.Hears(id)) continue;
-    const bool is_missing = server.state != ServerState::kStopping &&
-                            context.detector.VerdictOn(id) == ServerVerdict::kMissing &&
-                            context.reports.Unheard(id) >= kMissingAreGivenUpAfter;
-    return Refusal("{} is not back, nor known to be down yet{}", server.name,
-                   is_missing ? ". If half of the servers or more stay away, go on without them by "
-                                "`gimbal accept-loss`"
-                              : "");
+void Recovery::Abandon() {
+  if (order_) End(absl::UnavailableError("the coordinator is no longer the active one"));
+}
+
+void Recovery::Advance() {
+  if (const std::optional<NodeId> awaited = survey_.Awaited()) {
+    if (context_.clock.Now() - order_->began_at < kOrderTimeout) return;
+    return End(absl::UnavailableError(context_.Server(awaited->server).name +
+                                      " has not said yet what it has"));
   }
-  std::vector<Tablet> lost;
-  for (const Tablet& tablet : context.map().tablets()) {
-    const bool is_needed = NeedsAnAcceptance(context, tablet);
-    if (!is_needed && !IsInterrupted(context, tablet)) continue;
-    const absl::Status enough = CheckDisksSuffice(context, tablet);
-    // One that is only interrupted may yet end by itself, so it must not hold up the others.
-    if (!enough.ok() && is_needed) return enough;
-    if (enough.ok() && HasEpochsLeft(tablet)) lost.push_back(tablet);
+  const auto tablets = TabletsOfTheOrder();
+  if (!tablets.ok()) return End(tablets.status());
+  if (RestoreForgottenVoids(*tablets)) return survey_.Refresh();
+  absl::StatusOr<RecoveryPlan> plan = Plan(*tablets);
+  const RecoveryRequest& request = order_->request;
+  if (!plan.ok() || request.dry_run) return End(plan);
+  if (plan->fragments != 0 && plan->fragments != request.salvaged) {
+    Mark("coordinator.awaited_a_salvage");
+    return End(plan);
   }
-  if (lost.empty()) return Refusal("none of {} is unavailable", Describe(kAllSlots));
-  return repair.AcceptLossOf(lost);
+  order_->stage == Stage::kSurveying ? Freeze(*plan) : Record(*std::move(plan));
+}
+
+absl::StatusOr<std::vector<Tablet>> Recovery::TabletsOfTheOrder() const {
+  const RecoveryRequest& request = order_->request;
+  if (!request.accept_loss) {
+    if (absl::Status sure = CheckNobodyIsInDoubt(context_); !sure.ok()) return sure;
+  }
+  std::vector<Tablet> tablets;
+  if (order_->stage == Stage::kFrozen) {
+    for (const TabletRef& ref : order_->frozen) {
+      const Tablet& tablet = *context_.map().FindTablet(ref.slots.first);
+      if (tablet.epoch != ref.epoch) {
+        return absl::UnavailableError(Describe(ref.slots) + " have just changed their members");
+      }
+      CHECK(tablet.frozen && tablet.slots == ref.slots);
+      tablets.push_back(tablet);
+    }
+    return tablets;
+  }
+  for (const Tablet& tablet : context_.map().Overlapping(request.slots)) {
+    const bool is_lost = NeedsACut(context_, tablet) ||
+                         (request.IsTrialOfALoss() && HasOnlyTheMissing(context_, tablet));
+    if (is_lost && HasTwoEpochsLeft(tablet)) tablets.push_back(tablet);
+  }
+  if (!tablets.empty()) return tablets;
+  const auto is_unheard = [&](NodeId member) { return !context_.reports.Hears(member.server); };
+  for (const Tablet& tablet : context_.map().Overlapping(request.slots)) {
+    if (!std::ranges::all_of(tablet.members, is_unheard) || !HasTwoEpochsLeft(tablet)) continue;
+    return absl::UnavailableError(
+        fmt::format("the members of {} are not known to be down yet", Describe(tablet.slots)));
+  }
+  return Refusal("none of {} is unavailable", Describe(request.slots));
+}
+
+// The shards limit their copies by them, and must then be asked again.
+bool Recovery::RestoreForgottenVoids(const std::vector<Tablet>& tablets) {
+  std::vector<Tablet> restored;
+  for (const Tablet& tablet : tablets) {
+    const Voids voids = ForgottenVoids(survey_.SpansOf(tablet));
+    if (voids.empty() || Planted("rebuild.forgets_recoveries")) continue;
+    Mark("coordinator.restored_voids");
+    std::ranges::copy(voids, std::back_inserter(restored.emplace_back(tablet).voids));
+  }
+  if (restored.empty()) return false;
+  context_.operations->Write({std::move(restored)});
+  return true;
+}
+
+absl::Status Recovery::Check(const Tablet& tablet, std::span<const Cut> cuts) const {
+  absl::Status status;
+  if (!order_->request.accept_loss) {
+    status.Update(CheckHoldersAreBack(context_, tablet, cuts));
+    status.Update(CheckDisksSuffice(context_, tablet, cuts));
+  }
+  if (order_->request.IsTrialOfALoss()) return status;
+  const absl::Status surveyed = CheckHoldersAreSurveyed(context_, tablet);
+  return surveyed.ok() ? status : surveyed;
+}
+
+absl::StatusOr<RecoveryPlan> Recovery::Plan(const std::vector<Tablet>& tablets) const {
+  RecoveryPlan plan;
+  absl::Status refusal;
+  for (const Tablet& tablet : tablets) {
+    const std::vector<Cut> cuts = MeasuredCutsOf(context_, tablet);
+    if (const absl::Status status = Check(tablet, cuts); !status.ok()) {
+      // One that may yet end by itself must not hold up the others.
+      if (tablet.frozen || context_.IsUnavailable(tablet)) return status;
+      refusal.Update(status);
+      continue;
+    }
+    plan.slots.push_back(tablet.slots);
+    plan.cuts.insert(plan.cuts.end(), cuts.begin(), cuts.end());
+  }
+  if (plan.slots.empty()) return refusal;
+  if (context_.Willing().size() < kCopies) return Refusal("{}", kNeedsThreeServers);
+  plan.fragments = FingerprintOfFragments(plan.cuts);
+  for (const Cut& cut : plan.cuts) {
+    if (cut.fragments.empty()) continue;
+    for (const Nodes& nodes : {cut.fragments, cut.sources}) {
+      for (const NodeId node : nodes)
+        plan.servers.try_emplace(node.server, context_.Server(node.server));
+    }
+  }
+  return plan;
+}
+
+void Recovery::Freeze(const RecoveryPlan& plan) {
+  order_->stage = Stage::kFrozen;
+  order_->frozen = repair_.Freeze(plan.slots);
+  if (!Planted("loss.cuts_from_the_first_survey")) survey_.Refresh();
+}
+
+void Recovery::Record(RecoveryPlan plan) {
+  if (const absl::Status cut = repair_.GoOnFrom(plan.cuts); !cut.ok()) return End(cut);
+  commit_notes_.LowerTo(plan.cuts);
+  plan.is_recorded = true;
+  context_.draft.WhenRecorded(
+      [plan = std::move(plan), reply = std::move(order_->reply)](const absl::Status& status) {
+        reply(status.ok() ? plan : absl::StatusOr<RecoveryPlan>(status));
+      });
+  order_.reset();
+}
+
+void Recovery::End(const absl::StatusOr<RecoveryPlan>& result) {
+  std::exchange(order_, std::nullopt)->reply(result);
+}
+
+void Recovery::Thaw() {
+  std::vector<Tablet> thawed;
+  for (const Tablet& tablet : context_.map().tablets()) {
+    if (tablet.frozen) thawed.emplace_back(tablet).frozen = false;
+  }
+  if (thawed.empty() || Planted("loss.stays_frozen")) return;
+  Mark("coordinator.thawed");
+  context_.operations->Write({std::move(thawed)});
 }
 
 }  // namespace gimbal::coordination

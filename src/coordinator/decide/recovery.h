@@ -1,26 +1,67 @@
 #pragma once
 
-// Going on from the servers' disks after every copy in memory was lost. See docs/disk.md.
+// Going on after more copies were lost than the promises cover. See "After a loss" in
+// docs/protocol.md.
 
 #include <absl/status/statusor.h>
 
+#include <optional>
 #include <vector>
 
+#include "coordinator/admin.h"
+#include "coordinator/decide/commit_notes.h"
 #include "coordinator/decide/context.h"
 #include "coordinator/decide/repair.h"
+#include "coordinator/decide/survey.h"
 
 namespace gimbal::coordination {
 
-// The disks of live servers have each of its slots, in a complete copy that is not known to be old.
-bool IsAllOnDisks(const Context& context, const Tablet& tablet);
+// Carries out an operator's order, one at a time:
+//
+//   kSurveying   Nothing has changed. The order ends here if it is refused, is a dry run, or must
+//       |        wait for a salvage.
+//   kFrozen      The map has frozen its tablets, so the copies stay as they are surveyed again.
+//       |        If the order ends here, or with the term, they thaw and go on as they were.
+//     the cut    One change of the map records the voids and proposes an ordinary repair.
+//
+// So nothing serves from a cut before it is in etcd, and the copies that it was chosen from are as
+// they were reported.
+class Recovery {
+ public:
+  Recovery(const Context& context, Survey& survey, CommitNotes& commit_notes, Repair& repair)
+      : context_(context), survey_(survey), commit_notes_(commit_notes), repair_(repair) {}
 
-// It is unavailable, or a source of its recovery failed before any epoch of that had started. An
-// owner of format 3 then waits for a new acceptance, and does not report that it does.
-bool NeedsAnAcceptance(const Context& context, const Tablet& tablet);
+  void Start(const RecoveryRequest& request, Admin::Reply<RecoveryPlan> reply);
+  // `any_unavailable`: the status needs the survey, with an order or without.
+  void Review(bool any_unavailable);
+  void Abandon();
 
-// Accepts the loss of the last moments before a crash, and no more: it refuses while a server is
-// away, or unless the disks have all of the unavailable slots. If etcd has lost the map, it makes
-// one from the disks.
-absl::StatusOr<std::vector<SlotRange>> RecoverFromDisks(const Context& context, Repair& repair);
+ private:
+  enum class Stage : uint8_t { kSurveying, kFrozen };
+  struct Order {
+    RecoveryRequest request;
+    Admin::Reply<RecoveryPlan> reply;
+    Instant began_at;
+    Stage stage = Stage::kSurveying;
+    // Those that it has frozen.
+    std::vector<TabletRef> frozen;
+  };
+
+  void Advance();
+  absl::StatusOr<std::vector<Tablet>> TabletsOfTheOrder() const;
+  bool RestoreForgottenVoids(const std::vector<Tablet>& tablets);
+  absl::Status Check(const Tablet& tablet, std::span<const Cut> cuts) const;
+  absl::StatusOr<RecoveryPlan> Plan(const std::vector<Tablet>& tablets) const;
+  void Freeze(const RecoveryPlan& plan);
+  void Record(RecoveryPlan plan);
+  void End(const absl::StatusOr<RecoveryPlan>& result);
+  void Thaw();
+
+  const Context& context_;
+  Survey& survey_;
+  CommitNotes& commit_notes_;
+  Repair& repair_;
+  std::optional<Order> order_;
+};
 
 }  // namespace gimbal::coordination

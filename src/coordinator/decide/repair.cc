@@ -5,11 +5,11 @@
 #include <ranges>
 #include <utility>
 
+#include "base/check.h"
 #include "base/marks.h"
+#include "coordinator/decide/cut.h"
 #include "coordinator/decide/diagnosis.h"
-#include "coordinator/decide/holders.h"
 #include "coordinator/decide/proposal.h"
-#include "coordinator/decide/recovery.h"
 #include "coordinator/decide/refusal.h"
 #include "coordinator/decide/succession.h"
 
@@ -18,10 +18,13 @@ namespace {
 
 // Thousands of events would push their own cause out of the event log.
 constexpr size_t kEventsPerRoundMax = 256;
+// A round must not hold up the beats, or a standby would take over. The rest wait for the next.
+constexpr size_t kRepairsPerRoundMax = 2048;
 // By now a filler has granted whatever room it can (see FillReservations).
 constexpr Duration kGrantedWithin = 7s;
 // Healing a full cluster takes a tablet about half as many epochs.
 constexpr uint32_t kEpochsOfABounce = 16;
+constexpr std::string_view kCopiesWereLost = "too many copies were lost";
 
 // The next epoch of some of a tablet's slots, with a server that would accept them for `member`.
 // The tablet serves as it is, so that is never on fewer machines than `than`.
@@ -43,7 +46,7 @@ std::optional<Tablet> ProposeWithout(const Context& context, const Placement& pl
 // must go.
 Nodes HoldersToKeepApart(const Context& context, const Tablet& tablet,
                          const std::set<ServerId>& forced) {
-  if (!tablet.absentees.empty() || tablet.recovery) return {};
+  if (!tablet.absentees.empty() || tablet.IsRecovering()) return {};
   Nodes holders = NotIn(tablet.filling, tablet.members);
   for (const NodeId donor : tablet.donors) {
     const ServerId id = donor.server;
@@ -93,14 +96,14 @@ std::vector<Tablet> RelieveOfMemory(const Context& context, Placement& placement
                                     const Tablet& tablet, NodeId filler, const Nodes& apart) {
   Census& census = placement.census();
   // A step that makes room for a repair must outlast the wait before its filler grants the memory.
-  if (tablet.move == kBalancerMove && !census.memory().IsOverfilled(filler.server)) return {};
+  if (tablet.IsBalancing() && !census.memory().IsOverfilled(filler.server)) return {};
   if (PartsCopies(context.map(), tablet, filler) &&
       census.memory().FitsAllItsFills(filler.server)) {
     return {};
   }
   const auto may_split = [&](size_t parts) {
     return census.memory().HasMemoryForAllCopies() && census.memory().IsOverfilled(filler.server) &&
-           context.map().tablets().size() + parts < kTabletsMax * 7 / 8;
+           context.map().tablets().size() + parts < TabletsMax(context.map()) * 7 / 8;
   };
   std::vector<Tablet> parts;
   std::optional<Tablet> rest = tablet;
@@ -131,15 +134,21 @@ std::vector<Tablet> RelieveOfMemory(const Context& context, Placement& placement
   return {Propose(tablet, tablet.slots, OwnedBy(heir, ServingMembers(tablet)))};
 }
 
-// A member or a donor that is heard again, and is about to be admitted.
-std::optional<NodeId> FindReturningHolder(const Context& context, const Tablet& tablet) {
-  if (Planted("loss.accepted_as_its_holder_returns")) return std::nullopt;
-  for (const Nodes* nodes : {&tablet.members, &tablet.donors}) {
-    for (const NodeId node : *nodes) {
-      if (!context.map().IsLive(node.server) && context.reports.Hears(node.server)) return node;
-    }
+// Nothing of the frozen tablet's past counts any more but the cuts, and those who have their
+// chains.
+Tablet ProposeFromCuts(const Tablet& frozen, const Nodes& members, std::span<const Cut> cuts) {
+  Tablet next{.slots = frozen.slots,
+              .epoch = Next(frozen.epoch),
+              .members = members,
+              .settled = frozen.settled,
+              .filling = members,
+              .voids = frozen.voids,
+              .recovery = RecoveryStage::kAtCut};
+  std::ranges::copy(VoidsOf(cuts, next.epoch), std::back_inserter(next.voids));
+  for (const Cut& cut : cuts) {
+    std::ranges::copy(NotIn(next.donors, cut.sources), std::back_inserter(next.donors));
   }
-  return std::nullopt;
+  return next;
 }
 
 }  // namespace
@@ -147,7 +156,7 @@ std::optional<NodeId> FindReturningHolder(const Context& context, const Tablet& 
 void Repair::Review() {
   // By their complete copies, since those with the fewest get the first choice of servers.
   std::multimap<size_t, std::pair<Tablet, std::string>> cases;
-  for (const Tablet& tablet : context_.map().tablets()) {
+  for (const Tablet& tablet : context_.Troubled()) {
     if (std::string why = Diagnose(context_, tablet); !why.empty()) {
       cases.emplace(CountComplete(tablet, context_.Live(tablet.members)),
                     std::pair(tablet, std::move(why)));
@@ -157,9 +166,11 @@ void Repair::Review() {
 
   Placement placement(context_);
   for (const auto& [tablet, why] : cases | std::views::values) {
+    if (replaced_in_round_ == kRepairsPerRoundMax) return;
     if (const std::optional<Nodes> members = ChooseMembers(context_, placement, tablet)) {
       if (!tablet.started) Mark("coordinator.overtook_proposal");
-      Replace(placement, tablet, {absentees_.ProposeAfterFault(tablet, *members)}, why);
+      Replace(placement, tablet, {absentees_.ProposeAfterFault(tablet, *members)}, why,
+              Urgency::kVital);
     }
   }
 }
@@ -173,19 +184,19 @@ void Repair::ReplaceStragglers(const std::set<ServerId>& forced) {
   });
   Placement placement(context_);
   for (const auto& [tablet, member, cause] : stragglers) {
-    if (!HasEpochsLeft(tablet) || context_.IsUnavailable(tablet)) continue;
-    if (tablet.NeedsItsDecider() && tablet.IsDecider(member)) continue;
+    if (!MayChange(context_, tablet, Urgency::kOrdinary)) continue;
     const std::string& name = context_.Server(member.server).name;
     if (cause == Straggler::Cause::kOutOfMemory) {
       const std::vector<Tablet> parts = RelieveOfMemory(
           context_, placement, tablet, member, HoldersToKeepApart(context_, tablet, forced));
       if (parts.empty()) continue;
       Mark("coordinator.replaced_a_full_member");
-      Replace(placement, tablet, parts, name + " has run out of memory");
+      Replace(placement, tablet, parts, name + " has run out of memory", Urgency::kOrdinary);
     } else if (const auto next = ProposeWithout(context_, placement, tablet, tablet.slots, member,
                                                 tablet.members)) {
       Mark("coordinator.replaced_an_unheard_member");
-      Replace(placement, tablet, {*next}, name + " cannot be heard to say that it is complete");
+      Replace(placement, tablet, {*next}, name + " cannot be heard to say that it is complete",
+              Urgency::kOrdinary);
     }
   }
 }
@@ -199,8 +210,7 @@ void Repair::ReplaceLeavers() {
   std::vector<std::pair<Tablet, NodeId>> cases;
   for (const Tablet& tablet : context_.map().tablets()) {
     const auto leaver = std::ranges::find_if(tablet.members, is_leaving, &NodeId::server);
-    if (leaver != tablet.members.end() && HasEpochsLeft(tablet) && context_.IsSound(tablet) &&
-        !tablet.NeedsItsDecider()) {
+    if (leaver != tablet.members.end() && MayChange(context_, tablet, Urgency::kPrompt)) {
       cases.emplace_back(tablet, *leaver);
     }
   }
@@ -213,7 +223,8 @@ void Repair::ReplaceLeavers() {
     if (!members) continue;
     const Nodes apart = KeptApart(context_, placement, tablet, *members);
     Replace(placement, tablet, {Propose(tablet, tablet.slots, apart)},
-            context_.Server(leaver.server).name + " is leaving");
+            context_.Server(leaver.server).name + " is leaving", Urgency::kPrompt,
+            Cause::kDeparture);
   }
 }
 
@@ -232,8 +243,7 @@ void Repair::ReplaceLimpers() {
   for (const Tablet& tablet : context_.map().tablets()) {
     const bool is_affected = std::ranges::any_of(tablet.members, limps) ||
                              (must_not_own(tablet.Owner()) && tablet.IsSettled());
-    if (is_affected && HasEpochsToSpare(tablet) && context_.IsSound(tablet) &&
-        !context_.IsUnavailable(tablet) && !tablet.NeedsItsDecider()) {
+    if (is_affected && MayChange(context_, tablet, Urgency::kOptional)) {
       cases.push_back(tablet);
     }
   }
@@ -254,70 +264,50 @@ void Repair::ReplaceLimpers() {
       absentees_.RememberLayout(tablet);
       members = OwnedBy(heir, tablet.members);
     }
-    Replace(
-        placement, tablet, {Propose(tablet, tablet.slots, *members)},
-        context_.Server(limper.server).name +
-            (context_.detector.IsLimping(limper.server) ? " is limping" : " cannot be reached"));
+    Replace(placement, tablet, {Propose(tablet, tablet.slots, *members)},
+            context_.Server(limper.server).name +
+                (context_.detector.IsLimping(limper.server) ? " is limping" : " cannot be reached"),
+            Urgency::kOptional);
   }
 }
 
-void Repair::UncapMovesFromLeavers() {
-  const auto is_leaving = [&](NodeId donor) { return context_.IsLeaving(donor.server); };
-  std::vector<Tablet> uncapped;
-  for (const Tablet& tablet : context_.map().tablets()) {
-    if (tablet.rate_max == 0 || tablet.AwaitsAnAbsentee() ||
-        std::ranges::none_of(tablet.donors, is_leaving)) {
-      continue;
-    }
-    uncapped.emplace_back(tablet).rate_max = 0;
-    context_.events.Add("move", "{} move without their --max-rate: a donor is waiting to exit",
-                        Describe(tablet.slots));
+std::vector<TabletRef> Repair::Freeze(const std::vector<SlotRange>& tablets) {
+  std::vector<TabletRef> refs;
+  std::vector<Tablet> frozen;
+  for (const SlotRange slots : tablets) {
+    const Tablet& tablet = *context_.map().FindTablet(slots.first);
+    frozen.push_back(Propose(tablet, slots, ServingMembers(tablet)));
+    frozen.back().frozen = true;
+    refs.push_back({slots, frozen.back().epoch});
   }
-  if (!uncapped.empty()) context_.draft.PutTablets(std::move(uncapped));
+  context_.operations->Write(
+      {std::move(frozen), Urgency::kVital, Cause::kRecovery, kCopiesWereLost});
+  return refs;
 }
 
-absl::StatusOr<std::vector<SlotRange>> Repair::AcceptLoss(SlotRange slots) {
-  std::vector<Tablet> lost;
-  for (const Tablet& tablet : context_.map().Overlapping(slots)) {
-    if (NeedsAnAcceptance(context_, tablet) && HasEpochsLeft(tablet)) lost.push_back(tablet);
-  }
-  if (lost.empty()) {
-    return Refusal("none of {} is unavailable", Describe(slots));
-  }
-  return AcceptLossOf(lost);
-}
-
-absl::StatusOr<std::vector<SlotRange>> Repair::AcceptLossOf(const std::vector<Tablet>& lost) {
-  for (const Tablet& tablet : lost) {
-    if (const std::optional<NodeId> holder = FindReturningHolder(context_, tablet)) {
-      return absl::UnavailableError(fmt::format("{} is coming back, and may have {}",
-                                                context_.Server(holder->server).name,
-                                                Describe(tablet.slots)));
-    }
-  }
-
+absl::Status Repair::GoOnFrom(std::span<const Cut> cuts) {
   Placement placement(context_);
-  std::vector<SlotRange> accepted;
-  for (const Tablet& tablet : lost) {
-    std::optional<Nodes> members = ChooseMembersAfterLoss(context_, placement, tablet);
-    if (!members) continue;
-    // Backups free their loaded copies in this order, so one with an empty disk must fill first.
-    // It has nothing to free in any tablet, so it waits for nobody's turn.
-    if (HolderOn(context_, (*members)[1].server, tablet.slots) &&
-        !HolderOn(context_, (*members)[2].server, kAllSlots)) {
-      std::swap((*members)[1], (*members)[2]);
-    }
-    Tablet next = Propose(tablet, tablet.slots, *members);
-    AddAsDonors(HoldersOf(context_, tablet.slots), next);
-    BeginRecovery(context_.map(), next);
-    context_.events.Add("loss", "{} go on with what has survived", Describe(tablet.slots));
-    Replace(placement, tablet, {next}, "an operator accepted a loss");
-    accepted.push_back(tablet.slots);
+  std::vector<Tablet> proposals;
+  while (!cuts.empty()) {
+    const Tablet& tablet = *context_.map().FindTablet(cuts.front().slots.first);
+    CHECK(tablet.frozen);
+    const auto own = std::span(
+        cuts.begin(), std::ranges::upper_bound(cuts, tablet.slots.last, {},
+                                               [](const Cut& cut) { return cut.slots.last; }));
+    cuts = cuts.subspan(own.size());
+    const std::optional<Nodes> members = ChooseMembersAfterLoss(context_, placement, tablet);
+    if (!members) return Refusal("{}", kNeedsThreeServers);
+    proposals.push_back(ProposeFromCuts(tablet, *members, own));
+    placement.census().Remove(tablet);
+    placement.census().Add(proposals.back());
   }
-  if (accepted.empty()) {
-    return Refusal("a tablet needs three live servers that reach each other");
+  for (const Tablet& next : proposals | std::views::take(kEventsPerRoundMax)) {
+    context_.events.Add("loss", "{} go on with what has survived, at {}", Describe(next.slots),
+                        context_.List(next.members));
   }
-  return accepted;
+  context_.operations->Write(
+      {std::move(proposals), Urgency::kVital, Cause::kRecovery, kCopiesWereLost});
+  return absl::OkStatus();
 }
 
 void Repair::EndRound() {
@@ -328,12 +318,11 @@ void Repair::EndRound() {
 }
 
 void Repair::Replace(Placement& placement, const Tablet& old, const std::vector<Tablet>& parts,
-                     std::string_view why) {
-  moves_.Overtake(old, why);
+                     std::string_view why, Urgency urgency, Cause cause) {
   placement.census().Remove(old);
   std::vector<Tablet> pieces = WithRemainders(old, parts);
   for (const Tablet& piece : pieces) placement.census().Add(piece);
-  context_.draft.PutTablets(std::move(pieces));
+  context_.operations->Write({std::move(pieces), urgency, cause, why});
   for (const Tablet& next : parts) {
     if (++replaced_in_round_ > kEventsPerRoundMax) return;
     context_.events.Add("repair", "{} go from {} to {}: {}", Describe(next.slots),

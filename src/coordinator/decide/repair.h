@@ -1,25 +1,28 @@
 #pragma once
 
-#include <absl/status/statusor.h>
+#include <absl/status/status.h>
 
 #include <set>
+#include <span>
 #include <string_view>
 #include <vector>
 
 #include "coordinator/decide/absentees.h"
 #include "coordinator/decide/context.h"
-#include "coordinator/decide/moves.h"
+#include "coordinator/decide/operations.h"
 #include "coordinator/decide/placement.h"
 #include "coordinator/decide/stragglers.h"
 
 namespace gimbal::coordination {
 
+inline constexpr std::string_view kNeedsThreeServers =
+    "a tablet needs three live servers that reach each other";
+
 // Gives a working membership to each tablet that lacks one. The same proposal restores service and
 // begins the new copy, so none is ever queued.
 class Repair {
  public:
-  Repair(const Context& context, Moves& moves, Absentees& absentees)
-      : context_(context), moves_(moves), absentees_(absentees) {}
+  Repair(const Context& context, Absentees& absentees) : context_(context), absentees_(absentees) {}
 
   void Review();
   // Only with a server that will do better, since their tablets serve as they are. `forced` are
@@ -30,21 +33,20 @@ class Repair {
   // Also newcomers that turn out to be unreachable. Where no other server can take its place, such
   // a member stays, but not as the owner.
   void ReplaceLimpers();
-  // A donor cannot exit until its tablets have settled, so a cap on their rate would hold it up.
-  void UncapMovesFromLeavers();
   // Logs how many of this round's changes got no event of their own.
   void EndRound();
-  absl::StatusOr<std::vector<SlotRange>> AcceptLoss(SlotRange slots);
-  // Of those tablets, whether or not they are known to be unavailable.
-  absl::StatusOr<std::vector<SlotRange>> AcceptLossOf(const std::vector<Tablet>& lost);
+
+  // The two changes of a recovery. The first gives those tablets a frozen epoch. The second takes
+  // the cuts of frozen tablets, in order, and changes all of them or none.
+  std::vector<TabletRef> Freeze(const std::vector<SlotRange>& tablets);
+  absl::Status GoOnFrom(std::span<const Cut> cuts);
 
  private:
   // `parts` are the next epochs of some or all of the slots of `old`, in order.
   void Replace(Placement& placement, const Tablet& old, const std::vector<Tablet>& parts,
-               std::string_view why);
+               std::string_view why, Urgency urgency, Cause cause = Cause::kRepair);
 
   const Context& context_;
-  Moves& moves_;
   Absentees& absentees_;
   Stragglers stragglers_{context_};
   size_t replaced_in_round_ = 0;

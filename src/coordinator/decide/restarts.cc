@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/marks.h"
+#include "coordinator/decide/operations.h"
 #include "coordinator/decide/proposal.h"
 #include "coordinator/decide/refusal.h"
 
@@ -28,21 +29,11 @@ bool HasSaved(const Context& context, ServerId id) {
          });
 }
 
-// Members that are all filling may take long to find out that their donors are gone. Every write is
-// on three servers, so none is out of reach unless as many are down.
-bool MayHaveLostItsDonors(const Context& context, const Tablet& tablet) {
-  Nodes holders = NotIn(tablet.members, tablet.donors);
-  holders.insert(holders.end(), tablet.members.begin(), tablet.members.end());
-  if (tablet.recovery) holders = NotIn(tablet.recovery->given_up, holders);
-  return context.map().CountCompleteCopies(tablet) == 0 &&
-         holders.size() - context.Live(holders).size() >= kCopies &&
-         !Planted("shutdown.trusts_members_that_fill");
-}
-
 // A server that is called down may only be paused or cut off, with writes that no disk has yet.
 absl::Status CheckThatItIsInReach(const Context& context, const Tablet& tablet) {
-  if (!context.IsUnavailable(tablet) && !MayHaveLostItsDonors(context, tablet))
-    return absl::OkStatus();
+  const bool may_be_lost =
+      context.MayBeLost(tablet) && !Planted("shutdown.trusts_members_that_fill");
+  if (!context.IsUnavailable(tablet) && !may_be_lost) return absl::OkStatus();
   Nodes holders = tablet.members;
   holders.insert(holders.end(), tablet.donors.begin(), tablet.donors.end());
   for (const Membership& earlier : tablet.history) {
@@ -75,42 +66,48 @@ Heirs FindHeirs(const Context& context) {
   return heirs;
 }
 
-bool Substitute(const Heirs& heirs, Nodes& nodes) {
+// Donors may include two shards of one server, and members may not.
+enum class Twins { kBarred, kAllowed };
+
+bool Substitute(const Heirs& heirs, Nodes& nodes, Twins twins = Twins::kBarred) {
   bool any = false;
   for (NodeId& node : nodes) {
     const auto heir = heirs.find(node);
-    if (heir == heirs.end() || NodeOn(nodes, heir->second.server)) continue;
+    if (heir == heirs.end() || Includes(nodes, heir->second)) continue;
+    if (twins == Twins::kBarred && NodeOn(nodes, heir->second.server)) continue;
     node = heir->second;
     any = true;
   }
   return any;
 }
 
-// An epoch that was given up must stay so under its heirs' ids, or two attempts at a handover could
-// choose different logs. But a source was live when the loss was accepted, and is never given up.
-void GiveUpHeirs(const Heirs& heirs, Recovery& recovery) {
-  for (const NodeId node : Nodes(recovery.given_up)) {
-    const auto heir = heirs.find(node);
-    if (heir == heirs.end() || Includes(recovery.sources, heir->second) ||
-        Includes(recovery.given_up, heir->second)) {
-      continue;
-    }
-    recovery.given_up.push_back(heir->second);
-  }
+// Otherwise a loaded copy may have the only saved ones of its writes.
+bool HasACompleteMemberThatSaves(const Context& context, const Tablet& tablet) {
+  return std::ranges::any_of(NotIn(tablet.filling, tablet.members), [&](NodeId member) {
+    const Report* report = context.reports.Latest(member);
+    return report != nullptr &&
+           (report->disk.trouble.empty() || Planted("disk.frees_beside_hung_disks"));
+  });
 }
 
-// Members that are all filling have yet to find out whether their donors have the slots.
-bool IsServed(const Context& context, const Tablet& tablet) {
+// Members that are all filling have yet to find out whether their donors have the slots. After a
+// power cut they seem sound for a moment, so they must have been heard well after `since`.
+bool IsServed(const Context& context, const Tablet& tablet, Instant since) {
   const bool any_complete =
-      tablet.filling.size() < tablet.members.size() || Planted("disk.frees_what_a_recovery_needs");
+      HasACompleteMemberThatSaves(context, tablet) || Planted("disk.frees_what_a_recovery_needs");
   return any_complete && context.IsSound(tablet) && !context.IsUnavailable(tablet) &&
-         std::ranges::all_of(tablet.members,
-                             [&](NodeId member) { return context.reports.Hears(member.server); });
+         std::ranges::all_of(tablet.members, [&](NodeId member) {
+           return context.reports.Hears(member.server) &&
+                  (context.reports.HeardAt(member.server) > since + kReportInterval ||
+                   Planted("disk.frees_on_the_word_of_the_dead"));
+         });
 }
 
 // False too if it has loaded nothing.
 bool AreLoadedCopiesServed(const Context& context, const Reports::Server& server) {
-  const auto is_served = [&](const Tablet& tablet) { return IsServed(context, tablet); };
+  const auto is_served = [&](const Tablet& tablet) {
+    return IsServed(context, tablet, server.steady_since);
+  };
   bool holds_any = false;
   for (const Reports::Shard& shard : server.shards) {
     for (const Holding& holding : shard.report.disk.holdings) {
@@ -127,13 +124,6 @@ absl::Status ShutDown(const Context& context, bool force) {
   for (const Tablet& tablet : context.map().tablets()) {
     if (absl::Status reach = CheckThatItIsInReach(context, tablet); !reach.ok() && !force)
       return reach;
-    // Nobody inherits the decider's part, so after a restart the slots would wait for an operator.
-    if (tablet.NeedsItsDecider() && !force) {
-      return Refusal(
-          "the recovery of {} has not ended. Wait for it, or stop by --force and run it again "
-          "after the restart",
-          Describe(tablet.slots));
-    }
   }
   std::vector<ServerInfo> running;
   for (const auto& [id, server] : context.map().servers()) {
@@ -152,7 +142,7 @@ absl::Status ShutDown(const Context& context, bool force) {
   return absl::OkStatus();
 }
 
-void SeatHeirs(const Context& context, Moves& moves) {
+void SeatHeirs(const Context& context) {
   const Heirs heirs = FindHeirs(context);
   if (heirs.empty()) return;
   std::vector<Tablet> changed;
@@ -162,11 +152,9 @@ void SeatHeirs(const Context& context, Moves& moves) {
     for (Membership& earlier : seated.history) needs_epoch |= Substitute(heirs, earlier.members);
     Substitute(heirs, seated.filling);
     Substitute(heirs, seated.absentees);
-    if (seated.recovery) GiveUpHeirs(heirs, *seated.recovery);
-    const bool has_new_donor = Substitute(heirs, seated.donors);
+    const bool has_new_donor = Substitute(heirs, seated.donors, Twins::kAllowed);
     if (needs_epoch && HasEpochsLeft(tablet)) {
       Mark("coordinator.seated_an_heir");
-      moves.Overtake(tablet, "a server was restarted");
       changed.push_back(Propose(seated, tablet.slots, ServingMembers(seated)));
     } else if (has_new_donor && !needs_epoch) {
       changed.push_back(std::move(seated));
@@ -174,7 +162,8 @@ void SeatHeirs(const Context& context, Moves& moves) {
   }
   if (changed.empty()) return;
   context.events.Add("repair", "{} tablets take back servers that stopped cleanly", changed.size());
-  context.draft.PutTablets(std::move(changed));
+  context.operations->Write(
+      {std::move(changed), Urgency::kVital, Cause::kRepair, "a server was restarted"});
 }
 
 void ReleaseLoadedCopies(const Context& context) {

@@ -5,7 +5,6 @@
 #include <absl/status/status.h>
 
 #include "coordinator/decide/context.h"
-#include "coordinator/decide/moves.h"
 
 namespace gimbal::coordination {
 
@@ -14,7 +13,7 @@ absl::Status ShutDown(const Context& context, bool force);
 
 // Puts each server that has the exact last state of an earlier incarnation in that one's place.
 // This loses nothing, and so needs no operator.
-void SeatHeirs(const Context& context, Moves& moves);
+void SeatHeirs(const Context& context);
 
 // Lets a server free what it loaded, once all of that is served without it.
 void ReleaseLoadedCopies(const Context& context);

@@ -22,6 +22,9 @@ constexpr Duration kRegroupTime = 500ms;
 // Servers take different times to load their disks, and replacing one means copying all its data.
 constexpr Duration kRestartTime = 30s;
 
+// A server that was told to stop, and is not back by then, is taken to stay away.
+constexpr Duration kPlannedRestartTimeout = 10min;
+
 // With more tablets than this, a round of proposals takes longer than the wait for a second crash.
 constexpr size_t kTabletsOfAQuickRound = 2048;
 // It is less than a machine that falls silent may be given, so the wait adds nothing to the worst.
@@ -57,6 +60,12 @@ bool MayEndALoss(const Context& context, const Reports::Server& server) {
   return false;
 }
 
+// One that was told to stop is waited for in its own way.
+bool IsMissing(const Context& context, ServerId id) {
+  return context.map().IsLive(id) && context.Server(id).state != ServerState::kStopping &&
+         !context.reports.Hears(id) && context.detector.VerdictOn(id) == ServerVerdict::kMissing;
+}
+
 using Verdicts = std::map<ServerId, std::string_view>;
 
 // Whether these have only just ended, and so has another, whose verdict is a moment away. If they
@@ -80,20 +89,19 @@ Roster::Roster(const Context& context, const Notes& notes)
     : context_(context),
       draining_(IdsIn(notes, kDrainingNote)),
       forced_(IdsIn(notes, kForcedNote)),
-      recorded_newcomers_(NewcomersIn(notes)) {
-  // A coordinator of format 3 may have cancelled some of them.
-  std::erase_if(forced_, [&](ServerId id) { return !draining_.contains(id); });
-}
+      recorded_newcomers_(NewcomersIn(notes)) {}
 
 std::set<ServerId> Roster::NewcomersIn(const Notes& notes) { return IdsIn(notes, kNewcomersNote); }
 
 void Roster::Review() {
   AwaitTheStopped();
+  RecordTheDead();
   EjectTheSilent();
   AdmitTheHeard();
   DrainTheLeaving();
   RemoveTheForgotten();
   RecordTheNewcomers();
+  fencing_.Review();
 }
 
 void Roster::RecordTheNewcomers() {
@@ -123,30 +131,39 @@ void Roster::ForceDrain(ServerId id) {
   context_.draft.PutNote(kForcedNote, ToStored(forced_));
 }
 
-absl::Status Roster::GiveUpTheMissing(SlotRange slots) {
-  // One that was told to stop is waited for in its own way.
-  std::set<ServerId> missing;
-  for (const auto& [id, server] : context_.map().servers()) {
-    if (context_.map().IsLive(id) && server.state != ServerState::kStopping &&
-        !context_.reports.Hears(id) && context_.detector.VerdictOn(id) == ServerVerdict::kMissing) {
-      missing.insert(id);
-    }
+bool Roster::IsRestarting(ServerId id) const {
+  if (!draining_.contains(id) || forced_.contains(id)) return false;
+  const ServerInfo& server = context_.Server(id);
+  if (server.state != ServerState::kDown) {
+    return context_.IsLeaving(id) || !context_.reports.Hears(id);
   }
-  const auto has_only_the_missing = [&](const Tablet& tablet) {
-    const Nodes live = context_.Live(tablet.members);
-    return !live.empty() &&
-           std::ranges::all_of(live, [&](NodeId node) { return missing.contains(node.server); });
-  };
-  if (std::ranges::none_of(context_.map().Overlapping(slots), has_only_the_missing) ||
+  return context_.FindByName(server.name)->state == ServerState::kDown &&
+         context_.reports.Unheard(id) < kPlannedRestartTimeout;
+}
+
+bool HasOnlyTheMissing(const Context& context, const Tablet& tablet) {
+  const Nodes live = context.Live(tablet.members);
+  return !live.empty() &&
+         std::ranges::all_of(live, [&](NodeId node) { return IsMissing(context, node.server); });
+}
+
+absl::Status Roster::GiveUpTheMissing(SlotRange slots) {
+  const auto is_missed = [&](const Tablet& tablet) { return HasOnlyTheMissing(context_, tablet); };
+  if (std::ranges::none_of(context_.map().Overlapping(slots), is_missed) ||
       Planted("loss.awaits_the_missing")) {
     return absl::OkStatus();
+  }
+  std::set<ServerId> missing;
+  for (const auto& [id, server] : context_.map().servers()) {
+    if (IsMissing(context_, id)) missing.insert(id);
   }
   if (context_.Willing().size() < kCopies) {
     return Refusal("a tablet needs three live servers that reach each other");
   }
   for (const ServerId id : missing) {
     if (context_.reports.Unheard(id) >= kMissingAreGivenUpAfter) continue;
-    return Refusal("{} is not back, nor known to be down yet", context_.Server(id).name);
+    return absl::UnavailableError(context_.Server(id).name +
+                                  " is not back, nor known to be down yet");
   }
   for (const ServerId id : missing) Eject(id, "it is missing, and an operator has given it up");
   return absl::OkStatus();
@@ -182,6 +199,18 @@ std::string_view Roster::WhyDown(const ServerInfo& server) const {
   return "it has stopped reporting, and no peer vouches for it";
 }
 
+// One that was told to stop is waited for, as it would be if it had exited.
+void Roster::RecordTheDead() {
+  for (const auto& [id, heard] : context_.reports.servers()) {
+    const ServerInfo* known = heard.has_died ? context_.map().FindServer(id) : nullptr;
+    if (known == nullptr || known->has_died || known->state == ServerState::kStopping) continue;
+    if (known->state != ServerState::kDown) Eject(id, "its witness has seen it die");
+    ServerInfo server = context_.Server(id);
+    server.has_died = true;
+    context_.draft.PutServer(server);
+  }
+}
+
 void Roster::EjectTheSilent() {
   Verdicts verdicts;
   for (const auto& [id, server] : context_.map().servers()) {
@@ -196,15 +225,6 @@ void Roster::Eject(ServerId id, std::string_view why) {
   server.state = ServerState::kDown;
   context_.draft.PutServer(server);
   context_.events.Add("server", "{} is down: {}", server.name, why);
-
-  // The operator weighed one loss. What this server takes with it is another.
-  std::vector<Tablet> lapsed;
-  for (const Tablet& tablet : context_.map().tablets()) {
-    if (!tablet.accept_loss || !NodeOn(tablet.recovery->sources, id)) continue;
-    lapsed.push_back(tablet);
-    lapsed.back().accept_loss = false;
-  }
-  if (!lapsed.empty()) context_.draft.PutTablets(std::move(lapsed));
 }
 
 // Of two live processes with one name, the one that has it keeps it. The other is shut out, unless
@@ -213,6 +233,7 @@ void Roster::AdmitTheHeard() {
   std::erase_if(refused_, [&](ServerId id) { return context_.reports.Find(id) == nullptr; });
   for (const auto& [id, server] : context_.reports.servers()) {
     if (context_.map().IsLive(id) || !context_.reports.Hears(id)) continue;
+    if (context_.map().HasDied(id) && !Planted("roster.revives_the_dead")) continue;
     if (IsForeign(server, context_.map())) {
       if (refused_.insert(id).second) {
         context_.events.Add("server", "{} is not admitted: it belongs to another cluster",
@@ -295,6 +316,7 @@ void Roster::RemoveTheForgotten() {
   for (const Tablet& tablet : context_.map().tablets()) {
     for (const NodeId node : tablet.members) forgotten.erase(node.server);
     for (const NodeId node : tablet.donors) forgotten.erase(node.server);
+    for (const NodeId node : tablet.next_members) forgotten.erase(node.server);
   }
   for (const ServerId id : forgotten) {
     context_.draft.RemoveServer(id);

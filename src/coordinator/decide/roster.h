@@ -7,12 +7,16 @@
 #include <string_view>
 
 #include "coordinator/decide/context.h"
+#include "coordinator/decide/fencing.h"
 #include "coordinator/ledger/schema.h"
 
 namespace gimbal::coordination {
 
 // A coordinator that has just started has been found by every server that runs well before this.
 inline constexpr Duration kMissingAreGivenUpAfter = 5s;
+
+// Its members that are not down are all unheard, and no peer accuses them. See GiveUpTheMissing().
+bool HasOnlyTheMissing(const Context& context, const Tablet& tablet);
 
 // Decides which servers are in the map, and which of them are up. See journal/who-is-down.md.
 class Roster {
@@ -30,11 +34,15 @@ class Roster {
   // nothing it is forgotten, so that its machine is no longer missed.
   void ForceDrain(ServerId id);
   const std::set<ServerId>& forced() const { return forced_; }
+  // It is handing its copies over, or has lately exited after that, and has not been started again.
+  bool IsRestarting(ServerId id) const;
 
   // Servers that no peer accuses stay in the map while most are unheard, since the coordinator may
   // be the one that is cut off. If some of these slots have only such members, the operator's word
-  // declares them all down. It gives the reason if that cannot be done yet.
+  // declares them all down. It gives kUnavailable while it is too early for that.
   absl::Status GiveUpTheMissing(SlotRange slots);
+
+  const Fencing& fencing() const { return fencing_; }
 
   // Many servers were down and are coming back, so the rest may be about to.
   bool IsRegrouping() const { return awaits_stopped_ || context_.clock.Now() < regrouping_until_; }
@@ -43,6 +51,7 @@ class Roster {
   void AwaitTheStopped();
   // Empty if it is not, or not yet, to be declared so.
   std::string_view WhyDown(const ServerInfo& server) const;
+  void RecordTheDead();
   void EjectTheSilent();
   void Eject(ServerId id, std::string_view why);
   void AdmitTheHeard();
@@ -54,6 +63,7 @@ class Roster {
   void RecordTheNewcomers();
 
   const Context& context_;
+  Fencing fencing_{context_};
   std::set<ServerId> draining_;
   std::set<ServerId> forced_;
   std::set<ServerId> recorded_newcomers_;

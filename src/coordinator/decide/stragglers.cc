@@ -17,8 +17,8 @@ constexpr Duration kRetryInterval = 500ms;
 std::vector<Straggler> Stragglers::Find() {
   WatchFillers();
   std::vector<Straggler> found;
-  for (const Tablet& tablet : context_.map().tablets()) {
-    if (tablet.IsSettled() || !context_.IsSound(tablet)) continue;
+  for (const Tablet& tablet : context_.draft.Unsettled()) {
+    if (!context_.IsSound(tablet)) continue;
     if (const std::optional<NodeId> full = FindOutOfMemory(tablet)) {
       found.push_back({tablet, *full, Straggler::Cause::kOutOfMemory});
     } else if (const std::optional<NodeId> unheard = FindUnheard(tablet)) {

@@ -1,7 +1,6 @@
 #include "coordinator/decide/succession.h"
 
 #include <algorithm>
-#include <cmath>
 #include <set>
 #include <string_view>
 #include <tuple>
@@ -51,9 +50,7 @@ std::vector<Nodes> SurvivorsByPreference(const Context& context, const Tablet& t
   std::ranges::stable_sort(sets, {}, [&](const Nodes& set) {
     size_t broken = 0;
     for (const NodeId node : set) broken += context.detector.CountBroken(node.server);
-    const bool ends_recovery = tablet.NeedsItsDecider() && !Includes(set, tablet.recovery->decider);
-    return std::tuple(ends_recovery, kCopies - set.size(), broken,
-                      kCopies - CountComplete(tablet, set),
+    return std::tuple(kCopies - set.size(), broken, kCopies - CountComplete(tablet, set),
                       kCopies - MachinesWithin(context, tablet, set));
   });
   return sets;
@@ -63,7 +60,6 @@ NodeId ChooseOwner(const Context& context, const Census& census, const Tablet& t
                    const Nodes& survivors) {
   const bool stalled = IsOverdue(context, tablet);
   return *std::ranges::min_element(survivors, {}, [&](NodeId node) {
-    const Share& share = census.Of(node.server);
     const bool doubtful = !context.reports.Hears(node.server) ||
                           context.detector.IsAccused(node.server) ||
                           (stalled && node == tablet.Owner());
@@ -73,7 +69,7 @@ NodeId ChooseOwner(const Context& context, const Census& census, const Tablet& t
                       context.detector.IsUnreachable(node.server),
                       context.detector.IsLimping(node.server), !serving,
                       Includes(tablet.filling, node), node != tablet.Owner(),
-                      std::round(share.requests), share.slots_owned);
+                      census.RankAsHeir(node.server, tablet));
   });
 }
 
@@ -115,7 +111,7 @@ std::optional<Nodes> ChooseMembers(const Context& context, const Placement& plac
 std::optional<Nodes> ChooseMembersAfterLoss(const Context& context, const Placement& placement,
                                             const Tablet& tablet) {
   Nodes holders = WhereItWas(context, tablet);
-  if (tablet.started || context.map().CountCompleteCopies(tablet) > 0 || holders.empty()) {
+  if (context.map().CountCompleteCopies(tablet) > 0 || holders.empty()) {
     return ChooseMembers(context, placement, tablet);
   }
   for (NodeId& holder : holders) holder = NodeOn(tablet.members, holder.server).value_or(holder);

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/marks.h"
+#include "coordinator/decide/census.h"
+#include "coordinator/decide/operations.h"
 #include "coordinator/decide/proposal.h"
 #include "wire/log_messages.h"
 
@@ -16,23 +18,26 @@ constexpr size_t kMergesAtOnceMax = 4;
 
 }  // namespace
 
-void RenewWornTablets(const Context& context, Moves& moves) {
+void RenewWornTablets(const Context& context) {
   std::vector<Tablet> renewed;
   for (const Tablet& tablet : context.map().tablets()) {
     const ReplicaStatus* status = context.reports.StatusOf(tablet.Owner(), tablet);
     if (status == nullptr || !status->worn) continue;
     // It cannot wait for the tablet to settle, since a capped move may last for days.
-    if (!context.IsSound(tablet) || !HasEpochsLeft(tablet) || tablet.NeedsItsDecider()) continue;
+    if (!MayChange(context, tablet, Urgency::kPrompt)) continue;
     Mark("coordinator.renewed_epoch");
-    moves.CloseEpoch(tablet);
     renewed.push_back(CarryOn(tablet, tablet.slots));
   }
-  if (!renewed.empty()) context.draft.PutTablets(std::move(renewed));
+  context.operations->Write({std::move(renewed), Urgency::kPrompt});
 }
 
-// A server keeps several tablets, so that its failure is repaired by several others.
+// A shard keeps two tablets, so that both of its backups can take over a part of its slots.
 size_t MergedSlotsMax(const Context& context) {
-  return kSlotCount / std::max(kCopies, context.Willing().size()) / 2;
+  const std::vector<const ServerInfo*> servers = context.Willing();
+  size_t shards = 0;
+  for (const ServerInfo* server : servers) shards += server->shards;
+  const auto half_a_share = [](size_t among) { return kSlotCount / std::max(kCopies, among) / 2; };
+  return std::min(half_a_share(servers.size()), half_a_share(shards) + 1);
 }
 
 void MergeTablets(const Context& context) {
@@ -45,7 +50,7 @@ void MergeTablets(const Context& context) {
   std::vector<Tablet> merged;
   for (size_t first = 0, end = 1; end < tablets.size(); first = end++) {
     while (end < tablets.size() && end - first < kTabletsPerMergeMax &&
-           tablets[end].members == tablets[first].members &&
+           IsSameTeam(tablets[end].members, tablets[first].members) &&
            size_t{tablets[end].slots.last} - tablets[first].slots.first < slots_max &&
            may_merge(tablets[first]) && may_merge(tablets[end])) {
       ++end;
@@ -57,7 +62,7 @@ void MergeTablets(const Context& context) {
                        Describe(merged.back().slots));
     if (merged.size() == kMergesAtOnceMax) break;
   }
-  if (!merged.empty()) context.draft.PutTablets(std::move(merged));
+  context.operations->Write({std::move(merged)});
 }
 
 }  // namespace gimbal::coordination

@@ -1,14 +1,13 @@
 #pragma once
 
 #include "coordinator/decide/context.h"
-#include "coordinator/decide/moves.h"
 
 namespace gimbal::coordination {
 
 // New epochs that move nothing.
 
 // For tablets that are running out of sequence numbers.
-void RenewWornTablets(const Context& context, Moves& moves);
+void RenewWornTablets(const Context& context);
 
 // Joins neighbours that have come to rest on the same shards.
 void MergeTablets(const Context& context);

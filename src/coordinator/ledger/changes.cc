@@ -7,6 +7,7 @@ void Changes::Add(const MapUpdate& update) {
   for (const ServerInfo& server : update.servers) servers_.insert(server.id);
   servers_.insert(update.servers_removed.begin(), update.servers_removed.end());
   for (const Tablet& tablet : update.tablets) ranges_.insert(tablet.slots);
+  for (const Coverage& coverage : update.coverage) addresses_.insert(coverage.address);
 }
 
 MapUpdate Changes::ToUpdate(const ClusterMap& map, MapVersion from, MapVersion to) const {
@@ -25,9 +26,12 @@ MapUpdate Changes::ToUpdate(const ClusterMap& map, MapVersion from, MapVersion t
   for (const SlotRange range : ranges_) {
     for (const Tablet& tablet : map.Overlapping(range)) {
       if (update.tablets.empty() || update.tablets.back().slots.last < tablet.slots.first) {
-        update.Add(tablet);
+        update.tablets.push_back(tablet);
       }
     }
+  }
+  for (const ClientAddress& address : addresses_) {
+    update.coverage.push_back({address, map.CoverageOf(address)});
   }
   return update;
 }

@@ -19,6 +19,7 @@ class Changes {
   bool any_ = false;
   std::set<ServerId> servers_;
   std::set<SlotRange> ranges_;
+  std::set<ClientAddress> addresses_;
 };
 
 }  // namespace gimbal::coordination

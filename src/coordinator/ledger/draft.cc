@@ -15,6 +15,11 @@ constexpr MapVersion kSkippedByATerm = MapVersion{1} << 24;
 // More than 500 terms skip. A server that misses the recovery may have seen later maps than others.
 constexpr MapVersion kSkippedByARebuild = MapVersion{1} << 34;
 
+void Relist(const Tablet& tablet, bool is_listed, std::set<Slot>& firsts) {
+  firsts.erase(firsts.lower_bound(tablet.slots.first), firsts.upper_bound(tablet.slots.last));
+  if (is_listed) firsts.insert(tablet.slots.first);
+}
+
 }  // namespace
 
 Draft::Draft(const Clock& clock, const ClusterMap& recorded, uint64_t random)
@@ -26,7 +31,10 @@ Draft::Draft(const Clock& clock, const ClusterMap& recorded, uint64_t random)
   if (recorded.version() > 0 && !Planted("coordinator.skips_no_versions")) {
     next_version_ += kSkippedByATerm + random % kSkippedByATerm;
   }
-  for (const Tablet& tablet : map_.tablets()) proposed_at_[tablet.slots.first] = clock_.Now();
+  for (const Tablet& tablet : map_.tablets()) {
+    proposed_at_[tablet.slots.first] = clock_.Now();
+    if (!tablet.IsSettled()) unsettled_.insert(tablet.slots.first);
+  }
   started_at_ = proposed_at_;
 }
 
@@ -38,6 +46,32 @@ Duration Draft::TimeServed(const Tablet& tablet) const {
   return tablet.started ? clock_.Now() - started_at_.at(tablet.slots.first) : Duration{};
 }
 
+SomeTablets Draft::UnsettledOrShort() {
+  if (!unsettled_or_short_) {
+    unsettled_or_short_.emplace();
+    for (const Tablet& tablet : map_.tablets()) {
+      if (IsUnsettledOrShort(tablet)) unsettled_or_short_->insert(tablet.slots.first);
+    }
+  }
+  return TabletsAt(*unsettled_or_short_);
+}
+
+bool Draft::IsUnsettledOrShort(const Tablet& tablet) const {
+  return !tablet.IsSettled() || map_.CountCompleteCopies(tablet) < tablet.members.size();
+}
+
+SomeTablets Draft::TabletsAt(const std::set<Slot>& firsts) const {
+  SomeTablets tablets;
+  tablets.reserve(firsts.size());
+  for (const Slot first : firsts) tablets.emplace_back(*map_.FindTablet(first));
+  return tablets;
+}
+
+void Draft::PutServer(const ServerInfo& server) {
+  if (map_.IsLive(server.id) == (server.state == ServerState::kDown)) unsettled_or_short_.reset();
+  Apply({.servers = {server}}, map_.balancer_on());
+}
+
 void Draft::PutTablets(std::vector<Tablet> tablets) {
   for (const Tablet& tablet : tablets) {
     CHECK(tablet.Valid() && tablet.epoch <= kEpochMax);
@@ -45,6 +79,8 @@ void Draft::PutTablets(std::vector<Tablet> tablets) {
     const bool is_new = old == nullptr || old->epoch != tablet.epoch;
     if (is_new) proposed_at_[tablet.slots.first] = clock_.Now();
     if (is_new || !old->started) started_at_[tablet.slots.first] = clock_.Now();
+    Relist(tablet, !tablet.IsSettled(), unsettled_);
+    if (unsettled_or_short_) Relist(tablet, IsUnsettledOrShort(tablet), *unsettled_or_short_);
   }
   Apply({.tablets = std::move(tablets)}, map_.balancer_on());
 }

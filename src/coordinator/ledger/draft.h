@@ -4,12 +4,16 @@
 #include <string>
 #include <vector>
 
+#include <functional>
+#include <set>
 #include "base/time.h"
 #include "coordinator/ledger/changes.h"
 #include "coordinator/ledger/ledger.h"
 #include "wire/cluster_map.h"
 
 namespace gimbal::coordination {
+
+using SomeTablets = std::vector<std::reference_wrapper<const Tablet>>;
 
 // The map as it will be once every decision so far is recorded. Decisions read and change this;
 // servers never see it. It ends with the term, so nothing is ever undone.
@@ -28,10 +32,18 @@ class Draft {
   // Since it first saw that epoch as started; zero for a proposal.
   Duration TimeServed(const Tablet& tablet) const;
 
-  void PutServer(const ServerInfo& server) { Apply({.servers = {server}}, map_.balancer_on()); }
+  // In slot order. Most rounds of decisions need to look at no others.
+  SomeTablets Unsettled() const { return TabletsAt(unsettled_); }
+  // Those, and the tablets with a member that is down.
+  SomeTablets UnsettledOrShort();
+
+  void PutServer(const ServerInfo& server);
   void RemoveServer(ServerId id) { Apply({.servers_removed = {id}}, map_.balancer_on()); }
-  // They must cover the tablets that they overlap.
+  // Only for Operations::Write(). They must cover the tablets that they overlap.
   void PutTablets(std::vector<Tablet> tablets);
+  void PutCoverage(Coverage coverage) {
+    Apply({.coverage = {std::move(coverage)}}, map_.balancer_on());
+  }
   void SetBalancer(bool on) { Apply({}, on); }
   // The map, which has no tablets yet, goes on as that of a cluster which etcd has forgotten. Its
   // next version will be far above `seen`.
@@ -48,6 +60,8 @@ class Draft {
 
  private:
   void Apply(MapUpdate update, bool balancer_on);
+  SomeTablets TabletsAt(const std::set<Slot>& firsts) const;
+  bool IsUnsettledOrShort(const Tablet& tablet) const;
 
   const Clock& clock_;
   ClusterMap map_;
@@ -59,6 +73,9 @@ class Draft {
   // By first slot.
   std::map<Slot, Instant> proposed_at_;
   std::map<Slot, Instant> started_at_;
+  std::set<Slot> unsettled_;
+  // It is made anew after a server has gone down or come back.
+  std::optional<std::set<Slot>> unsettled_or_short_;
 
   Changes changes_;
   Notes notes_;

@@ -5,11 +5,13 @@
 #include <utility>
 
 #include "base/marks.h"
+#include "coordinator/ledger/migration.h"
 
 namespace gimbal::coordination {
 namespace {
 
 constexpr Duration kReadInterval = 50ms;
+constexpr Duration kReadIntervalAfterRefusal = 250ms;
 // Five missed beats. It also gives a new coordinator time to hear the servers before it judges
 // them.
 constexpr Duration kTakeOverAfter = 500ms;
@@ -21,7 +23,12 @@ constexpr Duration kHeadTrusted = 2s;
 // Each prompt beat takes back one part in this many.
 constexpr int kPatienceDecay = 12;
 
+// A running coordinator beats, and a running server dials, many times in this.
+constexpr Duration kOlderClusterTimeout = 3s;
+
 constexpr std::string_view kUnreachable = "etcd cannot be reached";
+constexpr std::string_view kReadsRefused = "etcd cannot be read";
+constexpr std::string_view kWritesRefused = "etcd refuses writes, so no failed server is replaced";
 constexpr std::string_view kUnreadable = "what etcd holds cannot be understood";
 
 // The margin keeps two busy coordinators of a large cluster from trading places.
@@ -30,17 +37,18 @@ bool ReachesFarther(size_t ours, size_t theirs) { return ours > theirs + theirs 
 // `found` is in the order of its keys.
 std::optional<MapUpdate> ReadUpdate(const Keys& keys, const std::vector<KeyValue>& found,
                                     const KeyValue& stored) {
-  if (stored.value.size() != sizeof(PartedSnapshot)) return FromStored<MapUpdate>(stored.value);
-  const uint32_t parts = FromStored<PartedSnapshot>(stored.value)->parts;
+  std::string_view value = stored.value;
+  PartedSnapshot snapshot;
+  if (!Decode(value, snapshot) || !value.empty()) return ReadMapUpdate(stored.value);
   const MapVersion version = std::strtoull(&stored.key[keys.MapPrefix().size()], nullptr, 10);
   std::string joined;
-  for (uint32_t index = 0; index < parts; ++index) {
+  for (uint32_t index = 0; index < snapshot.parts; ++index) {
     const std::string key = keys.PartKey(version, index);
     const auto part = std::ranges::lower_bound(found, key, {}, &KeyValue::key);
     if (part == found.end() || part->key != key) return std::nullopt;
     joined += part->value;
   }
-  return FromStored<MapUpdate>(joined);
+  return ReadMapUpdate(joined);
 }
 
 std::optional<Recorded> Assemble(const Keys& keys, const std::vector<KeyValue>& found) {
@@ -49,9 +57,10 @@ std::optional<Recorded> Assemble(const Keys& keys, const std::vector<KeyValue>& 
   for (const KeyValue& stored : found) {
     const auto& [key, value] = stored;
     if (key == keys.HeadKey()) {
-      recorded.head = FromStored<Head>(value).value_or(Head{});
+      recorded.head = ReadHead(value).value_or(Head{});
     } else if (key.starts_with(note_prefix)) {
-      recorded.notes[key.substr(note_prefix.size())] = value;
+      const std::string name = key.substr(note_prefix.size());
+      recorded.notes[name] = ReadNote(name, value).value_or(value);
     } else if (key.starts_with(keys.MapPrefix())) {
       std::optional<MapUpdate> update = ReadUpdate(keys, found, stored);
       if (!update || !recorded.map.Apply(*update)) return std::nullopt;
@@ -87,7 +96,8 @@ std::optional<Recorded> Election::Advance(size_t reach, bool has_the_map) {
 
 Leader Election::rival() const {
   const bool is_recent = read_at_ || clock_.Now() < trusted_until_;
-  if (!is_recent || head_.resigned || head_.holder == config_.seed || unchanged_for_ >= patience_) {
+  if (!is_recent || head_.resigned || head_.holder == config_.seed || unchanged_for_ >= patience_ ||
+      !WorksWithFormat(holder_format_)) {
     return {};
   }
   return {head_.name, head_.address};
@@ -98,16 +108,18 @@ void Election::OnHead(const std::optional<std::vector<KeyValue>>& found) {
   if (!found) {
     if (read_at_) trusted_until_ = *read_at_ + kHeadTrusted;
     read_at_.reset();
-    return SetObstacle(std::string(kUnreachable));
+    if (!NoteRefusal(kReadsRefused)) SetObstacle(std::string(kUnreachable));
+    return;
   }
-  if (obstacle_ == kUnreachable) obstacle_.clear();
+  if (obstacle_ == kUnreachable || obstacle_.starts_with(kReadsRefused)) obstacle_.clear();
 
   const std::string bytes = found->empty() ? "" : found->front().value;
-  if (const auto format = FromStored<uint32_t>(bytes); format && !WorksWithFormat(*format)) {
+  uint32_t format = OwnFormat();
+  if (std::string_view start = bytes; Decode(start, format) && !ReadsStoredFormat(format)) {
     read_at_.reset();
-    return SetObstacle("refusing what etcd holds: " + WhyFormatIsRefused(*format));
+    return SetObstacle("refusing what etcd holds: " + WhyFormatIsRefused(format));
   }
-  const std::optional<Head> head = bytes.empty() ? Head{} : FromStored<Head>(bytes);
+  const std::optional<Head> head = bytes.empty() ? Head{} : ReadHead(bytes);
   if (!head) return SetObstacle(std::string(kUnreadable));
 
   // While etcd was away the holder could not beat, so that time is not held against it.
@@ -123,6 +135,8 @@ void Election::OnHead(const std::optional<std::vector<KeyValue>>& found) {
   same_map_for_ = same_map ? same_map_for_ + watched : 0ms;
   head_bytes_ = bytes;
   head_ = *head;
+  if (std::exchange(holder_format_, format) != format) obstacle_.clear();
+  if (!WorksWithFormat(format) && AwaitsTheOlderCluster()) return;
 
   // One that reaches under half as many servers is not merely busy, and a repair may be waiting.
   const Duration outreach_patience = 2 * head_.reach < reach_ ? patience_ / 2 : patience_;
@@ -140,6 +154,22 @@ void Election::OnHead(const std::optional<std::vector<KeyValue>>& found) {
     Mark("coordinator.took_over_from_a_deaf_one");
     Claim(fmt::format("{} reaches {} servers and it hears {}", head_.name, head_.reach, reach_));
   }
+}
+
+// A claim shuts the older coordinators out for good, and this one can neither repair nor shut down
+// their servers. So it makes none while any of them runs, or until a server has been upgraded too.
+bool Election::AwaitsTheOlderCluster() {
+  const bool has_servers = older_peer_at_ && clock_.Now() - *older_peer_at_ < kOlderClusterTimeout;
+  const bool has_coordinator = unchanged_for_ < kOlderClusterTimeout;
+  if (!has_servers && !has_coordinator && (reach_ > 0 || head_.map_version == 0)) return false;
+  if (watched_for_ >= kOlderClusterTimeout) {
+    SetObstacle(fmt::format("{}: {}",
+                            has_servers || has_coordinator
+                                ? "an older cluster is still running"
+                                : "no server of the older cluster in etcd has been upgraded",
+                            WhyFormatIsRefused(holder_format_)));
+  }
+  return true;
 }
 
 // Where etcd is slow or the map is large, a successor is as slow as the one that it deposes. So the
@@ -166,13 +196,16 @@ void Election::Claim(std::string_view why) {
                    .address = config_.address,
                    .map_version = head_.map_version,
                    .reach = reach_};
-  events_.Add("election", "{} claims term {}: {}", claim.name, claim.term, why);
+  if (!obstacle_.starts_with(kWritesRefused)) {
+    events_.Add("election", "{} claims term {}: {}", claim.name, claim.term, why);
+  }
   calling_ = true;
   store_.Commit(
       {.guard = {keys_.HeadKey(), head_bytes_}, .puts = {{keys_.HeadKey(), ToStored(claim)}}},
       [this](TxnOutcome outcome) {
         calling_ = false;
-        if (outcome == TxnOutcome::kCommitted) Load();
+        if (outcome == TxnOutcome::kCommitted) return Load();
+        if (!NoteRefusal(kWritesRefused) && outcome == TxnOutcome::kRefused) obstacle_.clear();
       });
 }
 
@@ -197,6 +230,14 @@ void Election::OnLoaded(const std::optional<std::vector<KeyValue>>& found) {
 // A term is never led twice: two different transactions could then write the same head.
 bool Election::IsUnusedClaim(const Head& head) const {
   return head.holder == config_.seed && head.term > last_term_led_;
+}
+
+bool Election::NoteRefusal(std::string_view what) {
+  const std::string refusal = store_.LastRefusal();
+  if (refusal.empty()) return false;
+  SetObstacle(fmt::format("{}: {}", what, refusal));
+  next_read_ = clock_.Now() + kReadIntervalAfterRefusal;
+  return true;
 }
 
 void Election::SetObstacle(std::string obstacle) {

@@ -27,6 +27,9 @@ class Election {
     return read_at_ ? std::optional(head_.map_version) : std::nullopt;
   }
 
+  // A peer was refused because its format is too old.
+  void NoteOlderPeer() { older_peer_at_ = clock_.Now(); }
+
   // Another coordinator that was lately seen beating.
   Leader rival() const;
   // Why no term can be won at present; empty if nothing is wrong.
@@ -34,11 +37,14 @@ class Election {
 
  private:
   void OnHead(const std::optional<std::vector<KeyValue>>& found);
+  bool AwaitsTheOlderCluster();
   void AdjustPatience(const Head& next);
   void Claim(std::string_view why);
   void Load();
   void OnLoaded(const std::optional<std::vector<KeyValue>>& found);
   bool IsUnusedClaim(const Head& head) const;
+  // False unless the last call was refused for a lasting reason.
+  bool NoteRefusal(std::string_view what);
   void SetObstacle(std::string obstacle);
 
   const CoordinatorConfig& config_;
@@ -57,9 +63,11 @@ class Election {
   Instant trusted_until_;
   std::string head_bytes_;
   Head head_;
+  uint32_t holder_format_ = OwnFormat();
   // How long the head may stay the same.
   Duration patience_;
   std::optional<Instant> taken_over_at_;
+  std::optional<Instant> older_peer_at_;
   Duration watched_for_{};
   Duration unchanged_for_{};
   Duration outreached_for_{};

@@ -111,7 +111,8 @@ void Ledger::AddSnapshot(const MapUpdate& snapshot, size_t room, MetaTxn& last) 
       later_txns_.push_back(
           {.puts = {{keys_.PartKey(snapshot.to, parts++), value.substr(at, kPartBytes)}}});
     }
-    value = ToStored(PartedSnapshot{parts});
+    value.clear();
+    Encode(PartedSnapshot{parts}, value);
   }
   last.puts.push_back({keys_.MapKey(snapshot.to), std::move(value)});
   last.deletes.push_back({keys_.MapKey(0), keys_.MapKey(snapshot.to)});
@@ -177,7 +178,10 @@ void Ledger::OnCommitted() {
 }
 
 void Ledger::OnFailed() {
-  if (!Confirmed()) return End("etcd cannot be reached");
+  if (!Confirmed()) {
+    const std::string refusal = store_.LastRefusal();
+    return End(refusal.empty() ? "etcd cannot be reached" : "etcd refuses: " + refusal);
+  }
   retry_at_ = called_at_ + kRetryInterval;
 }
 

@@ -21,8 +21,6 @@ namespace gimbal::coordination {
 // Every transaction compares the head and replaces it by a value that it never had before. That
 // fences a deposed coordinator, and a transaction that arrives late.
 struct Head {
-  // Of the holder, and first in every format.
-  uint32_t format = OwnFormat();
   uint64_t term = 0;
   // Counts the term's transactions; 0 is the claim.
   uint64_t beat = 0;
@@ -35,15 +33,14 @@ struct Head {
   uint64_t reach = 0;
   // The holder will write no more, so nobody need wait to be sure of that.
   bool resigned = false;
-  GIMBAL_FIELDS(format, term, beat, holder, name, address, map_version, reach, resigned)
+  GIMBAL_FIELDS(term, beat, holder, name, address, map_version, reach, resigned)
 };
 
 // A snapshot that is too large for one transaction is first written in parts, under keys of their
-// own. This then takes its place among the updates. No update is as short as this, so a coordinator
-// of format 2 refuses it.
+// own. This then takes its place among the updates, with no prefix. No update is as short.
 struct PartedSnapshot {
   uint32_t parts = 0;
-  GIMBAL_FIELDS(parts)
+  GIMBAL_FIXED_FIELDS(parts)
 };
 
 // State that only coordinators need, by name.
@@ -74,18 +71,36 @@ struct Keys {
   }
 };
 
+// Begins each stored value. The head has begun with its writer's format in every format.
+struct StoredPrefix {
+  static constexpr uint32_t kMagic = 0x6c626d67;
+
+  uint32_t format = OwnFormat();
+  // Tells the value from an untagged one; see migration.h.
+  uint32_t magic = kMagic;
+  GIMBAL_FIXED_FIELDS(format, magic)
+
+  bool Valid() const { return format >= kFirstTaggedFormat && magic == kMagic; }
+};
+
+inline bool IsTagged(std::string_view stored) {
+  StoredPrefix prefix;
+  return Decode(stored, prefix);
+}
+
 template <typename T>
 std::string ToStored(const T& value) {
   std::string bytes;
+  Encode(StoredPrefix{}, bytes);
   Encode(value, bytes);
   return bytes;
 }
 
-// Bytes may be left over: the next format can add fields.
 template <typename T>
 std::optional<T> FromStored(std::string_view bytes) {
+  StoredPrefix prefix;
   T value{};
-  if (!Decode(bytes, value)) return std::nullopt;
+  if (!Decode(bytes, prefix) || !Decode(bytes, value)) return std::nullopt;
   return value;
 }
 

@@ -4,87 +4,12 @@
 
 #include "coordinator/decide/placement.h"
 #include "coordinator/decide/proposal.h"
-#include "coordinator/tests/rig.h"
+#include "coordinator/tests/balance_rig.h"
 
 namespace gimbal::coordination {
 namespace {
 
 using namespace testing;
-
-class Balance : public Rig {
- protected:
-  void SwitchOn() {
-    ASSERT_TRUE(Call([&](auto done) { admin().SetBalancer(true, done); }).ok());
-  }
-  absl::Status Drain(const std::string& name) {
-    return Call([&](auto done) { admin().Drain(name, /*force=*/false, done); });
-  }
-
-  // The largest of the live servers' amounts, as a multiple of their mean.
-  double Peak(const std::function<double(const ServerStatus&)>& amount) {
-    std::vector<double> amounts;
-    for (const ServerStatus& server : admin().Status().servers) {
-      if (server.info.state == ServerState::kUp) amounts.push_back(amount(server));
-    }
-    double sum = 0;
-    for (const double one : amounts) sum += one;
-    return std::ranges::max(amounts) * static_cast<double>(amounts.size()) / sum;
-  }
-  double PeakRequests() {
-    return Peak([](const auto& server) { return server.traffic.reads; });
-  }
-  double PeakMemory() {
-    return Peak([](const auto& server) { return server.memory_used; });
-  }
-  double PeakSlots() {
-    return Peak([](const auto& server) { return server.slots_owned; });
-  }
-
-  size_t MostPeers() {
-    std::map<ServerId, std::set<ServerId>> peers;
-    size_t most = 0;
-    for (const Tablet& tablet : map().tablets()) {
-      for (const NodeId a : tablet.members) {
-        for (const NodeId b : Without(tablet.members, a)) peers[a.server].insert(b.server);
-        most = std::max(most, peers[a.server].size());
-      }
-    }
-    return most;
-  }
-
-  // Merges may go on, but no slot changes its members.
-  void ExpectRest() {
-    const ClusterMap before = map();
-    Run(30s);
-    for (const Tablet& tablet : before.tablets()) {
-      ASSERT_EQ(map().FindTablet(tablet.slots.first)->members, tablet.members);
-      ASSERT_EQ(map().FindTablet(tablet.slots.last)->members, tablet.members);
-    }
-  }
-
-  // Adds s5, and starts a scan while a tablet is being copied for it to own. Returns the slots.
-  SlotRange ScanDuringAStep() {
-    clients_.reads_per_slot = 10;  // So that the step copies first.
-    AddServer("s5").fills = false;
-    SwitchOn();
-    const auto is_bound_for_s5 = [&](const Tablet& tablet) {
-      return !tablet.next_members.empty() && tablet.next_members[0].server == server("s5").info.id;
-    };
-    EXPECT_TRUE(RunUntil([&] { return std::ranges::any_of(map().tablets(), is_bound_for_s5); }));
-    server("s2").scanned = true;
-    Run(200ms);
-    server("s5").fills = true;
-    return std::ranges::find_if(map().tablets(), is_bound_for_s5)->slots;
-  }
-
-  bool ZonesAreApart() {
-    return std::ranges::all_of(map().tablets(), [&](const Tablet& tablet) {
-      std::set<std::string> zones;
-      for (const NodeId member : tablet.members) zones.insert(servers_[member.server].info.zone);
-      return zones.size() == kCopies;
-    });
-  }
-};
 
 class Layout : public Balance, public WithParamInterface<size_t> {};
 INSTANTIATE_TEST_SUITE_P(Servers, Layout, Values(3, 4, 5, 8, 60));
@@ -116,8 +41,8 @@ TEST_F(Balance, FollowsAHotRangeAndThenRests) {
 }
 
 TEST_F(Balance, NoSlotChangesOwnerDuringAScanUnlessThatGoesOnTooLong) {
-  Form(4);
   ScanDuringAStep();
+  const uint32_t owned = StatusOf("s5").slots_owned;
   const ClusterMap before = map();
   Run(1min);
   for (const Slot slot : kAllSlots.Each()) {
@@ -125,7 +50,7 @@ TEST_F(Balance, NoSlotChangesOwnerDuringAScanUnlessThatGoesOnTooLong) {
   }
   EXPECT_TRUE(admin().Status().healthy);
   Run(10min);
-  EXPECT_GT(StatusOf("s5").slots_owned, 0);
+  EXPECT_GT(StatusOf("s5").slots_owned, owned);
 }
 
 TEST_F(Balance, OnlyAnOverloadedShardIsRelievedDuringAScan) {
@@ -137,7 +62,16 @@ TEST_F(Balance, OnlyAnOverloadedShardIsRelievedDuringAScan) {
   EXPECT_GT(PeakRequests(), 2);
   Run(20s);
   EXPECT_LT(PeakRequests(), 2);
-  EXPECT_GT(PeakRequests(), 1.2);
+  const ClusterMap relieved = map();
+  std::map<ServerId, size_t> owned;
+  for (const Tablet& tablet : relieved.tablets())
+    owned[tablet.Owner().server] += tablet.slots.Size();
+  requests_ = [&](Slot slot) {
+    const ServerId owner = relieved.FindTablet(slot)->Owner().server;
+    return (owner == server("s3").info.id ? 180'000 : 100'000) / owned.at(owner);
+  };
+  ExpectRest();
+  EXPECT_GT(PeakRequests(), 1.5);
   server("s2").scanned = false;
   Run(20s);
   EXPECT_LT(PeakRequests(), 1.2);
@@ -145,21 +79,14 @@ TEST_F(Balance, OnlyAnOverloadedShardIsRelievedDuringAScan) {
 
 TEST_F(Balance, AStepThatWaitsForAScanDoesNotKeepItsSlotsFromBeingRelieved) {
   requests_ = [](Slot) { return 2; };
-  Form(4);
   const SlotRange hot = ScanDuringAStep();
+  const uint32_t owned = StatusOf("s5").slots_owned;
   Run(20s);
-  ASSERT_EQ(StatusOf("s5").slots_owned, 0);
+  ASSERT_EQ(StatusOf("s5").slots_owned, owned);
 
   requests_ = [=](Slot slot) { return hot.Contains(slot) ? 500 : 2; };
   Run(30s);
   EXPECT_LT(PeakRequests(), 2);
-}
-
-TEST_F(Balance, EveryServerHearsOfALongScan) {
-  Form(4);
-  server("s2").scanned = true;
-  Run(40s);
-  EXPECT_GT(server("s1").told_of_scans_for, 35s);
 }
 
 TEST_F(Balance, ADrainDoesNotWaitForAScan) {
@@ -309,10 +236,13 @@ TEST_F(Balance, RelievesOneHotShardOfAServerThatIsNotHot) {
   ExpectRest();
 }
 
-TEST_F(Balance, DoesNotChaseOneHotKey) {
+TEST_F(Balance, MovesTheOtherSlotsAwayFromOneHotKeyAndDoesNotChaseIt) {
   Form(5);
   SwitchOn();
+  const Nodes members = map().FindTablet(77)->members;
   requests_ = [](Slot slot) { return slot == 77 ? 100000 : 1; };
+  EXPECT_FALSE(RunUntil([&] { return map().FindTablet(77)->members != members; }, 20s));
+  EXPECT_LT(StatusOf(TabletAt(77).owner).slots_owned, 100);
   ExpectRest();
 }
 

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "coordinator/decide/moves.h"
+#include "coordinator/decide/operations.h"
 #include "coordinator/ledger/schema.h"
 #include "coordinator/tests/rig.h"
 
@@ -24,13 +24,13 @@ class Cancels : public Rig {
     server(target_).fills = server(other_).fills = false;
   }
 
-  MoveId Start(SlotRange slots, const std::string& to, Way way = Way::kOwnershipFirst) {
-    const MoveId id = *StartMove({.slots = slots, .to = to, .way = way, .rate_max = 3000});
+  OperationId Start(SlotRange slots, const std::string& to, Way way = Way::kOwnershipFirst) {
+    const OperationId id = *StartMove({.slots = slots, .to = to, .way = way, .rate_max = 3000});
     Run(200ms);
     return id;
   }
 
-  absl::Status Cancel(MoveId id) {
+  absl::Status Cancel(OperationId id) {
     return Call([&](auto done) { admin().CancelMove(id, done); });
   }
 
@@ -40,24 +40,24 @@ class Cancels : public Rig {
     EXPECT_EQ(TabletAt(slot).state, TabletState::kOk);
   }
 
-  static auto NamesMove(MoveId id) {
+  static auto NamesMove(OperationId id) {
     return HasSubstr(fmt::format("gimbal cancel {}", static_cast<uint64_t>(id)));
   }
 
   // The next coordinator finds the move's record as an older one may have left it.
-  void TakeOverWithoutTheLegsOf(MoveId id) {
+  void TakeOverWithoutTheLegsOf(OperationId id) {
     Active()->running = false;
     const Keys keys{CoordinatorConfig().key_prefix};
-    std::string& note = stored_.at(keys.NoteKey(fmt::format("move/{}", static_cast<uint64_t>(id))));
-    Moves::Record record = FromStored<Moves::Record>(note).value();
-    record.course.legs.clear();
-    record.origins.clear();
+    std::string& note =
+        stored_.at(keys.NoteKey(fmt::format("operation/{}", static_cast<uint64_t>(id))));
+    Operation record = FromStored<Operation>(note).value();
+    record.legs.clear();
     note = ToStored(record);
     Run(2s);
   }
 
   // A move of two tablets, of which a crash touches only the first.
-  MoveId StartAndOvertake() {
+  OperationId StartAndOvertake() {
     for (Slot slot = 0; slot < kSlotCount - 1; slot = TabletAt(slot).slots.last + 1) {
       const Slot last = TabletAt(slot).slots.last;
       const Nodes second = map().FindTablet(last + 1)->members;
@@ -68,9 +68,9 @@ class Cancels : public Rig {
         if (has(backup) || has(target_) || backup == target_) continue;
         untouched_ = last + 1;
         before_ = TabletAt(untouched_);
-        const MoveId id = Start({last, untouched_}, target_);
+        const OperationId id = Start({last, untouched_}, target_);
         Kill(backup);
-        EXPECT_EQ(EndOf(id).state, MoveState::kOvertaken);
+        EXPECT_EQ(EndOf(id).state, OperationState::kOvertaken);
         EXPECT_EQ(TabletAt(untouched_).state, TabletState::kMoving);
         return id;
       }
@@ -90,13 +90,13 @@ TEST_F(Cancels, ARepeatGoesBackToWhereTheFirstMoveBeganWhateverTheirWays) {
   for (const Way first_way : kWays) {
     for (const Way way : kWays) {
       SCOPED_TRACE(fmt::format("{}, then {}", NameOf(first_way), NameOf(way)));
-      const MoveId first = Start(kRange, target_, first_way);
+      const OperationId first = Start(kRange, target_, first_way);
       Start(kRange, target_, way);
-      const MoveId last = Start(kRange, target_, way);
+      const OperationId last = Start(kRange, target_, way);
       EXPECT_THAT(Cancel(first).ToString(), NamesMove(last));
       ASSERT_TRUE(Cancel(last).ok());
-      ASSERT_EQ(EndOf(last).state, MoveState::kCancelled);
-      EXPECT_EQ(EndOf(first).state, MoveState::kOvertaken);
+      ASSERT_EQ(EndOf(last).state, OperationState::kCancelled);
+      EXPECT_EQ(EndOf(first).state, OperationState::kOvertaken);
       ExpectBack(100);
     }
   }
@@ -104,122 +104,122 @@ TEST_F(Cancels, ARepeatGoesBackToWhereTheFirstMoveBeganWhateverTheirWays) {
 
 TEST_F(Cancels, TheNextCoordinatorKnowsWhereARepeatCameFrom) {
   Start(kRange, target_);
-  const MoveId repeat = Start(kRange, target_);
+  const OperationId repeat = Start(kRange, target_);
   Active()->running = false;
   Run(2s);
   ASSERT_TRUE(Cancel(repeat).ok());
-  EXPECT_EQ(EndOf(repeat).state, MoveState::kCancelled);
+  EXPECT_EQ(EndOf(repeat).state, OperationState::kCancelled);
   ExpectBack(100);
 }
 
 TEST_F(Cancels, AMoveThatWasPartlyRepeatedGoesBackInTwoSteps) {
-  const MoveId first = Start(kRange, target_);
-  const MoveId repeat = Start({150, 249}, target_);
+  const OperationId first = Start(kRange, target_);
+  const OperationId repeat = Start({150, 249}, target_);
   EXPECT_THAT(Cancel(first).ToString(), NamesMove(repeat));
   ASSERT_TRUE(Cancel(repeat).ok());
   ASSERT_TRUE(Cancel(first).ok());
-  EXPECT_EQ(EndOf(repeat).state, MoveState::kCancelled);
-  EXPECT_EQ(EndOf(first).state, MoveState::kCancelled);
+  EXPECT_EQ(EndOf(repeat).state, OperationState::kCancelled);
+  EXPECT_EQ(EndOf(first).state, OperationState::kCancelled);
   for (const Slot slot : {100, 150, 249}) ExpectBack(slot);
 }
 
 TEST_F(Cancels, ARefusalNamesAWayBackIfTheLaterMoveCannotBeCancelled) {
-  const MoveId first = Start(kRange, target_);
-  const MoveId repeat = Start({150, 199}, target_);
+  const OperationId first = Start(kRange, target_);
+  const OperationId repeat = Start({150, 199}, target_);
   TakeOverWithoutTheLegsOf(repeat);
   EXPECT_THAT(Cancel(repeat).ToString(), HasSubstr("`gimbal move`"));
   const std::string refusal = Cancel(first).ToString();
   EXPECT_THAT(refusal, Not(NamesMove(repeat)));
   EXPECT_THAT(refusal, HasSubstr(fmt::format("`gimbal move 150-199 --to {}`", before_.owner)));
 
-  const MoveId back = Start({150, 199}, before_.owner);
+  const OperationId back = Start({150, 199}, before_.owner);
   ASSERT_TRUE(Cancel(first).ok());
   server(target_).fills = true;
-  EXPECT_EQ(EndOf(back).state, MoveState::kDone);
-  EXPECT_EQ(EndOf(first).state, MoveState::kCancelled);
+  EXPECT_EQ(EndOf(back).state, OperationState::kDone);
+  EXPECT_EQ(EndOf(first).state, OperationState::kCancelled);
   ExpectBack(100);
   EXPECT_EQ(TabletAt(150).owner, before_.owner);
 }
 
 TEST_F(Cancels, AMoveThatWasSentOnNamesTheLaterOneAndIsNotDone) {
-  const MoveId first = Start(kRange, target_);
-  const MoveId later = Start(kRange, other_);
+  const OperationId first = Start(kRange, target_);
+  const OperationId later = Start(kRange, other_);
   EXPECT_THAT(Cancel(first).ToString(), NamesMove(later));
   server(other_).fills = true;
-  EXPECT_EQ(EndOf(later).state, MoveState::kDone);
-  EXPECT_EQ(EndOf(first).state, MoveState::kOvertaken);
+  EXPECT_EQ(EndOf(later).state, OperationState::kDone);
+  EXPECT_EQ(EndOf(first).state, OperationState::kOvertaken);
 }
 
 TEST_F(Cancels, ACancelDoesNotWaitForWhatALaterMoveHasTaken) {
-  const MoveId first = Start(kRange, target_);
-  const MoveId later = Start({150, 199}, other_);
+  const OperationId first = Start(kRange, target_);
+  const OperationId later = Start({150, 199}, other_);
   ASSERT_TRUE(Cancel(first).ok());
-  EXPECT_EQ(EndOf(first).state, MoveState::kCancelled);
+  EXPECT_EQ(EndOf(first).state, OperationState::kCancelled);
   ExpectBack(100);
   EXPECT_EQ(TabletAt(150).state, TabletState::kMoving);
   server(other_).fills = true;
-  EXPECT_EQ(EndOf(later).state, MoveState::kDone);
+  EXPECT_EQ(EndOf(later).state, OperationState::kDone);
 }
 
 TEST_F(Cancels, ACancelEndsWhenALaterMoveTakesItsSlotsToTheTargetAgain) {
-  const MoveId first = Start(kRange, target_);
+  const OperationId first = Start(kRange, target_);
   server(before_.owner).fills = false;
   ASSERT_TRUE(Cancel(first).ok());
   Run(200ms);
   Start(kRange, target_);
-  EXPECT_EQ(EndOf(first).state, MoveState::kOvertaken);
+  EXPECT_EQ(EndOf(first).state, OperationState::kOvertaken);
 }
 
 TEST_F(Cancels, ARepeatedMoveThatArrivesIsDoneTwice) {
-  const MoveId first = Start(kRange, target_);
-  const MoveId repeat = Start(kRange, target_);
+  const OperationId first = Start(kRange, target_);
+  const OperationId repeat = Start(kRange, target_);
   server(target_).fills = true;
-  EXPECT_EQ(EndOf(repeat).state, MoveState::kDone);
-  EXPECT_EQ(EndOf(first).state, MoveState::kDone);
+  EXPECT_EQ(EndOf(repeat).state, OperationState::kDone);
+  EXPECT_EQ(EndOf(first).state, OperationState::kDone);
 }
 
 TEST_F(Cancels, OneThatARepeatUndoesDoesNotSayThatTheSlotsAreBack) {
-  const MoveId first = Start(kRange, target_);
+  const OperationId first = Start(kRange, target_);
   server(before_.owner).fills = false;
   ASSERT_TRUE(Cancel(first).ok());
   Run(200ms);
-  const MoveId repeat = Start(kRange, target_);
+  const OperationId repeat = Start(kRange, target_);
   server(target_).fills = server(before_.owner).fills = true;
-  EXPECT_EQ(EndOf(repeat).state, MoveState::kDone);
-  EXPECT_EQ(EndOf(first).state, MoveState::kOvertaken);
+  EXPECT_EQ(EndOf(repeat).state, OperationState::kDone);
+  EXPECT_EQ(EndOf(first).state, OperationState::kOvertaken);
 }
 
 TEST_F(Cancels, WhatGoesOnOfAnOvertakenMoveGoesBackEvenMuchLater) {
-  const MoveId id = StartAndOvertake();
+  const OperationId id = StartAndOvertake();
   // The newest record is kept in any case.
   EndOf(*StartMove({{16383, 16383}, TabletAt(16383).owner}));
   Run(11min);
   Active()->running = false;
   Run(2s);
   ASSERT_TRUE(Cancel(id).ok());
-  EXPECT_EQ(EndOf(id).state, MoveState::kCancelled);
+  EXPECT_EQ(EndOf(id).state, OperationState::kCancelled);
   EXPECT_THAT(EndOf(id).why, HasSubstr("is down"));
   ExpectBack(untouched_);
 }
 
 TEST_F(Cancels, ARepeatOfAnOvertakenMoveGoesBack) {
   StartAndOvertake();
-  const MoveId repeat = Start({untouched_, untouched_}, target_);
+  const OperationId repeat = Start({untouched_, untouched_}, target_);
   ASSERT_TRUE(Cancel(repeat).ok());
-  EXPECT_EQ(EndOf(repeat).state, MoveState::kCancelled);
+  EXPECT_EQ(EndOf(repeat).state, OperationState::kCancelled);
   ExpectBack(untouched_);
 }
 
 TEST_F(Cancels, OneThatWasOvertakenDoesNotTurnRoundWhenItIsGivenAgain) {
-  const MoveId id = Start(kRange, target_);
+  const OperationId id = Start(kRange, target_);
   server(before_.owner).fills = false;
   ASSERT_TRUE(Cancel(id).ok());
   Run(200ms);
   Start({100, 109}, other_);
-  ASSERT_EQ(EndOf(id).state, MoveState::kOvertaken);
+  ASSERT_EQ(EndOf(id).state, OperationState::kOvertaken);
   ASSERT_TRUE(Cancel(id).ok());
   server(before_.owner).fills = true;
-  EXPECT_EQ(EndOf(id).state, MoveState::kCancelled);
+  EXPECT_EQ(EndOf(id).state, OperationState::kCancelled);
   ExpectBack(199);
 }
 

@@ -128,7 +128,7 @@ TEST_F(Crowd, AShardThatIsStuckGetsItsServerReplacedInTime) {
   EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s1"}); }, 800ms));
 }
 
-// A known issue: see journal/bug-a-sound-server-is-declared-down.md.
+// A known issue: see journal/bugs/bug-a-sound-server-is-declared-down.md.
 TEST_F(Crowd, AServerThatLosesAllItsCoresForAMomentIsExpectedToFailToStayUp) {
   Form(5);
   const MapVersion before = map().version();

@@ -440,12 +440,14 @@ TEST_F(Failure, ThreeLostCopiesWaitForAnOperator) {
   EXPECT_EQ(TabletAt(TabletAt(0).slots.last + 1).state, TabletState::kOk);
 
   const auto accept = [&] {
-    return Ask<std::vector<SlotRange>>([&](auto reply) { admin().AcceptLoss(kAllSlots, reply); });
+    return Ask<RecoveryPlan>([&](auto reply) { admin().Recover({.accept_loss = true}, reply); });
   };
-  EXPECT_THAT(*accept(), Contains(TabletAt(0).slots));
-  EXPECT_TRUE(map().FindTablet(0)->accept_loss);
+  EXPECT_TRUE(absl::IsUnavailable(accept().status())) << "they may still hold their leases";
+  Run(kMembershipLease);
+  EXPECT_THAT(accept()->slots, Contains(TabletAt(0).slots));
+  EXPECT_TRUE(map().FindTablet(0)->IsRecovering());
   ASSERT_TRUE(Heals());
-  EXPECT_FALSE(map().FindTablet(0)->accept_loss);
+  EXPECT_FALSE(map().FindTablet(0)->IsRecovering());
   EXPECT_FALSE(accept().ok());
 }
 

@@ -168,7 +168,7 @@ TEST_F(Leadership, TheStoreStaysSmallAndALaggardCatchesUp) {
 
 TEST_F(Leadership, WritesItsMapAndItsNotesBackIntoAnEmptiedStore) {
   Form(5, 2);
-  const MoveId move = EndOf(*StartMove({{0, 99}, Outsider(0)})).id;
+  const OperationId move = EndOf(*StartMove({{0, 99}, Outsider(0)})).id;
   const ClusterMap before = map();
   Process* first = Active();
   // The standby is the first to find the store empty.
@@ -206,7 +206,7 @@ TEST_F(Leadership, WritesItsMapAndItsNotesBackIntoARolledBackStore) {
   const auto earlier = stored_;
   ASSERT_TRUE(Call([&](auto done) { admin().CancelDrain("s5", done); }).ok());
   ASSERT_TRUE(Heals());
-  const MoveId move = EndOf(*StartMove({{0, 99}, Outsider(0)})).id;
+  const OperationId move = EndOf(*StartMove({{0, 99}, Outsider(0)})).id;
   const ClusterMap before = map();
   const auto later = stored_;
   Process* first = Active();

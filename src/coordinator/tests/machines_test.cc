@@ -35,6 +35,14 @@ class Machines : public Rig {
     return slots;
   }
 
+  size_t SlotsRefusingWrites() {
+    size_t slots = 0;
+    for (const Tablet& tablet : map().tablets()) {
+      slots += tablet.third_machine_is_full ? tablet.slots.Size() : 0;
+    }
+    return slots;
+  }
+
   // Adds a server that never completes a copy, on the machine of that one.
   void AddBeside(const std::string& neighbour, const std::string& name) {
     hosts_[name] = hosts_[neighbour];
@@ -129,6 +137,89 @@ TEST_F(Machines, WhatDoesNotFitApartIsToldAndIsPartedWhenThereIsRoom) {
   EXPECT_EQ(SlotsSharing(), 0);
 }
 
+TEST_F(Machines, TabletsRefuseWritesFromTheMapThatPutsThemOnTwoBesideAFullThird) {
+  FillTo(0.6);
+  FormOn("aabbcc", 2);
+  Run(1s);
+  const auto accepts_on_two = [&] { return SlotsRefusingWrites() != SlotsSharing(); };
+  Kill("s6");
+  EXPECT_FALSE(RunUntil(accepts_on_two, 10s));
+  EXPECT_GT(SlotsRefusingWrites(), 0);
+  Active()->running = false;
+  Run(2s);
+  EXPECT_FALSE(RunUntil(accepts_on_two, 2s));
+  AddServer("s6");
+  EXPECT_TRUE(Heals());
+  EXPECT_EQ(SlotsRefusingWrites(), 0);
+}
+
+class PlannedStop : public Machines {
+ protected:
+  void SetUp() override {
+    FillTo(0.6);
+    FormOn("aabbcc", 2);
+    Run(1s);
+    server("s6").leaving = true;
+    ASSERT_FALSE(RefusesWithin(5s));
+    Kill("s6");
+    ASSERT_FALSE(RefusesWithin(5s));
+    ASSERT_GT(SlotsSharing(), 0);
+  }
+
+  bool RefusesWithin(Duration time) {
+    return RunUntil([&] { return SlotsRefusingWrites() > 0; }, time);
+  }
+};
+
+TEST_F(PlannedStop, CostsNoWriteUnderTheNextCoordinatorEitherButALaterCrashDoes) {
+  Active()->running = false;
+  Run(2s);
+  EXPECT_FALSE(RefusesWithin(5s));
+  AddServer("s6");
+  EXPECT_FALSE(RefusesWithin(10s));
+  ASSERT_TRUE(Heals());
+  Kill("s6");
+  EXPECT_TRUE(RefusesWithin(10s));
+}
+
+TEST_F(PlannedStop, CostsWritesIfTheServerStaysAway) {
+  EXPECT_FALSE(RefusesWithin(9min));
+  EXPECT_TRUE(RefusesWithin(1min));
+}
+
+TEST_F(Machines, WritesGoOnOnceAFullThirdIsDown) {
+  FillTo(0.6);
+  FormOn("aabbcc");
+  Kill("s6");
+  ASSERT_TRUE(RunUntil([&] { return SlotsRefusingWrites() > 0; }, 10s));
+  Kill("s5");
+  EXPECT_TRUE(RunUntil([&] { return SlotsRefusingWrites() == 0; }, 2s));
+}
+
+TEST_F(Machines, WritesGoOnOnceAFullThirdIsGivenUp) {
+  FillTo(0.6);
+  FormOn("aabbcc");
+  Kill("s6");
+  Run(10s);
+  ASSERT_GT(SlotsRefusingWrites(), 0);
+  memory_budget_ *= 4;
+  AddBeside("s1", "s7");
+  AddBeside("s3", "s8");
+  ASSERT_TRUE(Drain("s5", /*force=*/true).ok());
+  EXPECT_TRUE(RunUntil([&] { return SlotsRefusingWrites() == 0; }, 2s));
+}
+
+TEST_F(Machines, NoWriteIsRefusedWhileOneReboots) {
+  FormOn("aabbcc");
+  const auto refuses = [&] { return SlotsRefusingWrites() > 0; };
+  Kill("s5");
+  Kill("s6");
+  EXPECT_FALSE(RunUntil(refuses, 5s));
+  AddServer("s5");
+  AddServer("s6");
+  EXPECT_FALSE(RunUntil(refuses, 10s));
+}
+
 class FilledNeighbour : public Machines {
  protected:
   void SetUp() override {
@@ -154,7 +245,7 @@ class FilledNeighbour : public Machines {
       const TabletStatus old = TabletAt(tablet.slots.first);
       if (choose(old) == old.owner) continue;
       ASSERT_EQ(EndOf(*StartMove({.slots = tablet.slots, .to = choose(old)})).state,
-                MoveState::kDone);
+                OperationState::kDone);
     }
   }
 
@@ -203,7 +294,7 @@ TEST_F(Machines, ACancelKeepsCopiesApartIfADonorDrains) {
   FormOn("aabbcc");
   const TabletStatus old = TabletAt(0);
   AddBeside(old.backups[0], "target");
-  const MoveId id = *StartMove(
+  const OperationId id = *StartMove(
       {.slots = {0, 99}, .to = "target", .new_backups = true, .way = Way::kOwnershipFirst});
   for (auto& [unused, server] : servers_) server.fills = false;
   Run(100ms);
@@ -212,7 +303,7 @@ TEST_F(Machines, ACancelKeepsCopiesApartIfADonorDrains) {
   EXPECT_FALSE(EverSharesWithin(1s));
   for (auto& [unused, server] : servers_) server.fills = true;
   EXPECT_FALSE(EverSharesWithin(3s));
-  EXPECT_EQ(EndOf(id).state, MoveState::kCancelled);
+  EXPECT_EQ(EndOf(id).state, OperationState::kCancelled);
 }
 
 TEST_F(Machines, ACrashInACopyFirstMoveWithinOneKeepsCopiesApart) {

@@ -27,7 +27,7 @@ TEST_F(Move, SplitsHandsOverAtOnceAndEndsWhenTheSourceHasFreed) {
   const std::string target = Outsider(100);
   server(target).fills = false;
   server(old.owner).freeing = true;
-  const MoveId id = *StartMove({kRange, target});
+  const OperationId id = *StartMove({kRange, target});
   Run(100ms);
   EXPECT_EQ(TabletAt(100).slots, kRange);
   EXPECT_EQ(TabletAt(100).owner, target);
@@ -41,9 +41,9 @@ TEST_F(Move, SplitsHandsOverAtOnceAndEndsWhenTheSourceHasFreed) {
 
   server(target).fills = true;
   Run(1s);
-  EXPECT_EQ(admin().MoveProgress(id)->state, MoveState::kRunning);
+  EXPECT_EQ(admin().MoveProgress(id)->state, OperationState::kRunning);
   server(old.owner).freeing = false;
-  EXPECT_EQ(EndOf(id).state, MoveState::kDone);
+  EXPECT_EQ(EndOf(id).state, OperationState::kDone);
   EXPECT_EQ(EndOf(id).why, "");
   EXPECT_EQ(EndOf(id).filled.bytes, 100 * bytes_per_slot_);
 }
@@ -52,11 +52,11 @@ TEST_F(Move, EndsThoughTheSourceIsTooBusyToFreeAndSaysSo) {
   Form(5);
   const std::string source = TabletAt(100).owner;
   server(source).freeing = true;
-  const MoveId id = *StartMove({kRange, Outsider(100)});
+  const OperationId id = *StartMove({kRange, Outsider(100)});
   Run(4s);
-  EXPECT_EQ(admin().MoveProgress(id)->state, MoveState::kRunning);
+  EXPECT_EQ(admin().MoveProgress(id)->state, OperationState::kRunning);
   Run(4s);
-  EXPECT_EQ(admin().MoveProgress(id)->state, MoveState::kDone);
+  EXPECT_EQ(admin().MoveProgress(id)->state, OperationState::kDone);
 
   const std::string why = source + " had not yet given all the memory back";
   EXPECT_EQ(admin().MoveProgress(id)->why, why);
@@ -68,11 +68,11 @@ TEST_F(Move, WaitsTwoSecondsLongerForEachGigabyteToBeFreed) {
   memory_budget_ = kSlotCount * bytes_per_slot_;
   Form(5);
   server(TabletAt(100).owner).freeing = true;
-  const MoveId id = *StartMove({kRange, Outsider(100)});
+  const OperationId id = *StartMove({kRange, Outsider(100)});
   Run(24s);
-  EXPECT_EQ(admin().MoveProgress(id)->state, MoveState::kRunning);
+  EXPECT_EQ(admin().MoveProgress(id)->state, OperationState::kRunning);
   Run(2s);
-  EXPECT_EQ(admin().MoveProgress(id)->state, MoveState::kDone);
+  EXPECT_EQ(admin().MoveProgress(id)->state, OperationState::kDone);
 }
 
 TEST_F(Move, ToABackupCopiesNothing) {
@@ -105,7 +105,7 @@ TEST_F(Move, CopyFirstHandsOverOnlyWhenTheTargetIsComplete) {
   const TabletStatus old = TabletAt(100);
   const std::string target = Outsider(100);
   server(target).fills = false;
-  const MoveId id = *StartMove({.slots = kRange, .to = target, .way = Way::kCopyFirst});
+  const OperationId id = *StartMove({.slots = kRange, .to = target, .way = Way::kCopyFirst});
   Run(1s);
   EXPECT_EQ(TabletAt(100).owner, old.owner);
   EXPECT_THAT(TabletAt(100).backups, Contains(target));
@@ -139,15 +139,15 @@ TEST_F(Move, ThereAndBackBeforeTheFirstHasFinishedAndThenTheTabletIsWholeAgain) 
   const TabletStatus old = TabletAt(100);
   const std::string target = Outsider(100);
   server(target).fills = server(old.owner).fills = false;
-  const MoveId there = *StartMove({kRange, target});
-  const MoveId back = *StartMove({kRange, old.owner});
+  const OperationId there = *StartMove({kRange, target});
+  const OperationId back = *StartMove({kRange, old.owner});
   EXPECT_TRUE(marks_.contains("coordinator.move_waited"));
   EXPECT_THAT(TabletAt(100).filling, ElementsAre(old.owner));
   EXPECT_THAT(TabletAt(100).donors, UnorderedElementsAre(old.owner, target));
 
   server(old.owner).fills = true;
-  EXPECT_EQ(EndOf(back).state, MoveState::kDone);
-  EXPECT_EQ(EndOf(there).state, MoveState::kOvertaken);
+  EXPECT_EQ(EndOf(back).state, OperationState::kDone);
+  EXPECT_EQ(EndOf(there).state, OperationState::kOvertaken);
   EXPECT_THAT(EndOf(there).why, HasSubstr("a later move"));
   EXPECT_TRUE(RunUntil([&] { return TabletAt(100).slots == old.slots; }, 15s));
   EXPECT_EQ(TabletAt(100).epoch, Epoch{4});
@@ -157,10 +157,10 @@ TEST_F(Move, IsOvertakenWhenTheTargetDies) {
   Form(5);
   const std::string target = Outsider(100);
   server(target).fills = false;
-  const MoveId id = *StartMove({kRange, target});
+  const OperationId id = *StartMove({kRange, target});
   Run(200ms);
   server(target).running = false;
-  EXPECT_EQ(EndOf(id).state, MoveState::kOvertaken);
+  EXPECT_EQ(EndOf(id).state, OperationState::kOvertaken);
   EXPECT_EQ(EndOf(id).why, target + " is down");
   EXPECT_TRUE(Heals());
 }
@@ -169,11 +169,11 @@ TEST_F(Move, ThatWasRepeatedIsOvertakenToo) {
   Form(5);
   const std::string target = Outsider(100);
   server(target).fills = false;
-  const MoveId first = *StartMove({kRange, target});
-  const MoveId second = *StartMove({kRange, target});
+  const OperationId first = *StartMove({kRange, target});
+  const OperationId second = *StartMove({kRange, target});
   Kill(target);
-  EXPECT_EQ(EndOf(second).state, MoveState::kOvertaken);
-  EXPECT_EQ(EndOf(first).state, MoveState::kOvertaken);
+  EXPECT_EQ(EndOf(second).state, OperationState::kOvertaken);
+  EXPECT_EQ(EndOf(first).state, OperationState::kOvertaken);
   EXPECT_EQ(EndOf(first).why, target + " is down");
 }
 
@@ -181,11 +181,11 @@ TEST_F(Move, IsNotDoneIfItsRepeatIsCancelledBeforeTheHandover) {
   Form(5);
   const MoveRequest request{.slots = kRange, .to = Outsider(100), .way = Way::kCopyFirst};
   server(request.to).fills = false;
-  const MoveId first = *StartMove(request);
-  const MoveId second = *StartMove(request);
+  const OperationId first = *StartMove(request);
+  const OperationId second = *StartMove(request);
   ASSERT_TRUE(Call([&](auto done) { admin().CancelMove(second, done); }).ok());
-  EXPECT_EQ(EndOf(second).state, MoveState::kCancelled);
-  EXPECT_EQ(EndOf(first).state, MoveState::kOvertaken);
+  EXPECT_EQ(EndOf(second).state, OperationState::kCancelled);
+  EXPECT_EQ(EndOf(first).state, OperationState::kOvertaken);
 }
 
 TEST_F(Move, AnEarlierTargetThatIsIncompleteDoesNotCountAsACopy) {
@@ -209,11 +209,11 @@ TEST_F(Move, OutlivesItsCoordinatorAndItsSource) {
   const std::string target = Outsider(100);
   const std::string source = TabletAt(100).owner;
   server(target).fills = false;
-  const MoveId id = *StartMove({kRange, target});
+  const OperationId id = *StartMove({kRange, target});
   Active()->running = server(source).running = false;
   Run(2s);
   server(target).fills = true;
-  EXPECT_EQ(EndOf(id).state, MoveState::kDone);
+  EXPECT_EQ(EndOf(id).state, OperationState::kDone);
   EXPECT_EQ(EndOf(id).filled.bytes, 100 * bytes_per_slot_);
 }
 

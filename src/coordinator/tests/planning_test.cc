@@ -49,13 +49,13 @@ TEST_F(Planning, ADrainLeavesATabletThatAnotherGoalHasTakenInThatRound) {
 }
 
 TEST_F(Planning, AMovesRecordIsNotSavedOnceForEachTablet) {
-  shards_ = 16;
+  shards_ = 32;
   Form(4);
   AddServer("new");
   Run(1s);
   ASSERT_GE(map().tablets().size(), 256);
-  const MoveId id = *StartMove({.slots = kAllSlots, .to = "new", .way = Way::kCopyFirst});
-  EXPECT_EQ(EndOf(id).state, MoveState::kDone);
+  const OperationId id = *StartMove({.slots = kAllSlots, .to = "new", .way = Way::kCopyFirst});
+  EXPECT_EQ(EndOf(id).state, OperationState::kDone);
   EXPECT_THAT(marks_.count("coordinator.saved_a_move"), AllOf(Gt(0), Lt(10)));
 }
 
@@ -115,7 +115,7 @@ TEST_F(Planning, ACoordinatorThatCanDialFewServersBlamesNone) {
   EXPECT_THAT(admin().Status().servers, Each(Field(&ServerStatus::unreachable, false)));
 }
 
-// A known issue: see journal/bug-an-unreachable-server-was-given-slots.md.
+// A known issue: see journal/bugs/bug-an-unreachable-server-was-given-slots.md.
 TEST_F(Planning, AThirdOfTheServersWithWrongAddressesAreExpectedToFailToBeNoticed) {
   Form(6);
   Dial({"s5", "s6"});
@@ -304,7 +304,7 @@ TEST_F(Planning, AWornEpochIsRenewedInAMoveWhichGoesOn) {
   Server& target = AddServer("new");
   target.fills = false;
   Run(1s);
-  const MoveId id = *StartMove(
+  const OperationId id = *StartMove(
       {.slots = TabletAt(0).slots, .to = "new", .way = Way::kCopyFirst, .rate_max = 1000});
   Run(1s);
   const Tablet before = *map().FindTablet(0);
@@ -315,7 +315,7 @@ TEST_F(Planning, AWornEpochIsRenewedInAMoveWhichGoesOn) {
   EXPECT_EQ(map().FindTablet(0)->members, before.members);
   EXPECT_EQ(map().FindTablet(0)->rate_max, before.rate_max);
   target.fills = true;
-  EXPECT_EQ(EndOf(id).state, MoveState::kDone);
+  EXPECT_EQ(EndOf(id).state, OperationState::kDone);
   EXPECT_EQ(TabletAt(0).owner, "new");
 }
 
@@ -376,7 +376,7 @@ TEST_F(LastEpochs, TheBalancerLeavesThemAlone) {
   EXPECT_EQ(StatusOf("s5").slots_owned, 0);
 }
 
-// A known issue: see journal/bug-a-slot-runs-out-of-epochs.md.
+// A known issue: see journal/bugs/bug-a-slot-runs-out-of-epochs.md.
 TEST_F(LastEpochs, ATabletInTheVeryLastIsExpectedToFailToBeRepaired) {
   FormWithEpochsLeft(0);
   Kill("s1");

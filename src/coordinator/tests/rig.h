@@ -38,7 +38,7 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     bool worn = false;
     bool leaving = false;
     bool scanned = false;
-    Duration told_of_scans_for{};
+    bool flushed = false;
     // Its pings take a hundred times as long as the others'. It takes `pings_` to show that.
     bool limps = false;
     // Of each shard, apart from the reads of `clients_`.
@@ -109,8 +109,8 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     EXPECT_TRUE(RunUntil([&] { return result.has_value(); }));
     return result.value();
   }
-  absl::StatusOr<MoveId> StartMove(const MoveRequest& request);
-  MoveStatus EndOf(MoveId id);
+  absl::StatusOr<OperationId> StartMove(const MoveRequest& request);
+  OperationStatus EndOf(OperationId id);
 
   // For the coordinators yet to be added.
   Duration grace_{};
@@ -122,6 +122,12 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
   // By name. Any other gets a host of its own.
   std::map<std::string, std::string> hosts_;
   uint64_t memory_budget_ = uint64_t{1} << 30;
+
+  // A thousand copies of a large map would take gigabytes. With this, what one server is told all
+  // know.
+  bool share_one_map_ = false;
+  // The CPU time of the coordinators' longest turn.
+  Duration longest_turn_{};
 
   // Whether servers report the round trips of their links.
   bool pings_ = false;
@@ -137,7 +143,6 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     double reads_per_slot = 0;
     double load_of_a_read = 0;
     bool skip_filling = false;
-    Duration round_trip = 200us;
   } clients_;
 
   std::map<ServerId, Server> servers_;
@@ -157,6 +162,10 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
   void Send(NodeId to, const Message& message) override;
   void OnMark(std::string_view name) override { marks_.emplace(name); }
 
+  const ClusterMap& MapOf(const Server& server) const {
+    return share_one_map_ ? shared_map_ : server.map;
+  }
+  std::vector<const Tablet*> TabletsOf(const Server& server);
   void Step();
   void SendReports(Server& server);
   void SendLatency(Server& server);
@@ -166,6 +175,10 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
   bool Reaches(const Server& from, ServerId to, Duration within);
 
   std::vector<uint32_t> records_reported_ = std::vector(kSlotCount, kRecordsPerSlot);
+  std::vector<std::pair<NodeId, SpanQuery>> span_queries_;
+  ClusterMap shared_map_;
+  // Of that map. Empty after it has changed.
+  std::map<ServerId, std::vector<const Tablet*>> shared_tablets_;
   Instant now_{1h};
   std::set<std::pair<ServerId, ServerId>> cuts_;
 };

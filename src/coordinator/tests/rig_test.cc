@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ctime>
 #include <utility>
 
 #include "wire/timing.h"
@@ -11,6 +12,12 @@ namespace gimbal::coordination {
 namespace {
 
 constexpr Duration kStep = 5ms;
+
+Duration CpuTimeOfThisThread() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
 
 }  // namespace
 
@@ -120,6 +127,10 @@ bool Rig::RunUntil(const std::function<bool()>& condition, Duration limit) {
 }
 
 void Rig::Step() {
+  for (const auto& [node, query] : std::exchange(span_queries_, {})) {
+    const Server& server = servers_.at(node.server);
+    if (server.running && server.heard) Deliver(server, node.shard, SpanReply{query});
+  }
   now_ += kStep;
   for (auto& [id, server] : servers_) {
     if (!server.running) continue;
@@ -129,29 +140,46 @@ void Rig::Step() {
   }
   for (const auto& process : processes_) {
     if (!process->running) continue;
+    const Duration before = CpuTimeOfThisThread();
     if (process->call && now_ >= process->call_ends_at) std::exchange(process->call, nullptr)();
     process->coordinator->EndTurn();
+    longest_turn_ = std::max(longest_turn_, CpuTimeOfThisThread() - before);
   }
 }
 
 void Rig::Send(NodeId to, const Message& message) {
   Server& server = servers_.at(to.server);
-  if (const auto* news = std::get_if<ScansGoOn>(&message)) {
-    server.told_of_scans_for = news->scanned_for;
+  if (std::holds_alternative<RepairOutlook>(message)) return;
+  if (const auto* query = std::get_if<SpanQuery>(&message)) {
+    if (MapOf(server).version() >= query->map_version) span_queries_.emplace_back(to, *query);
     return;
   }
-  if (std::holds_alternative<RepairOutlook>(message)) return;
   const auto& update = std::get<MapUpdate>(message);
-  if (!server.running || update.to <= server.map.version()) return;
+  ClusterMap& map = share_one_map_ ? shared_map_ : server.map;
+  if (!server.running || update.to <= map.version()) return;
   for (const Tablet& tablet : update.tablets) {
-    const Tablet* old = server.map.FindTablet(tablet.slots.first);
-    const auto is_here = [&](NodeId node) { return node.server == to.server; };
-    if (old != nullptr && std::ranges::any_of(tablet.members, is_here) &&
-        std::ranges::none_of(old->members, is_here)) {
-      slots_copied_ += tablet.slots.Size();
+    const Tablet* old = map.FindTablet(tablet.slots.first);
+    for (const NodeId member : tablet.members) {
+      if (old != nullptr && (share_one_map_ || member.server == to.server) &&
+          std::ranges::count(old->members, member.server, &NodeId::server) == 0) {
+        slots_copied_ += tablet.slots.Size();
+      }
     }
   }
-  if (server.map.Apply(update)) server.next_report = now_;
+  if (map.Apply(update)) server.next_report = now_;
+  shared_tablets_.clear();
+}
+
+std::vector<const Tablet*> Rig::TabletsOf(const Server& server) {
+  if (!shared_tablets_.empty()) return shared_tablets_[server.info.id];
+  std::vector<const Tablet*> own;
+  for (const Tablet& tablet : MapOf(server).tablets()) {
+    for (const NodeId member : tablet.members) {
+      if (share_one_map_) shared_tablets_[member.server].push_back(&tablet);
+      if (member.server == server.info.id) own.push_back(&tablet);
+    }
+  }
+  return own;
 }
 
 void Rig::SendReports(Server& server) {
@@ -159,19 +187,21 @@ void Rig::SendReports(Server& server) {
   const bool load_due = now_ >= server.next_load;
   if (load_due) server.next_load = now_ + kLoadInterval;
 
-  std::vector<Report> reports(server.info.shards,
-                              {.sequence = ++server.sequence,
-                               .server = server.info,
-                               .cluster = server.map.cluster(),
-                               .map_version = server.map.version(),
-                               .freeing = server.freeing,
-                               .leaving = server.leaving,
-                               .interval = now_ - std::exchange(server.reported_at, now_),
-                               .scanned = server.scanned});
+  std::vector<Report> reports(
+      server.info.shards,
+      {.sequence = ++server.sequence,
+       .server = server.info,
+       .cluster = MapOf(server).cluster(),
+       .map_version = MapOf(server).version(),
+       .freeing = server.freeing,
+       .leaving = server.leaving,
+       .interval = now_ - std::exchange(server.reported_at, now_),
+       .swept_ago = {server.scanned ? std::optional(Duration{}) : std::nullopt,
+                     server.flushed ? std::optional(Duration{}) : std::nullopt}});
   uint64_t memory = 0;
-  for (const Tablet& tablet : server.map.tablets()) {
+  for (const Tablet* own : TabletsOf(server)) {
+    const Tablet& tablet = *own;
     const auto node = std::ranges::find(tablet.members, server.info.id, &NodeId::server);
-    if (node == tablet.members.end()) continue;
     memory += tablet.slots.Size() * bytes_per_slot_;
     Describe(server, tablet, *node, reports[node->shard]);
     if (!load_due || *node != tablet.Owner()) continue;
@@ -208,8 +238,7 @@ void Rig::SendLatency(Server& server) {
   for (uint16_t shard = 0; shard < server.info.shards; ++shard) {
     const NodeId self{server.info.id, shard};
     LatencyReport report{.period = kMoveReportInterval, .load = server.load};
-    report.round_trips.Record(clients_.round_trip);
-    for (const Tablet& tablet : server.map.tablets()) {
+    for (const Tablet& tablet : MapOf(server).tablets()) {
       if (tablet.Owner() != self) continue;
       const double rate = clients_.reads_per_slot * static_cast<double>(tablet.slots.Size());
       const auto reads = static_cast<uint32_t>(rate * Seconds(report.period));
@@ -228,12 +257,16 @@ void Rig::SendLatency(Server& server) {
 void Rig::Describe(const Server& server, const Tablet& tablet, NodeId node, Report& report) {
   bool connected = server.starts;
   for (const NodeId peer : tablet.members) connected &= Reaches(server, peer.server, kStep);
-  for (const auto& [id, peer] : server.map.servers()) {
-    const bool pinged = std::ranges::count(tablet.members, id, &NodeId::server) > 0 ||
-                        cuts_.contains(std::minmax(id, server.info.id));
-    if (pinged && server.map.IsLive(id) && !Reaches(server, id, kSuspicion)) {
-      report.silent.push_back(id);
-    }
+  absl::InlinedVector<ServerId, 8> pinged;
+  for (const NodeId member : tablet.members) pinged.push_back(member.server);
+  for (const auto& [one, other] : cuts_) {
+    if (one != server.info.id && other != server.info.id) continue;
+    const ServerId peer = one == server.info.id ? other : one;
+    if (std::ranges::count(pinged, peer) == 0) pinged.push_back(peer);
+  }
+  std::ranges::sort(pinged);
+  for (const ServerId id : pinged) {
+    if (MapOf(server).IsLive(id) && !Reaches(server, id, kSuspicion)) report.silent.push_back(id);
   }
   if ((tablet.IsSettled() && !server.worn) || (!tablet.started && !connected)) return;
 
@@ -247,7 +280,7 @@ void Rig::Describe(const Server& server, const Tablet& tablet, NodeId node, Repo
   report.replicas.push_back(status);
   if (status.slots_incomplete == 0) return;
   uint64_t slots_held = 0;
-  for (const Tablet& any : server.map.tablets()) {
+  for (const Tablet& any : MapOf(server).tablets()) {
     if (Includes(any.members, node)) slots_held += any.slots.Size();
   }
   report.copy_sizes.push_back(
@@ -317,13 +350,13 @@ absl::Status Rig::Call(const std::function<void(Admin::Done)>& call) {
   return result.value();
 }
 
-absl::StatusOr<MoveId> Rig::StartMove(const MoveRequest& request) {
-  return Ask<MoveId>([&](auto reply) { admin().StartMove(request, reply); });
+absl::StatusOr<OperationId> Rig::StartMove(const MoveRequest& request) {
+  return Ask<OperationId>([&](auto reply) { admin().StartMove(request, reply); });
 }
 
-MoveStatus Rig::EndOf(MoveId id) {
+OperationStatus Rig::EndOf(OperationId id) {
   EXPECT_TRUE(RunUntil([&] {
-    return Active() != nullptr && admin().MoveProgress(id)->state != MoveState::kRunning;
+    return Active() != nullptr && admin().MoveProgress(id)->state != OperationState::kRunning;
   }));
   return *admin().MoveProgress(id);
 }

@@ -27,13 +27,13 @@ class Ways : public Rig {
     server(target_).fills = false;
   }
 
-  MoveId Start(Way way = Way::kAuto) {
-    const MoveId id = *StartMove({.slots = kRange, .to = target_, .way = way});
+  OperationId Start(Way way = Way::kAuto) {
+    const OperationId id = *StartMove({.slots = kRange, .to = target_, .way = way});
     Run(50ms);
     return id;
   }
 
-  MoveStatus Progress(MoveId id) { return *admin().MoveProgress(id); }
+  OperationStatus Progress(OperationId id) { return *admin().MoveProgress(id); }
 
   std::set<std::string> Owners(SlotRange slots = kRange) {
     std::set<std::string> owners;
@@ -43,29 +43,13 @@ class Ways : public Rig {
     return owners;
   }
 
-  // Its pulls are quick next to the time that reads take at the source.
-  void MakeOwnershipFirstLookGood() {
-    server(before_.owner).read_latency = 1ms;
-    Run(1500ms);
-  }
-
   TabletStatus before_;
   std::string target_;
 };
 
-TEST_F(Ways, ClientsThatSkipFillingMembersGetOwnershipFirstWhateverTheLatency) {
-  clients_.skip_filling = true;
-  FormAtLoad(0.5);
-  const MoveId id = Start();
-  server(target_).read_latency = 10ms;
-  Run(2s);
-  EXPECT_EQ(Progress(id).way, Way::kOwnershipFirst);
-  EXPECT_THAT(Owners(), ElementsAre(target_));
-}
-
 TEST_F(Ways, ASourceThatCanWaitKeepsTheRangeAndTheTabletMovesUntilTheEnd) {
   FormAtLoad(0.3);
-  const MoveId id = Start();
+  const OperationId id = Start(Way::kCopyFirst);
   Run(1s);
   EXPECT_EQ(Progress(id).way, Way::kCopyFirst);
   EXPECT_THAT(Owners(), ElementsAre(before_.owner));
@@ -80,7 +64,7 @@ TEST_F(Ways, AnOverloadedSourceSharesTheRangeAmongItsBackupsAtOnce) {
   server(before_.owner).load = 0.5;
   server(before_.owner).read_latency = 30ms;
   Run(1s);
-  const MoveId id = Start();
+  const OperationId id = Start(Way::kThroughBackups);
   EXPECT_EQ(Progress(id).way, Way::kThroughBackups);
   EXPECT_THAT(Owners(), UnorderedElementsAreArray(before_.backups));
 }
@@ -108,86 +92,38 @@ TEST_F(Ways, AllTabletsPassToTheTargetInOneMap) {
   EXPECT_THAT(Owners(two_tablets), ElementsAre(target_));
 }
 
-TEST_F(Ways, ARightPredictionIsLeftAloneThroughAShortStall) {
-  FormAtLoad(0.5);
-  MakeOwnershipFirstLookGood();
-  const MoveId id = Start();
-  Run(1s);
-  server(target_).pull_latency = 20ms;
-  Run(kMoveReportInterval);
-  server(target_).pull_latency = 200us;
-  Run(1s);
-  EXPECT_EQ(Progress(id).way, Way::kOwnershipFirst);
-}
-
-TEST_F(Ways, AWrongPredictionIsCorrectedOnceAndQuicklyAlsoByTheNextCoordinator) {
+TEST_F(Ways, AMoveKeepsItsWayAndMeasuresLatencyAlsoUnderTheNextCoordinator) {
   FormAtLoad(0.5, 2);
-  MakeOwnershipFirstLookGood();
-  const MoveId id = Start();
+  server(before_.owner).read_latency = 1ms;
+  Run(1500ms);
+  const OperationId id = Start(Way::kOwnershipFirst);
   Active()->running = false;
-  Run(2s);
-  ASSERT_THAT(Owners(), ElementsAre(target_));
-
   server(target_).pull_latency = 5ms;
-  Run(250ms);
-  EXPECT_THAT(Owners(), UnorderedElementsAreArray(before_.backups));
-  Run(2s);
+  Run(4s);
+  EXPECT_THAT(Owners(), ElementsAre(target_));
+
   server(target_).fills = true;
-  const MoveStatus move = EndOf(id);
-  EXPECT_EQ(move.way, Way::kThroughBackups);
-  EXPECT_EQ(move.changes_of_way, 1);
-  EXPECT_THAT(move.why_this_way, HasSubstr("waited for a pull"));
+  const OperationStatus move = EndOf(id);
+  EXPECT_EQ(move.way, Way::kOwnershipFirst);
   EXPECT_NEAR(move.p99.before / 1us, 1000, 10);
   EXPECT_GT(move.p99.during, 5ms);
   EXPECT_NEAR(move.p99.after / 1us, 100, 1);
 }
 
-TEST_F(Ways, AForcedWayIsNotCorrected) {
-  FormAtLoad(0.5);
-  server(target_).pull_latency = 5ms;
-  Start(Way::kOwnershipFirst);
-  Run(2s);
-  EXPECT_THAT(Owners(), ElementsAre(target_));
-}
-
-TEST_F(Ways, ASourceThatBecomesOverloadedWhileItKeepsTheRangeIsRelieved) {
-  FormAtLoad(0.3);
-  const MoveId id = Start();
-  ASSERT_EQ(Progress(id).way, Way::kCopyFirst);
-  server(before_.owner).load = 1;
-  server(before_.owner).read_latency = 50ms;
-  Run(300ms);
-  EXPECT_THAT(Owners(), UnorderedElementsAreArray(before_.backups));
-}
-
 TEST_F(Ways, NewBackupsLeaveTheOldOnesToFallBackOn) {
+  clients_.skip_filling = true;
   FormAtLoad(0.5);
   AddServer("s6");
-  MakeOwnershipFirstLookGood();
-  ASSERT_TRUE(StartMove({.slots = kRange, .to = target_, .new_backups = true}).ok());
+  Run(1500ms);
+  const OperationId id = *StartMove({.slots = kRange, .to = target_, .new_backups = true});
   Run(500ms);
   ASSERT_THAT(Owners(), ElementsAre(target_));
-  server(target_).pull_latency = 5ms;
+  ASSERT_TRUE(Call([&](auto done) { admin().SetWay(id, Way::kThroughBackups, done); }).ok());
   Run(250ms);
   EXPECT_THAT(Owners(), UnorderedElementsAreArray(before_.backups));
   server(target_).fills = true;
   ASSERT_TRUE(Heals());
   EXPECT_THAT(TabletAt(0).backups, Each(Not(AnyOfArray(before_.backups))));
-}
-
-TEST_F(Ways, ADrainChoosesAndCorrectsAsAMoveDoes) {
-  FormAtLoad(0.3);
-  AddServer("s6").fills = false;
-  server("s6").pull_latency = 5ms;
-  MakeOwnershipFirstLookGood();
-  ASSERT_TRUE(Call([&](auto done) { admin().Drain(before_.owner, /*force=*/false, done); }).ok());
-  const auto s6_owns_while_filling = [&] {
-    return std::ranges::any_of(admin().Status().tablets, [](const TabletStatus& tablet) {
-      return tablet.owner == "s6" && !tablet.filling.empty();
-    });
-  };
-  ASSERT_TRUE(RunUntil(s6_owns_while_filling));
-  EXPECT_TRUE(RunUntil([&] { return !s6_owns_while_filling(); }, 300ms));
 }
 
 TEST_F(Ways, ACapOutlastsAChangeOfWayButNotACancel) {
@@ -197,7 +133,7 @@ TEST_F(Ways, ACapOutlastsAChangeOfWayButNotACancel) {
     for (const Tablet& tablet : map().Overlapping(kRange)) sum += tablet.rate_max;
     return sum;
   };
-  const MoveId id =
+  const OperationId id =
       *StartMove({.slots = kRange, .to = target_, .way = Way::kCopyFirst, .rate_max = 3000});
   Run(50ms);
   ASSERT_TRUE(Call([&](auto done) { admin().SetWay(id, Way::kThroughBackups, done); }).ok());
@@ -210,17 +146,17 @@ TEST_F(Ways, ACapOutlastsAChangeOfWayButNotACancel) {
 
 TEST_F(Ways, ACancelOutlivesItsCoordinatorAndCanBeRepeated) {
   FormAtLoad(0.3, 2);
-  const MoveId id = Start(Way::kOwnershipFirst);
+  const OperationId id = Start(Way::kOwnershipFirst);
   server(before_.owner).fills = false;
   ASSERT_TRUE(Call([&](auto done) { admin().CancelMove(id, done); }).ok());
   Active()->running = false;
   Run(2s);
   EXPECT_THAT(Owners(), Each(AnyOfArray(before_.backups)));
-  EXPECT_EQ(Progress(id).state, MoveState::kRunning);
+  EXPECT_EQ(Progress(id).state, OperationState::kRunning);
   EXPECT_TRUE(Call([&](auto done) { admin().CancelMove(id, done); }).ok());
 
   server(before_.owner).fills = true;
-  EXPECT_EQ(EndOf(id).state, MoveState::kCancelled);
+  EXPECT_EQ(EndOf(id).state, OperationState::kCancelled);
   EXPECT_THAT(Owners(), ElementsAre(before_.owner));
   EXPECT_EQ(TabletAt(0).backups, before_.backups);
 }
@@ -228,11 +164,11 @@ TEST_F(Ways, ACancelOutlivesItsCoordinatorAndCanBeRepeated) {
 TEST_F(Ways, AMoveThatHasEndedCannotBeCancelledOrSteered) {
   FormAtLoad(0.3);
   server(target_).fills = true;
-  const MoveId id = Start();
-  ASSERT_EQ(EndOf(id).state, MoveState::kDone);
+  const OperationId id = Start();
+  ASSERT_EQ(EndOf(id).state, OperationState::kDone);
   EXPECT_FALSE(Call([&](auto done) { admin().CancelMove(id, done); }).ok());
   EXPECT_FALSE(Call([&](auto done) { admin().SetWay(id, Way::kCopyFirst, done); }).ok());
-  EXPECT_EQ(Progress(id).state, MoveState::kDone);
+  EXPECT_EQ(Progress(id).state, OperationState::kDone);
 }
 
 }  // namespace

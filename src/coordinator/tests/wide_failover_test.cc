@@ -30,7 +30,7 @@ class WideFailover : public testing::Test, Clock, Outbox {
     const Nodes members{kShard, {ServerId{2}}, {ServerId{3}}};
     MapUpdate update{.cluster = 1, .from = map_.version(), .to = map_.version() + 1};
     for (const NodeId member : members)
-      update.servers.push_back({.id = member.server, .shards = 4});
+      update.servers.push_back({.id = member.server, .shards = 7});
     for (size_t first = 0; first < tablets * kSize; first += kSize) {
       const SlotRange slots{static_cast<Slot>(first), static_cast<Slot>(first + kSize - 1)};
       update.tablets.push_back({slots, Epoch{static_cast<uint32_t>(update.to)}, members});

@@ -31,7 +31,12 @@ bool SharesAHostThatServes(const ClusterMap& map, ServerId id) {
   return CountWithTablets(map, std::move(neighbours)) > 0;
 }
 
-auto AddressOf(const ServerInfo& server) { return std::tie(server.port, server.host); }
+ClientAddress AddressToldToPeers(const Reports::Server* server) {
+  return {server->info.host, server->info.port};
+}
+ClientAddress AddressToldToClients(const Reports::Server* server) {
+  return server->info.AddressForClients();
+}
 
 }  // namespace
 
@@ -75,9 +80,13 @@ void Addresses::Review(const ClusterMap& map) {
   for (const ServerId id : failed) {
     if (IsUnreachable(id)) continue;
     const ServerInfo& server = reports_.Find(id)->info;
-    events_.Add("server", "{} is given no tablets: {} {}:{}; check its --host", server.name,
-                clashing.contains(id) ? "another server also announces" : "it cannot be reached at",
-                server.host, clashing.contains(id) ? server.port : server.PeerPort(0));
+    const bool clashes = clashing.contains(id);
+    const ClientAddress told =
+        clashes ? server.AddressForClients() : ClientAddress{server.host, server.PeerPort(0)};
+    events_.Add("server", "{} is given no tablets: {} {}:{}; check its --host{}", server.name,
+                clashes ? "another server also announces" : "it cannot be reached at", told.host,
+                told.port,
+                clashes && server.announced != ClientAddress{} ? " and --announce flags" : "");
   }
   unreachable_ = std::move(failed);
 }
@@ -129,7 +138,6 @@ std::set<ServerId> Addresses::FindClashing(const ClusterMap& map) {
       heard.push_back(&server);
     }
   }
-  std::ranges::sort(heard, {}, [](const auto* server) { return AddressOf(server->info); });
 
   const auto judge = [&](const Reports::Server& one, const Reports::Server& other) {
     if (CountWithTablets(map, {one.info.id}) > 0) return;
@@ -139,12 +147,15 @@ std::set<ServerId> Addresses::FindClashing(const ClusterMap& map) {
       impostors_.insert(one.info.id);
     }
   };
-  for (size_t i = 1; i < heard.size(); ++i) {
-    for (size_t j = i; j-- > 0 && AddressOf(heard[j]->info) == AddressOf(heard[i]->info);) {
-      // The roster sees to those with one name.
-      if (heard[i]->info.name == heard[j]->info.name) continue;
-      judge(*heard[i], *heard[j]);
-      judge(*heard[j], *heard[i]);
+  for (const auto address_of : {AddressToldToPeers, AddressToldToClients}) {
+    std::ranges::sort(heard, {}, address_of);
+    for (size_t i = 1; i < heard.size(); ++i) {
+      for (size_t j = i; j-- > 0 && address_of(heard[j]) == address_of(heard[i]);) {
+        // The roster sees to those with one name.
+        if (heard[i]->info.name == heard[j]->info.name) continue;
+        judge(*heard[i], *heard[j]);
+        judge(*heard[j], *heard[i]);
+      }
     }
   }
   return clashing;

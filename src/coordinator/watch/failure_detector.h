@@ -51,6 +51,7 @@ class FailureDetector {
 
   bool IsBroken(ServerId a, ServerId b) const { return broken_.contains(std::minmax(a, b)); }
   bool AnyBroken(const Nodes& nodes) const;
+  bool IsAnyBroken() const { return !broken_.empty(); }
   size_t CountBroken(ServerId id) const;
 
  private:

@@ -56,7 +56,6 @@ Sample Apportion(const LatencyReport& report, const Counts& part, const Counts& 
 
 void Sample::Add(const Sample& other) {
   requests += other.requests;
-  requests_per_second += other.requests_per_second;
   skipping += other.skipping;
   exposed += other.exposed;
   misses += other.misses;
@@ -65,7 +64,6 @@ void Sample::Add(const Sample& other) {
 }
 
 void Latencies::Take(NodeId from, const LatencyReport& report) {
-  // A server of the previous format does not say what its requests were for.
   if (report.period <= Duration{}) return;
   std::deque<Arrival>& arrivals = shards_[from];
   if (arrivals.size() == kReportsKeptMax) arrivals.pop_front();
@@ -89,7 +87,6 @@ ShardSample Latencies::OfShard(NodeId shard, Instant since) const {
   double seconds = 0;
   for (const auto& [at, report] : found->second | std::views::reverse) {
     if (at <= since) break;
-    sample.round_trips.Add(report.round_trips);
     if (seconds >= Seconds(kLoadWindow)) continue;
     seconds += Seconds(report.period);
     sample.load += (report.load - sample.load) * Seconds(report.period) / seconds;
@@ -107,7 +104,6 @@ Sample Latencies::SampleOf(NodeId shard, const SlotRange* slots, Instant since) 
   Sample sum;
   const auto found = shards_.find(shard);
   if (found == shards_.end()) return sum;
-  double seconds = 0;
   for (const auto& [at, report] : found->second) {
     if (at <= since) continue;
     Counts part;
@@ -117,9 +113,7 @@ Sample Latencies::SampleOf(NodeId shard, const SlotRange* slots, Instant since) 
       whole.Add(traffic, 1);
     }
     sum.Add(Apportion(report, part, whole));
-    seconds += Seconds(report.period);
   }
-  if (seconds > 0) sum.requests_per_second = sum.requests / seconds;
   return sum;
 }
 

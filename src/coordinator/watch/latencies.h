@@ -14,7 +14,6 @@ namespace gimbal::coordination {
 // The requests of some slots, or of a whole shard, over some time.
 struct Sample {
   double requests = 0;
-  double requests_per_second = 0;
   // Of those, as in TabletTraffic.
   double skipping = 0;
   double exposed = 0;
@@ -31,7 +30,6 @@ struct Sample {
 struct ShardSample {
   Sample requests;
   double load = 0;
-  LatencyCounts round_trips;
 };
 
 // Keeps the last second of each shard's latency reports. Standbys do this too.

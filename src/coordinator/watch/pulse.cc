@@ -11,7 +11,7 @@ constexpr size_t kSecondsKept = 300;
 void Pulse::NoteActivity(const ClusterMap& map) {
   LatencySecond& second = Current();
   for (const Tablet& tablet : map.tablets()) {
-    second.moving |= tablet.move != MoveId{};
+    second.moving |= tablet.IsMoving() && !tablet.IsQueued();
     second.repairing |= tablet.IsUnderRepair();
   }
 }

@@ -38,7 +38,13 @@ bool Reports::Take(NodeId from, const Report& report) {
   shard.heard_at = now;
   shard.any = true;
   shard.hung_up_at.reset();
-  if (report.scanned && std::exchange(scanned_until_, now + kUnheard) <= now) scanned_since_ = now;
+  for (const Sweep sweep : kSweeps) {
+    const std::optional<Duration> ago = report.swept_ago[sweep];
+    if (ago && *ago < kSweepRestMax)
+      swept_at_[sweep] = std::max(swept_at_[sweep], now - Bounded(*ago));
+  }
+  const bool is_scanned = report.swept_ago.scan.value_or(kScanPauseMax) < kScanPauseMax;
+  if (is_scanned && std::exchange(scanned_until_, now + kUnheard) <= now) scanned_since_ = now;
   server.memory_used = report.memory_used;
   server.memory_committed =
       report.memory_committed > 0 ? report.memory_committed : report.memory_used;
@@ -53,6 +59,11 @@ void Reports::NoteHangUp(NodeId from) {
   const auto server = servers_.find(from.server);
   if (server == servers_.end() || from.shard >= server->second.shards.size()) return;
   server->second.shards[from.shard].hung_up_at = clock_.Now();
+}
+
+void Reports::NoteDeath(ServerId id) {
+  if (const auto server = servers_.find(id); server != servers_.end())
+    server->second.has_died = true;
 }
 
 void Reports::ForgetTheLongGone() {
@@ -103,13 +114,14 @@ bool Reports::Hears(ServerId id) const {
 
 bool Reports::Hears(const Server& server) const {
   const Instant now = clock_.Now();
-  return std::ranges::all_of(server.shards, [&](const Shard& shard) {
+  return !server.has_died && std::ranges::all_of(server.shards, [&](const Shard& shard) {
     return shard.any && now - shard.heard_at < kUnheard;
   });
 }
 
 // A running shard that has given up on a connection dials again for its next report.
 bool Reports::HasHungUp(ServerId id, Duration for_at_least) const {
+  if (HasDied(id)) return true;
   const Server* server = Find(id);
   return server != nullptr && std::ranges::all_of(server->shards, [&](const Shard& shard) {
            return shard.hung_up_at && clock_.Now() - *shard.hung_up_at >= for_at_least;

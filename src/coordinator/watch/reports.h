@@ -42,6 +42,8 @@ class Reports {
     // From the shard whose map is newest.
     uint64_t cluster = 0;
     MapVersion map_version = 0;
+    // By its witness. It then counts as unheard and as hung up.
+    bool has_died = false;
   };
 
   explicit Reports(const Clock& clock) : clock_(clock) {}
@@ -49,6 +51,7 @@ class Reports {
   // False if the report is overtaken or makes no sense.
   bool Take(NodeId from, const Report& report);
   void NoteHangUp(NodeId from);
+  void NoteDeath(ServerId id);
   void ForgetTheLongGone();
 
   const std::map<ServerId, Server>& servers() const { return servers_; }
@@ -66,9 +69,12 @@ class Reports {
   bool Hears(ServerId id) const;
   // Its process has ended: it closed its connections, which no network does, and has not come back.
   bool HasHungUp(ServerId id, Duration for_at_least = kLate) const;
+  bool HasDied(ServerId id) const { return Find(id) != nullptr && Find(id)->has_died; }
   size_t CountHeard() const;
   // For how long some shard or other has been saying that it is scanned, if one still does.
   std::optional<Duration> ScannedFor() const;
+  // When any shard last had such a request, as far as is known; Instant::min() for never.
+  Instant SweptAt(Sweep sweep) const { return swept_at_[sweep]; }
   // Another incarnation with that name is heard.
   bool HasHeardRival(const ServerInfo& server) const;
 
@@ -77,6 +83,7 @@ class Reports {
 
   const Clock& clock_;
   std::map<ServerId, Server> servers_;
+  BySweep<Instant> swept_at_{Instant::min(), Instant::min()};
   Instant scanned_since_;
   Instant scanned_until_ = Instant::min();
 };

@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "io/etcd/etcd_replies.h"
-#include "io/net/http_client.h"
 #include "io/system_clock.h"
 
 namespace gimbal {
@@ -26,6 +25,21 @@ constexpr Duration kPaceKeptFor = 10s;
 
 // Fewer are an election, which is no news.
 constexpr int kFailuresToWarn = 8;
+// With the advised settings an election takes at most 600 ms, and with etcd's own at least 1 s.
+constexpr Duration kSlowElection = 900ms;
+// etcd hashes the password, slowly on purpose.
+constexpr Duration kLoginTime = 500ms;
+
+absl::Status FailureIn(const HttpMessage& response) {
+  if (response.status == 404) {
+    return absl::FailedPreconditionError("it has no JSON gateway; set its enable-grpc-gateway");
+  }
+  const std::string words =
+      MessageInEtcdError(response.body)
+          .value_or(fmt::format("HTTP {}: {:.200}", response.status, response.body));
+  const bool is_lasting = response.status >= 400 && response.status < 500 && response.status != 408;
+  return is_lasting ? absl::FailedPreconditionError(words) : absl::UnavailableError(words);
+}
 
 }  // namespace
 
@@ -38,69 +52,95 @@ absl::StatusOr<EtcdCluster> EtcdCluster::Parse(const std::string& urls, const Tl
     return absl::InvalidArgumentError(
         fmt::format("'{}' is not http://HOST:PORT[,...], nor all https://", urls));
   }
-  const TlsContext trial(files);
-  if (!trial.error().empty()) return absl::InvalidArgumentError(trial.error());
-  if (trial.enabled() && !encrypted) {
+  const TlsContext tls = encrypted ? TlsContext::ForDialling(files) : TlsContext(files);
+  if (!tls.error().empty()) return absl::InvalidArgumentError(tls.error());
+  if (tls.enabled() && !encrypted) {
     return absl::InvalidArgumentError("certificates for etcd are of no use without https://");
   }
-  return EtcdCluster{*members, encrypted ? std::optional(files) : std::nullopt};
+  return EtcdCluster{*members, files, tls};
 }
 
 EtcdGateway::EtcdGateway(const EtcdCluster& cluster) : cluster_(cluster) {
-  for (const Endpoint& member : cluster_.members) addresses_.emplace_back(member.host);
-  MakeClients();
+  for (const Endpoint& member : cluster_.members) clients_.emplace_back(member, cluster_.tls);
 }
-
-void EtcdGateway::MakeClients() {
-  tls_version_ = *cluster_.tls_version;
-  clients_.clear();
-  for (const Endpoint& member : cluster_.members) {
-    clients_.emplace_back(MakeHttpClient(member, cluster_.tls))->set_keep_alive(true);
-  }
-}
-
-EtcdGateway::~EtcdGateway() = default;
 
 absl::StatusOr<nlohmann::json> EtcdGateway::Call(const std::string& path,
                                                  const nlohmann::json& request,
                                                  size_t reply_bytes) {
-  if (tls_version_ != *cluster_.tls_version) MakeClients();
   const Instant start = SystemClock().Now();
   const std::string body = request.dump();
   Pace& pace = paces_[path];
   if (start - std::exchange(pace.called_at, start) > kPaceKeptFor) pace = {.called_at = start};
-  auto reply = Post(path, body, pace.Timeout(body.size() + reply_bytes));
-  pace.failures_in_a_row = reply.ok() ? 0 : pace.failures_in_a_row + 1;
+  auto reply = PostLoggedIn(path, body, pace.Timeout(body.size() + reply_bytes));
+  const Instant now = SystemClock().Now();
+  pace.failures_in_a_row = absl::IsUnavailable(reply.status()) ? pace.failures_in_a_row + 1 : 0;
   if (reply.ok()) {
-    if (failures_in_a_row_ >= kFailuresToWarn) spdlog::info("etcd answers again");
-    failures_in_a_row_ = 0;
-    pace.latency = std::max(SystemClock().Now() - start, pace.latency * 3 / 4);
+    pace.latency = std::max(now - std::max(start, logged_in_at_), pace.latency * 3 / 4);
+    NoteAnswer(*reply, now);
   } else {
-    if (++failures_in_a_row_ == kFailuresToWarn) {
-      spdlog::error("cannot use etcd, and will keep trying; the last attempt, at {}: {}",
-                    cluster_.members[current_].ToString(), std::string(reply.status().message()));
-    }
-    addresses_[current_].NoteFailure();
-    current_ = (current_ + 1) % clients_.size();
+    NoteFailure(reply.status(), start);
   }
   return reply;
 }
 
+void EtcdGateway::NoteAnswer(const nlohmann::json& reply, Instant now) {
+  const std::string term = RaftTermInEtcdReply(reply);
+  if (failures_in_a_row_ >= kFailuresToWarn) spdlog::info("etcd answers again");
+  if (failures_in_a_row_ > 0 && !raft_term_.empty() && term != raft_term_ &&
+      now - failing_since_ >= kSlowElection) {
+    spdlog::warn(
+        "etcd was {} ms without a leader. A server that fails in such a time is replaced too late: "
+        "give etcd --heartbeat-interval 30 --election-timeout 300",
+        (now - failing_since_) / 1ms);
+  }
+  raft_term_ = term;
+  failures_in_a_row_ = 0;
+}
+
+void EtcdGateway::NoteFailure(const absl::Status& why, Instant began) {
+  if (failures_in_a_row_ == 0) failing_since_ = began;
+  if (++failures_in_a_row_ == kFailuresToWarn) {
+    spdlog::error("cannot use etcd, and will keep trying; the last attempt, at {}: {}",
+                  clients_[current_].to().ToString(), std::string(why.message()));
+  }
+  clients_[current_].TryNextAddress();
+  current_ = (current_ + 1) % clients_.size();
+}
+
+// A token expires, and another member may not know it. What etcd refuses it has not carried out.
+absl::StatusOr<nlohmann::json> EtcdGateway::PostLoggedIn(const std::string& path,
+                                                         const std::string& body,
+                                                         Duration timeout) {
+  if (cluster_.user.empty()) return Post(path, body, timeout);
+  if (!token_.empty()) {
+    auto reply = Post(path, body, timeout);
+    if (!absl::IsFailedPrecondition(reply.status())) return reply;
+    token_.clear();
+  }
+  const nlohmann::json login = {{"name", cluster_.user}, {"password", cluster_.password}};
+  auto granted = Post("/v3/auth/authenticate",
+                      login.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
+                      timeout + kLoginTime);
+  if (!granted.ok()) return granted;
+  token_ = TokenInEtcdReply(*granted);
+  logged_in_at_ = SystemClock().Now();
+  return Post(path, body, timeout);
+}
+
 absl::StatusOr<nlohmann::json> EtcdGateway::Post(const std::string& path, const std::string& body,
                                                  Duration timeout) {
-  httplib::ClientImpl& client = *clients_[current_];
-  if (!addresses_[current_].Direct(client, timeout)) {
-    return absl::UnavailableError("its name does not resolve");
+  HttpMessage request{.method = "POST",
+                      .path = path,
+                      .headers = {{"Content-Type", "application/json"}},
+                      .body = body};
+  if (!token_.empty()) request.headers["Authorization"] = token_;
+  const auto response = clients_[current_].Send(std::move(request), timeout, timeout);
+  if (absl::IsUnauthenticated(response.status())) {
+    return absl::FailedPreconditionError(response.status().message());
   }
-  client.set_connection_timeout(timeout);
-  client.set_write_timeout(timeout);
-  client.set_read_timeout(timeout);
-  const httplib::Result result = client.Post(path, body, "application/json");
-  if (!result) return absl::UnavailableError(WhyNoAnswer(result.error()));
-  auto reply = ParseEtcdReply(result->body);
-  if (result->status != 200 || !reply) {
-    return absl::UnavailableError(fmt::format("HTTP {}: {:.200}", result->status, result->body));
-  }
+  if (!response.ok()) return response.status();
+  auto reply = ParseEtcdReply(response->body);
+  if (response->status != 200 || !reply) return FailureIn(*response);
   return *std::move(reply);
 }
 

@@ -2,10 +2,8 @@
 
 #include <absl/status/statusor.h>
 
-#include <atomic>
 #include <cstdint>
 #include <map>
-#include <memory>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
@@ -14,11 +12,7 @@
 #include "base/time.h"
 #include "crypto/tls.h"
 #include "io/net/address.h"
-#include "io/net/host_addresses.h"
-
-namespace httplib {
-class ClientImpl;
-}
+#include "io/net/http_client.h"
 
 namespace gimbal {
 
@@ -27,9 +21,13 @@ struct EtcdCluster {
   static absl::StatusOr<EtcdCluster> Parse(const std::string& urls, const TlsFiles& files);
 
   std::vector<Endpoint> members;
-  std::optional<TlsFiles> tls;
-  // Copies share it. When it is raised, each gateway reads the files again before its next call.
-  std::shared_ptr<std::atomic<uint32_t>> tls_version = std::make_shared<std::atomic<uint32_t>>();
+  TlsFiles tls_files;
+  TlsContext tls;
+  // Empty unless etcd has authentication on.
+  std::string user;
+  std::string password;
+  // Starts every key of this cluster.
+  std::string prefix = "gimbal/";
 };
 
 // Blocking calls to an etcd cluster's JSON gateway. Each call is one attempt, at one member; after
@@ -37,9 +35,9 @@ struct EtcdCluster {
 class EtcdGateway {
  public:
   explicit EtcdGateway(const EtcdCluster& cluster);
-  ~EtcdGateway();
 
-  // It allows time for the request, and for a reply of `reply_bytes`.
+  // It allows time for the request, and for a reply of `reply_bytes`. A refusal that a repeat will
+  // not mend is kFailedPrecondition, in etcd's own words.
   absl::StatusOr<nlohmann::json> Call(const std::string& path, const nlohmann::json& request,
                                       size_t reply_bytes = 0);
 
@@ -53,16 +51,21 @@ class EtcdGateway {
     Instant called_at;
   };
 
-  void MakeClients();
+  absl::StatusOr<nlohmann::json> PostLoggedIn(const std::string& path, const std::string& body,
+                                              Duration timeout);
   absl::StatusOr<nlohmann::json> Post(const std::string& path, const std::string& body,
                                       Duration timeout);
+  void NoteAnswer(const nlohmann::json& reply, Instant now);
+  void NoteFailure(const absl::Status& why, Instant began);
 
   const EtcdCluster cluster_;
-  uint32_t tls_version_ = 0;
-  std::vector<std::unique_ptr<httplib::ClientImpl>> clients_;
-  std::vector<HostAddresses> addresses_;
+  std::vector<HttpClient> clients_;
   size_t current_ = 0;
+  std::string token_;
+  Instant logged_in_at_;
   int failures_in_a_row_ = 0;
+  Instant failing_since_;
+  std::string raft_term_;
   // By path.
   std::map<std::string, Pace> paces_;
 };

@@ -37,6 +37,16 @@ std::optional<std::vector<KeyValue>> PairsInEtcdReply(const Json& reply) {
   return pairs;
 }
 
+std::string RaftTermInEtcdReply(const Json& reply) { return TextAt(reply["header"], "raft_term"); }
+std::string TokenInEtcdReply(const Json& reply) { return TextAt(reply, "token"); }
+std::string CountInEtcdReply(const Json& reply) { return TextAt(reply, "count"); }
+
+std::optional<std::string> MessageInEtcdError(std::string_view body) {
+  const std::string message =
+      TextAt(Json::parse(body, nullptr, /*allow_exceptions=*/false), "message");
+  return message.empty() ? std::nullopt : std::optional(message.substr(0, 200));
+}
+
 TxnOutcome OutcomeInEtcdReply(const Json& reply, int64_t& revision) {
   if (!absl::SimpleAtoi(TextAt(reply["header"], "revision"), &revision)) {
     return TxnOutcome::kUnknown;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -17,5 +18,11 @@ std::optional<nlohmann::json> ParseEtcdReply(std::string_view body);
 
 std::optional<std::vector<KeyValue>> PairsInEtcdReply(const nlohmann::json& reply);
 TxnOutcome OutcomeInEtcdReply(const nlohmann::json& reply, int64_t& revision);
+// Each is empty if the reply has none.
+std::string RaftTermInEtcdReply(const nlohmann::json& reply);
+std::string TokenInEtcdReply(const nlohmann::json& reply);
+std::string CountInEtcdReply(const nlohmann::json& reply);
+
+std::optional<std::string> MessageInEtcdError(std::string_view body);
 
 }  // namespace gimbal

@@ -2,10 +2,13 @@
 
 #include <absl/strings/escaping.h>
 #include <pthread.h>
+#include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "io/etcd/etcd_replies.h"
+#include "io/system_clock.h"
 
 namespace gimbal {
 namespace {
@@ -15,12 +18,17 @@ using Json = nlohmann::json;
 // etcd keeps every revision until told otherwise, and stops taking writes at 2 GB. Between this
 // many and twice as many are left.
 constexpr int64_t kRevisionsKept = 1000;
+// Compaction is of the whole store, and ends others' watches from before it.
+constexpr Duration kSharedHistoryKeptFor = 24h;
 
 std::string ToBase64(const std::string& bytes) { return absl::Base64Escape(bytes); }
 
 Json RangeOf(const KeyRange& range) {
   return {{"key", ToBase64(range.first)}, {"range_end", ToBase64(range.end)}};
 }
+
+// Keys are printable, so none goes on with this byte.
+Json RangeUnder(const std::string& prefix) { return RangeOf({prefix, prefix + '\xff'}); }
 
 Json ComparisonOf(const KeyValue& guard) {
   Json comparison = {{"key", ToBase64(guard.key)}, {"result", "EQUAL"}};
@@ -35,7 +43,7 @@ Json ComparisonOf(const KeyValue& guard) {
 }  // namespace
 
 EtcdStore::EtcdStore(EventLoop& loop, const EtcdCluster& cluster)
-    : loop_(loop), gateway_(cluster), worker_([this] {
+    : loop_(loop), gateway_(cluster), prefix_(cluster.prefix), worker_([this] {
         pthread_setname_np(pthread_self(), "etcd");
         while (!stopping_) calls_.Poll(Instant::max());
       }) {}
@@ -55,7 +63,9 @@ void EtcdStore::ReadLarge(const std::string& prefix, ReadDone done) {
 
 void EtcdStore::PostRead(const std::string& prefix, size_t reply_bytes, ReadDone done) {
   calls_.Post([this, prefix, reply_bytes, done = std::move(done)]() mutable {
-    loop_.Post([done = std::move(done), pairs = ReadNow(prefix, reply_bytes)]() mutable {
+    const auto reply = gateway_.Call("/v3/kv/range", RangeUnder(prefix), reply_bytes);
+    auto pairs = reply.ok() ? PairsInEtcdReply(*reply) : std::nullopt;
+    Finish(reply.status(), [done = std::move(done), pairs = std::move(pairs)]() mutable {
       done(std::move(pairs));
     });
   });
@@ -63,20 +73,22 @@ void EtcdStore::PostRead(const std::string& prefix, size_t reply_bytes, ReadDone
 
 void EtcdStore::Commit(const MetaTxn& txn, TxnDone done) {
   calls_.Post([this, txn, done = std::move(done)]() mutable {
-    const TxnOutcome outcome = CommitNow(txn);
-    loop_.Post([done = std::move(done), outcome] { done(outcome); });
+    const auto reply = CommitNow(txn);
+    const TxnOutcome outcome =
+        reply.ok() ? OutcomeInEtcdReply(*reply, revision_) : TxnOutcome::kUnknown;
+    Finish(reply.status(), [done = std::move(done), outcome] { done(outcome); });
     if (outcome == TxnOutcome::kCommitted) CompactIfDue();
   });
 }
 
-std::optional<std::vector<KeyValue>> EtcdStore::ReadNow(const std::string& prefix,
-                                                        size_t reply_bytes) {
-  // Keys are printable, so none goes on with this byte.
-  auto reply = gateway_.Call("/v3/kv/range", RangeOf({prefix, prefix + '\xff'}), reply_bytes);
-  return reply.ok() ? PairsInEtcdReply(*reply) : std::nullopt;
+void EtcdStore::Finish(const absl::Status& status, std::function<void()> done) {
+  loop_.Post([this, status, done = std::move(done)] {
+    refusal_ = absl::IsFailedPrecondition(status) ? std::string(status.message()) : "";
+    done();
+  });
 }
 
-TxnOutcome EtcdStore::CommitNow(const MetaTxn& txn) {
+absl::StatusOr<Json> EtcdStore::CommitNow(const MetaTxn& txn) {
   Json operations = Json::array();
   for (const KeyRange& range : txn.deletes) {
     operations.push_back({{"request_delete_range", RangeOf(range)}});
@@ -84,18 +96,38 @@ TxnOutcome EtcdStore::CommitNow(const MetaTxn& txn) {
   for (const auto& [key, value] : txn.puts) {
     operations.push_back({{"request_put", {{"key", ToBase64(key)}, {"value", ToBase64(value)}}}});
   }
-  auto reply = gateway_.Call("/v3/kv/txn", {{"compare", Json::array({ComparisonOf(txn.guard)})},
-                                            {"success", std::move(operations)}});
-  return reply.ok() ? OutcomeInEtcdReply(*reply, revision_) : TxnOutcome::kUnknown;
+  return gateway_.Call("/v3/kv/txn", {{"compare", Json::array({ComparisonOf(txn.guard)})},
+                                      {"success", std::move(operations)}});
 }
 
 // A failure needs no repeat: someone else has compacted further, or the next round will.
 void EtcdStore::CompactIfDue() {
   // An etcd that was emptied or put back from a snapshot counts from there again.
-  if (revision_ < compacted_) compacted_ = 0;
-  if (revision_ < compacted_ + 2 * kRevisionsKept) return;
-  compacted_ = revision_ - kRevisionsKept;
-  gateway_.Call("/v3/kv/compaction", {{"revision", std::to_string(compacted_)}}).IgnoreError();
+  if (revision_ < reviewed_revision_) reviewed_revision_ = aging_revision_ = 0;
+  if (revision_ < std::max(reviewed_revision_, kRevisionsKept) + kRevisionsKept) return;
+  reviewed_revision_ = revision_;
+  int64_t through = revision_ - kRevisionsKept;
+  if (IsShared()) {
+    const Instant now = SystemClock().Now();
+    if (aging_revision_ != 0 && now - aging_since_ < kSharedHistoryKeptFor) return;
+    aging_since_ = now;
+    through = std::exchange(aging_revision_, revision_);
+    if (through == 0) return spdlog::info("etcd is shared, so a day of its history is kept");
+  }
+  gateway_.Call("/v3/kv/compaction", {{"revision", std::to_string(through)}}).IgnoreError();
+}
+
+// It is taken to be, too, if this user may not look.
+bool EtcdStore::IsShared() {
+  const std::string zero(1, '\0');
+  // An end of one zero byte means no end.
+  for (const KeyRange& others : {KeyRange{zero, prefix_}, KeyRange{prefix_ + '\xff', zero}}) {
+    Json request = RangeOf(others);
+    request["count_only"] = true;
+    const auto reply = gateway_.Call("/v3/kv/range", request);
+    if (!reply.ok() || !CountInEtcdReply(*reply).empty()) return true;
+  }
+  return false;
 }
 
 }  // namespace gimbal

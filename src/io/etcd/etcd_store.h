@@ -20,19 +20,28 @@ class EtcdStore final : public MetaStore {
   void Read(const std::string& prefix, ReadDone done) override;
   void ReadLarge(const std::string& prefix, ReadDone done) override;
   void Commit(const MetaTxn& txn, TxnDone done) override;
+  std::string LastRefusal() const override { return refusal_; }
 
  private:
   void PostRead(const std::string& prefix, size_t reply_bytes, ReadDone done);
-  std::optional<std::vector<KeyValue>> ReadNow(const std::string& prefix, size_t reply_bytes);
-  TxnOutcome CommitNow(const MetaTxn& txn);
+  absl::StatusOr<nlohmann::json> CommitNow(const MetaTxn& txn);
+  // Runs `done` on the caller's loop.
+  void Finish(const absl::Status& status, std::function<void()> done);
   void CompactIfDue();
+  bool IsShared();
 
   EventLoop& loop_;
+  std::string refusal_;
 
   // The worker's own.
   EtcdGateway gateway_;
+  const std::string prefix_;
   int64_t revision_ = 0;
-  int64_t compacted_ = 0;
+  // When compaction was last considered.
+  int64_t reviewed_revision_ = 0;
+  // In a shared etcd: a revision, and when it was the latest.
+  int64_t aging_revision_ = 0;
+  Instant aging_since_;
   bool stopping_ = false;
 
   EventLoop calls_;

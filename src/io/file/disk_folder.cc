@@ -92,7 +92,9 @@ absl::Status DiskFolder::SetAside(const std::string& name) {
   std::error_code error;
   fs::create_directory(path_ / kAside, error);
   if (!error) fs::rename(path_ / name, path_ / kAside / name, error);
-  return error ? FailureAt(path_ / name, error.value()) : absl::OkStatus();
+  if (error) return FailureAt(path_ / name, error.value());
+  const absl::Status arrived = SyncDirectory(path_ / kAside);
+  return arrived.ok() ? SyncDirectory(path_) : arrived;
 }
 
 }  // namespace gimbal

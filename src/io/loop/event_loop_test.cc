@@ -1,10 +1,13 @@
 #include "io/loop/event_loop.h"
 
 #include <gtest/gtest.h>
+#include <poll.h>
 #include <sys/eventfd.h>
 
 #include <list>
 #include <thread>
+
+#include "io/loop/alarm.h"
 
 namespace gimbal {
 namespace {
@@ -30,6 +33,19 @@ class Busy final : public Watcher {
   Descriptor fd_{eventfd(1, 0)};
   std::function<void()> action_;
 };
+
+TEST(AlarmTest, RingsOnceAndNotBeforeItsLatestSetting) {
+  EventLoop loop;
+  Alarm alarm(loop);
+  alarm.Set(loop.Now());
+  const Instant at = loop.Now() + 5ms;
+  alarm.Set(at);
+  pollfd ready{.fd = loop.fd(), .events = POLLIN};
+  ASSERT_EQ(poll(&ready, 1, 30'000), 1);
+  EXPECT_GE(loop.Now(), at);
+  EXPECT_FALSE(loop.Poll(Instant{})) << "it is no input";
+  EXPECT_EQ(poll(&ready, 1, 0), 0);
+}
 
 TEST(EventLoopTest, BackgroundDescriptorsAreServedButLeaveItIdle) {
   EventLoop loop;

@@ -1,5 +1,6 @@
 #include "io/net/address.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
@@ -24,7 +25,7 @@ absl::StatusOr<std::vector<Endpoint>> Endpoint::ParseList(std::string_view text)
   const std::vector<std::string> parts = absl::StrSplit(std::string(text), ',');
   std::vector<Endpoint> endpoints;
   for (const std::string& part : parts) {
-    auto endpoint = Parse(part);
+    auto endpoint = Parse(std::string(absl::StripAsciiWhitespace(part)));
     if (!endpoint.ok()) return endpoint.status();
     endpoints.push_back(*std::move(endpoint));
   }
@@ -38,7 +39,7 @@ std::string Endpoint::ToString() const {
 
 absl::StatusOr<Address> Address::Resolve(const Endpoint& endpoint) {
   std::string why;
-  if (const std::optional<Address> address = LookUp(endpoint, why)) return *address;
+  if (const std::vector<Address> all = LookUp(endpoint, why); !all.empty()) return all.front();
   return absl::NotFoundError(why);
 }
 

@@ -35,12 +35,13 @@ struct Address {
   static std::optional<Address> FromNumeric(const Endpoint& endpoint);
   // May block for as long as DNS takes; on an event loop use Resolver.
   static absl::StatusOr<Address> Resolve(const Endpoint& endpoint);
-  // The same, for code that must not link Abseil.
-  static std::optional<Address> LookUp(const Endpoint& endpoint, std::string& why);
+  // The same, but all of a name's addresses, or none; also for code that must not link Abseil.
+  static std::vector<Address> LookUp(const Endpoint& endpoint, std::string& why);
 
   const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
   bool IsLoopback() const;
   Address WithPort(uint16_t port) const;
+  bool operator==(const Address& other) const;
 };
 
 }  // namespace gimbal

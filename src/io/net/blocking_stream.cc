@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include <array>
+#include <tuple>
 
 #include "io/system_clock.h"
 
@@ -40,6 +41,10 @@ bool BlockingStream::Send(std::string bytes, Duration patience) {
     if (!Receive(handshake_deadline)) break;
   }
   return false;
+}
+
+void BlockingStream::End() {
+  if (tls_ != nullptr) std::ignore = SendRaw(tls_->CloseNotify(), /*patience=*/{});
 }
 
 bool BlockingStream::Receive(Instant deadline) {

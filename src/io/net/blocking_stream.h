@@ -22,6 +22,8 @@ class BlockingStream {
   [[nodiscard]] bool Receive(Instant deadline);
   // The same for a thread that polls fd() itself. It never waits.
   [[nodiscard]] bool ReceiveNow() { return TakeInput(/*patience=*/{}); }
+  // Tells a TLS peer that nothing more will be sent, if that takes no waiting.
+  void End();
   int fd() const { return socket_.fd(); }
   size_t MemoryBytes() const { return input_.capacity() + (tls_ ? tls_->BufferBytes() : 0); }
 

@@ -1,5 +1,6 @@
 #include "io/net/resolver.h"
 
+#include <algorithm>
 #include <map>
 #include <mutex>
 #include <thread>
@@ -16,7 +17,7 @@ constexpr Duration kFreshFor = 500ms;
 
 struct Resolver::Cache {
   struct Host {
-    std::optional<Address> address;
+    std::vector<Address> addresses;
     // Instant::max() for a numeric address, and while a look-up is running.
     Instant refresh_at;
     std::optional<Instant> asked_at;
@@ -25,15 +26,16 @@ struct Resolver::Cache {
 
   void LookUp(const Endpoint& endpoint) {
     std::string why;
-    const std::optional<Address> address = Address::LookUp(endpoint, why);
+    const std::vector<Address> found = Address::LookUp({endpoint.host}, why);
     const std::lock_guard lock(mutex);
     Host& host = hosts[endpoint.host];
-    if (address) {
-      host.address = address;
+    if (!found.empty()) {
+      // Name servers shuffle their answers.
+      if (!std::ranges::is_permutation(found, host.addresses)) host.addresses = found;
     } else if (!host.failing && complain != nullptr) {
       complain(why);
     }
-    host.failing = !address;
+    host.failing = found.empty();
     host.asked_at.reset();
     host.refresh_at = SystemClock().Now() + kFreshFor;
   }
@@ -47,21 +49,27 @@ Resolver::Resolver(Complain complain) : cache_(std::make_shared<Cache>()) {
   cache_->complain = complain;
 }
 
-std::optional<Address> Resolver::Find(const Endpoint& endpoint) {
+std::optional<Address> Resolver::Find(const Endpoint& endpoint, size_t failures) {
+  const std::vector<Address> all = FindAll(endpoint);
+  return all.empty() ? std::nullopt : std::optional(all[failures % all.size()]);
+}
+
+std::vector<Address> Resolver::FindAll(const Endpoint& endpoint) {
   const std::lock_guard lock(cache_->mutex);
   Cache::Host& host = cache_->hosts[endpoint.host];
   if (SystemClock().Now() >= host.refresh_at) {
     host.refresh_at = Instant::max();
     if (const auto numeric = Address::FromNumeric(endpoint)) {
-      host.address = numeric;
+      host.addresses = {*numeric};
     } else {
       host.asked_at = SystemClock().Now();
       // A thread each, since a dead host's name can take seconds and must not delay the others.
       std::thread([cache = cache_, endpoint] { cache->LookUp(endpoint); }).detach();
     }
   }
-  if (!host.address) return std::nullopt;
-  return host.address->WithPort(endpoint.port);
+  std::vector<Address> all = host.addresses;
+  for (Address& address : all) address = address.WithPort(endpoint.port);
+  return all;
 }
 
 std::optional<Duration> Resolver::LookingUpFor(const Endpoint& endpoint) const {

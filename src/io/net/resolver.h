@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/time.h"
 #include "io/net/address.h"
@@ -18,8 +19,10 @@ class Resolver {
 
   explicit Resolver(Complain complain = nullptr);
 
-  // The last known address, if any. Unless that is fresh, the name is looked up in the background.
-  std::optional<Address> Find(const Endpoint& endpoint);
+  // The last known addresses. Unless they are fresh, the name is looked up in the background.
+  std::vector<Address> FindAll(const Endpoint& endpoint);
+  // One of those, if any. A caller that counts its failures gets each in turn.
+  std::optional<Address> Find(const Endpoint& endpoint, size_t failures = 0);
 
   // How long the name's look-up has been running, if one is.
   std::optional<Duration> LookingUpFor(const Endpoint& endpoint) const;

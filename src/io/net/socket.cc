@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
@@ -151,11 +152,18 @@ uint16_t Socket::LocalPort() const {
   return ntohs(address.sin6_port);
 }
 
-uint64_t Socket::PeerHost() const {
+std::string Socket::PeerAddress() const {
   Address peer{.size = sizeof peer.storage};
-  if (getpeername(fd(), reinterpret_cast<sockaddr*>(&peer.storage), &peer.size) != 0) return 0;
-  const Address host = peer.WithPort(0);
-  return std::hash<std::string_view>()({reinterpret_cast<const char*>(host.get()), host.size});
+  std::array<char, NI_MAXHOST> host{};
+  std::array<char, NI_MAXSERV> port{};
+  if (getpeername(fd(), reinterpret_cast<sockaddr*>(&peer.storage), &peer.size) != 0 ||
+      peer.storage.ss_family == AF_UNIX ||
+      getnameinfo(peer.get(), peer.size, host.data(), host.size(), port.data(), port.size(),
+                  NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
+    return {};
+  }
+  return peer.storage.ss_family == AF_INET6 ? fmt::format("[{}]:{}", host.data(), port.data())
+                                            : fmt::format("{}:{}", host.data(), port.data());
 }
 
 size_t RaiseDescriptorLimit() {

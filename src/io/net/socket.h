@@ -53,11 +53,11 @@ class Socket {
   // The other end has closed it, as its kernel does when a process ends: in good order or, with
   // input left unread, by a reset.
   bool HasPeerClosed() const;
+  // As host:port. Empty for a Unix socket.
+  std::string PeerAddress() const;
 
   int fd() const { return descriptor_.get(); }
   uint16_t LocalPort() const;
-  // A hash of the other end's address without its port; 0 if that is not known.
-  uint64_t PeerHost() const;
 
  private:
   ssize_t ReceiveStamped(std::span<char> into);

@@ -157,6 +157,10 @@ bool Stream::Flush() {
   return true;
 }
 
+void Stream::EndTls() {
+  if (tls_ != nullptr) socket_.Send(tls_->CloseNotify());
+}
+
 bool Stream::Send(std::string& bytes) {
   if (bytes.empty()) return true;
   const auto count = socket_.Send(bytes);

@@ -58,6 +58,8 @@ class Stream {
   std::string& Output() { return output_; }
   // Sends what the socket takes, and has the watcher told when it can take the rest.
   [[nodiscard]] bool Flush();
+  // Tells a TLS peer that nothing more will be sent. Nothing may be unsent.
+  void EndTls();
   size_t Unsent() const { return output_.size() + sending_.size() - sent_; }
   // Some bytes have gone, so the connection has come up.
   bool HasSent() const { return bytes_sent_ > 0; }

@@ -12,7 +12,7 @@ namespace {
 struct Header {
   uint32_t payload_bytes = 0;
   uint32_t checksum = 0;
-  GIMBAL_FIELDS(payload_bytes, checksum)
+  GIMBAL_FIXED_FIELDS(payload_bytes, checksum)
 };
 static_assert(sizeof(Header) == kFrameHeaderBytes);
 

@@ -17,7 +17,7 @@ struct Answer {
   uint32_t format = OwnFormat();
   std::string challenge;
   std::string signature;
-  GIMBAL_FIELDS(format, challenge, signature)
+  GIMBAL_FIXED_FIELDS(format, challenge, signature)
 };
 
 template <typename... Parts>

@@ -23,7 +23,7 @@ struct Hello {
   Lane lane = Lane::kUrgent;
   // Empty from a process without a secret.
   std::string challenge;
-  GIMBAL_FIELDS(format, from, to, lane, challenge)
+  GIMBAL_FIXED_FIELDS(format, from, to, lane, challenge)
 
   bool Valid() const { return lane == Lane::kUrgent || lane == Lane::kBulk; }
 };

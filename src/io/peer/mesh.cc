@@ -67,19 +67,19 @@ void Mesh::Send(NodeId to, const Message& message) {
   }
 }
 
-bool Mesh::IsBeforeFormat(NodeId peer, uint32_t format) const {
-  const auto route = routes_.find(peer);
-  if (route == routes_.end() || route->second.in_use == nullptr) return false;
-  const uint32_t known = route->second.in_use->peer_format();
-  return known != 0 && known < format;
-}
-
 void Mesh::TakeLinkCounts(LinkCountsByServer& counts) {
   for (const auto& [peer, route] : routes_) {
     if (route.in_use == nullptr || peer.IsCoordinator()) continue;
     const LinkCounts link = route.in_use->TakeCounts();
     if (link.segments > 0) counts[peer.server].Add(link);
   }
+}
+
+uint16_t Mesh::CountCoordinators() const {
+  return std::ranges::count_if(routes_, [](const auto& entry) {
+    const auto& [peer, route] = entry;
+    return peer.IsCoordinator() && route.in_use != nullptr && route.in_use->peer_format() != 0;
+  });
 }
 
 PeerLink* Mesh::LinkTo(NodeId peer) {
@@ -104,7 +104,9 @@ PeerLink& Mesh::AddLink(Socket socket, const std::optional<Hello>& hello) {
       std::make_unique<PeerLink>(loop_, std::move(socket), owner, security_, hello));
 }
 
-void Mesh::OnRefused(std::string_view why) {
+void Mesh::OnRefused(const PeerLink& link, std::string_view why) {
+  const uint32_t format = link.peer_format();
+  if (format != 0 && format < OwnFormat() && !WorksWithFormat(format)) node_.OnOlderPeer();
   if (loop_.Now() < next_warning_) return;
   next_warning_ = loop_.Now() + 10s;
   spdlog::error("refusing a peer: {}", why);
@@ -118,11 +120,15 @@ bool Mesh::IsForUs(const Hello& hello) const {
 void Mesh::OnHello(PeerLink& link, const Hello& hello) {
   // The peer dials only when it has no link, so any that we have may be dead.
   Route& route = routes_[hello.from];
-  if (route.accepted != nullptr) route.accepted->Close();
+  if (route.accepted != nullptr && route.dialled_as == hello.to) route.accepted->Close();
+  // Otherwise the shard has dialled two of this coordinator's addresses, and would only dial again.
+  if (route.accepted != nullptr) duplicates_.emplace(route.accepted, hello.from);
+  route.dialled_as = hello.to;
   route.in_use = route.accepted = &link;
 }
 
 void Mesh::OnMessage(PeerLink& link, const Message& message) {
+  if (duplicates_.contains(&link)) return;
   // One side follows the other's choice, so that TCP's acknowledgements ride on replies.
   if (link.peer() < self_) routes_[link.peer()].in_use = &link;
   node_.OnMessage(link.peer(), message);
@@ -130,7 +136,7 @@ void Mesh::OnMessage(PeerLink& link, const Message& message) {
 
 void Mesh::OnClosed(PeerLink& link) {
   any_closed_ = true;
-  if (!link.introduced()) return;
+  if (!link.introduced() || duplicates_.erase(&link) > 0) return;
   if (link.peer().IsCoordinator()) {
     int& overdue = overdue_dials_[link.peer()];
     overdue = link.IsOverdue(loop_.Now()) ? overdue + 1 : 0;
@@ -149,24 +155,36 @@ void Mesh::DeliverOwn() {
   }
 }
 
-void Mesh::Flush() {
-  for (PeerLink* link : unflushed_) link->Flush();
-  unflushed_.clear();
-}
-
-void Mesh::FlushPressing() {
+void Mesh::Flush(Ticks ticks) {
+  if (unflushed_.empty()) return;
   const Instant now = loop_.Now();
-  std::erase_if(unflushed_, [now](PeerLink* link) {
-    if (link->MayGather(now)) return false;
+  // A turn that comes a little early sends too, which spares the thread a wake-up.
+  const Duration early = std::max(ticks.can_wait - ticks.can_wait / 6, ticks.soon);
+  std::erase_if(unflushed_, [&](PeerLink* link) {
+    const Duration tick = link->urgency() == Urgency::kCanWait ? early : ticks.soon;
+    if (link->urgency() != Urgency::kNow && now < link->flushed_at() + tick) return false;
     link->Flush();
     return true;
   });
+}
+
+Instant Mesh::NextFlush(Ticks ticks) const {
+  Instant next = Instant::max();
+  for (const PeerLink* link : unflushed_) {
+    if (link->urgency() != Urgency::kCanWait) return {};
+    next = std::min(next, link->flushed_at() + ticks.can_wait);
+  }
+  return next;
 }
 
 void Mesh::Tidy() {
   if (const Instant now = loop_.Now(); now >= next_check_) {
     next_check_ = now + kCheckInterval;
     for (const auto& link : links_) link->CheckProgress(now);
+    // The shard then dials again, and that link is heard.
+    for (const auto& [link, peer] : std::map(duplicates_)) {
+      if (routes_[peer].accepted == nullptr) link->Close();
+    }
     absl::erase_if(routes_, [now](const auto& entry) {
       return entry.second.in_use == nullptr && now >= entry.second.next_dial;
     });

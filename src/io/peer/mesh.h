@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -28,6 +29,8 @@ class Mesh final : public Outbox, private PeerLink::Owner {
     // The peer itself has closed or reset its last connection; not one that timed out. It may come
     // in the middle of any call to the mesh, so it must not use the mesh.
     virtual void OnHangUp(NodeId /*from*/) {}
+    // A peer has been refused because its format is too old. It must not use the mesh either.
+    virtual void OnOlderPeer() {}
     // Where to dial a peer; nothing if that is not known, or it must dial us.
     virtual std::optional<Address> Locate(NodeId peer) = 0;
   };
@@ -40,20 +43,27 @@ class Mesh final : public Outbox, private PeerLink::Owner {
   void Adopt(Stream stream);
 
   void Send(NodeId to, const Message& message) override;
-  bool IsBeforeFormat(NodeId peer, uint32_t format) const override;
 
   // Delivers what the node sent to itself.
   void DeliverOwn();
   bool HasOwn() const { return !own_.empty(); }
 
-  // Sends what the turn has gathered: one write for each connection.
-  void Flush();
-  // The same, but leaves the connections that MayGather().
-  void FlushPressing();
-  bool HasUnflushed() const { return !unflushed_.empty(); }
+  // For each urgency, the time from a connection's last send to its next. So on a quiet one
+  // nothing waits.
+  struct Ticks {
+    Duration can_wait;
+    Duration soon;
+  };
+  // Sends what has gathered and is due, in one write for each connection.
+  void Flush(Ticks ticks = {});
+  // When more will be due. It is Instant{} if the thread should not sleep meanwhile.
+  Instant NextFlush(Ticks ticks) const;
 
   // Adds what the connections to servers have carried and lost since the last call.
   void TakeLinkCounts(LinkCountsByServer& counts);
+
+  // Those that have answered on a connection that is still open.
+  uint16_t CountCoordinators() const;
 
   // Clears away connections that broke or never came up. Call it in each turn; since only sending
   // needs its results, it asks for no turns of its own.
@@ -65,6 +75,8 @@ class Mesh final : public Outbox, private PeerLink::Owner {
     PeerLink* dialled = nullptr;
     PeerLink* accepted = nullptr;
     PeerLink* in_use = nullptr;
+    // Whom the dialer of `accepted` took us for.
+    NodeId dialled_as;
     Instant next_dial;
   };
 
@@ -74,7 +86,7 @@ class Mesh final : public Outbox, private PeerLink::Owner {
 
   bool IsForUs(const Hello& hello) const override;
   void OnHello(PeerLink& link, const Hello& hello) override;
-  void OnRefused(std::string_view why) override;
+  void OnRefused(const PeerLink& link, std::string_view why) override;
   void OnMessage(PeerLink& link, const Message& message) override;
   void OnOutput(PeerLink& link) override { unflushed_.push_back(&link); }
   void OnClosed(PeerLink& link) override;
@@ -89,6 +101,8 @@ class Mesh final : public Outbox, private PeerLink::Owner {
   absl::flat_hash_map<NodeId, Route> routes_;
   // For each coordinator, how many dials in a row have run out of time.
   absl::flat_hash_map<NodeId, int> overdue_dials_;
+  // Second links from one shard, which repeat what the first carries.
+  std::map<PeerLink*, NodeId> duplicates_;
   std::vector<PeerLink*> unflushed_;
   std::vector<std::string> own_;
   bool any_closed_ = false;

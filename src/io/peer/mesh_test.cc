@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 
 #include <thread>
+#include "wire/codec.h"
 
 namespace gimbal {
 namespace {
@@ -125,25 +126,41 @@ class GatheringTest : public MeshTest {
 
   static Append Entries(std::string_view records) { return {.entries = {{.records = records}}}; }
 
-  // Whether they are kept back just after another send. A busy machine may take many tries to be
-  // quick enough.
-  bool Gathers(const std::vector<Message>& messages) {
-    for (int tries = 0; tries < 50; ++tries) {
-      a_.mesh.Send(b_->id, MapWanted{2});
-      a_.mesh.Flush();
-      for (const Message& message : messages) a_.mesh.Send(b_->id, message);
-      a_.mesh.FlushPressing();
-      if (a_.mesh.HasUnflushed()) return true;
-    }
-    return false;
+  // Whether they are kept back just after another send.
+  bool Gathers(const std::vector<Message>& messages, Mesh::Ticks ticks = {1h, 1h}) {
+    a_.mesh.Send(b_->id, MapWanted{2});
+    a_.mesh.Flush();
+    for (const Message& message : messages) a_.mesh.Send(b_->id, message);
+    a_.mesh.Flush(ticks);
+    return a_.mesh.NextFlush(ticks) != Instant::max();
   }
 };
 
 TEST_F(GatheringTest, EntriesWaitForMoreButNotForLong) {
   ASSERT_TRUE(Gathers({Entries("a"), Entries("b")}));
+  EXPECT_EQ(a_.mesh.NextFlush({1h, 1h}), Instant{}) << "the thread must not sleep on them";
   std::this_thread::sleep_for(1ms);
-  a_.mesh.FlushPressing();
-  EXPECT_FALSE(a_.mesh.HasUnflushed());
+  a_.mesh.Flush({.can_wait = 1h, .soon = 1ms});
+  EXPECT_EQ(a_.mesh.NextFlush({}), Instant::max());
+}
+
+TEST_F(GatheringTest, WhatCanWaitLeavesAtTheTickOrWithAnythingElse) {
+  const Ack ack{.can_wait = true};
+  const Append append{.entries = {{.records = "a"}}, .can_wait = true};
+  EXPECT_FALSE(Gathers({ack, append}, {}));
+  EXPECT_FALSE(Gathers({ack, Entries("b"), append}, {.can_wait = 1h}));
+  ASSERT_TRUE(Gathers({ack, append}, {.can_wait = 1h}));
+  EXPECT_EQ(a_.mesh.NextFlush({.can_wait = 1h}) - a_.mesh.NextFlush({}), 1h);
+  std::this_thread::sleep_for(1ms);
+  a_.mesh.Flush({.can_wait = 1ms});
+  EXPECT_EQ(a_.mesh.NextFlush({}), Instant::max());
+}
+
+TEST_F(GatheringTest, NothingWaitsOnAQuietLink) {
+  std::this_thread::sleep_for(1ms);
+  a_.mesh.Send(b_->id, Ack{.can_wait = true});
+  a_.mesh.Flush({.can_wait = 1ms});
+  EXPECT_EQ(a_.mesh.NextFlush({}), Instant::max());
 }
 
 TEST_F(GatheringTest, NothingElseWaits) {
@@ -353,12 +370,19 @@ TEST_F(MeshTest, SignsNoHelloThatIsMeantForAnother) {
   }
 }
 
+struct LaterMapWanted {
+  MapVersion have = 0;
+  std::string added;
+  GIMBAL_FIELDS(have, added)
+};
+
 TEST_F(MeshTest, PassesOverWhatTheNextFormatAdds) {
   std::string bytes = Greeting({.format = OwnFormat() + 1, .from = a_.id, .to = b_->id});
   AppendFrame("\xff a new kind of message", bytes);
   std::string extended;
-  EncodeMessage(MapWanted{2}, extended);
-  AppendFrame(extended + "a new field", bytes);
+  Encode(static_cast<uint8_t>(Message(MapWanted{}).index()), extended);
+  Encode(LaterMapWanted{2, "a new field"}, extended);
+  AppendFrame(extended, bytes);
   Socket socket = *Socket::Connect(b_->address);
   RunUntil([&] { return socket.Send(bytes) == bytes.size(); });
   RunUntil([&] { return b_->numbers.size() == 2; });

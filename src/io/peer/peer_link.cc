@@ -35,14 +35,15 @@ constexpr size_t kUnqueuedBytesMax = size_t{128} * 1024;
 constexpr size_t kSpareBytes = size_t{1024} * 1024;
 
 // A send costs as much as several requests, whatever it carries up to about this size.
-// See journal/gathering-entries.md.
 constexpr size_t kGatheredBytesMax = size_t{16} * 1024;
-constexpr Duration kGatheringMax = 400us;
 
-// Every other message answers someone, or has a request held behind it that has already waited.
-bool CarriesEntries(const Message& message) {
-  const auto* append = std::get_if<Append>(&message);
-  return append != nullptr && !append->entries.empty();
+Urgency UrgencyOf(const Message& message) {
+  if (const auto* append = std::get_if<Append>(&message)) {
+    if (append->can_wait) return Urgency::kCanWait;
+    return append->entries.empty() ? Urgency::kNow : Urgency::kSoon;
+  }
+  const auto* ack = std::get_if<Ack>(&message);
+  return ack != nullptr && ack->can_wait ? Urgency::kCanWait : Urgency::kNow;
 }
 
 // These are short, and a peer takes their delay for a failure or holds its writes for them.
@@ -103,20 +104,18 @@ bool PeerLink::MaySkipQueue(const Message& message) const {
 void PeerLink::Send(const Message& message) {
   if (stream_.Unsent() > kBacklogBytesMax) return Close();
   MaySkipQueue(message) ? AppendFrame(message, stream_.Output()) : queue_.Push(message);
-  if (!stream_.Blocked()) AskForFlush(!CarriesEntries(message) || !queue_.empty());
+  const bool is_small = queue_.empty() && stream_.Unsent() < kGatheredBytesMax;
+  if (!stream_.Blocked()) AskForFlush(is_small ? UrgencyOf(message) : Urgency::kNow);
 }
 
-bool PeerLink::MayGather(Instant now) const {
-  return !pressing_ && stream_.Unsent() < kGatheredBytesMax && now < flushed_at_ + kGatheringMax;
-}
-
-void PeerLink::AskForFlush(bool pressing) {
-  pressing_ |= pressing;
+void PeerLink::AskForFlush(Urgency urgency) {
+  urgency_ = std::max(urgency_, urgency);
   if (!std::exchange(flush_asked_, true)) owner_.OnOutput(*this);
 }
 
 void PeerLink::Flush() {
-  flush_asked_ = pressing_ = false;
+  flush_asked_ = false;
+  urgency_ = Urgency::kCanWait;
   flushed_at_ = loop_.Now();
   if (closed_ || !stream_.Flush()) return Close();
   if (stream_.HasSent()) connecting_ = false;
@@ -143,7 +142,7 @@ void PeerLink::OnReady(Readiness ready) {
 void PeerLink::Read(size_t bytes_max) {
   if (!stream_.Read([this](std::string_view input) { return TakeFrames(input); }, bytes_max)) {
     const TlsSession* tls = stream_.tls();
-    if (tls != nullptr && !tls->error().empty()) owner_.OnRefused(tls->error());
+    if (tls != nullptr && !tls->error().empty()) owner_.OnRefused(*this, tls->error());
     Close();
   }
 }
@@ -190,7 +189,7 @@ bool PeerLink::Deliver(const std::optional<Message>& message, std::string_view e
 bool PeerLink::TakeHandshake(std::string_view payload) {
   const TlsSession* tls = stream_.tls();
   if (!handshake_.Take(payload, tls == nullptr ? "" : tls->Binding(), stream_.Output())) {
-    if (!handshake_.refusal().empty()) owner_.OnRefused(handshake_.refusal());
+    if (!handshake_.refusal().empty()) owner_.OnRefused(*this, handshake_.refusal());
     Flush();  // The answer lets the dialer say why, too.
     return false;
   }

@@ -16,6 +16,15 @@ struct PeerSecurity {
   TlsContext tls;
 };
 
+// Decides how long a message may wait for others to share its packet.
+enum class Urgency : uint8_t {
+  // Entries and acknowledgements that say so.
+  kCanWait,
+  // Other entries.
+  kSoon,
+  kNow,
+};
+
 // One connection to a peer, on one lane. Once closed it does nothing, and waits to be destroyed.
 //
 // Messages leave in order, except that pings, pongs and acks overtake those that are queued. On the
@@ -30,7 +39,7 @@ class PeerLink final : private Watcher {
     virtual bool IsForUs(const Hello& hello) const = 0;
     // The dialer has proved the secret.
     virtual void OnHello(PeerLink& link, const Hello& hello) = 0;
-    virtual void OnRefused(std::string_view why) = 0;
+    virtual void OnRefused(const PeerLink& link, std::string_view why) = 0;
     virtual void OnMessage(PeerLink& link, const Message& message) = 0;
     // Asks for a call to Flush() at the end of the turn.
     virtual void OnOutput(PeerLink& link) = 0;
@@ -45,8 +54,9 @@ class PeerLink final : private Watcher {
 
   void Send(const Message& message);
   void Flush();
-  // It has only a few log entries to send, and has just sent, so more could join them.
-  bool MayGather(Instant now) const;
+  // Of what it has to send.
+  Urgency urgency() const { return urgency_; }
+  Instant flushed_at() const { return flushed_at_; }
   // Closes it if it has taken too long to connect, or to shake hands.
   void CheckProgress(Instant now);
   bool IsOverdue(Instant now) const;
@@ -75,7 +85,7 @@ class PeerLink final : private Watcher {
   bool MaySkipQueue(const Message& message) const;
   bool TakeHandshake(std::string_view payload);
   bool IsOpen() const;
-  void AskForFlush(bool pressing = true);
+  void AskForFlush(Urgency urgency = Urgency::kNow);
 
   EventLoop& loop_;
   Owner& owner_;
@@ -91,10 +101,10 @@ class PeerLink final : private Watcher {
   Instant flushed_at_;
   NodeId peer_;
   Lane lane_ = Lane::kUrgent;
+  Urgency urgency_ = Urgency::kCanWait;
   bool introduced_ = false;
   bool connecting_ = false;
   bool flush_asked_ = false;
-  bool pressing_ = false;
   bool closed_ = false;
 };
 

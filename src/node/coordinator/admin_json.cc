@@ -2,6 +2,7 @@
 
 #include <stdexcept>
 
+#include <fmt/format.h>
 #include "io/net/address.h"
 
 namespace gimbal {
@@ -40,6 +41,8 @@ void to_json(Json& json, const ServerStatus& server) {
   json = {{"name", info.name},
           {"address", Endpoint{info.host, info.port}.ToString()},
           {"state", NameOf(info.state)},
+          {"version", info.version},
+          {"coordinators_reached", server.coordinators_reached},
           {"limping", server.limping},
           {"silent", server.silent},
           {"unreachable", server.unreachable},
@@ -52,6 +55,7 @@ void to_json(Json& json, const ServerStatus& server) {
           {"slots_owned", server.slots_owned},
           {"copies", server.copies},
           {"disk", server.disk},
+          {"clock_ahead_ms", server.clock_ahead},
           {"reads_per_second", server.traffic.reads},
           {"writes_per_second", server.traffic.writes}};
 }
@@ -65,6 +69,8 @@ void to_json(Json& json, const TabletStatus& tablet) {
           {"lacking_memory", tablet.lacking_memory},
           {"donors", tablet.donors},
           {"state", NameOf(tablet.state)},
+          {"operation", tablet.operation ? Json(*tablet.operation) : Json()},
+          {"queued", tablet.queued},
           {"started", tablet.started},
           {"copies_missing", tablet.copies_missing},
           {"shares_a_machine", tablet.shares_a_machine},
@@ -85,7 +91,6 @@ void to_json(Json& json, const ClusterStatus& cluster) {
           {"map_version", cluster.map_version},
           {"balancer", cluster.balancer_on},
           {"repairable_crashes", cluster.repairable_crashes},
-          {"torn_slots", cluster.torn_slots},
           {"servers", cluster.servers},
           {"tablets", cluster.tablets}};
 }
@@ -97,6 +102,15 @@ Way WayNamed(std::string_view name) {
   throw std::invalid_argument("a way is auto, ownership-first, through-backups or copy-first");
 }
 
+std::optional<uint32_t> WavesIn(const Json& arguments) {
+  const Json waves = arguments.value("waves", Json());
+  if (waves.is_null()) return std::nullopt;
+  if (!waves.is_number_unsigned() || waves == 0 || waves > kWavesMax) {
+    throw std::invalid_argument(fmt::format("waves must be a number from 1 to {}", kWavesMax));
+  }
+  return waves.get<uint32_t>();
+}
+
 void to_json(Json& json, const MoveRequest& request) {
   json = {{"slots", request.slots},
           {"to", request.to},
@@ -104,6 +118,8 @@ void to_json(Json& json, const MoveRequest& request) {
           {"way", NameOf(request.way)},
           {"copy_first", request.way == Way::kCopyFirst},
           {"max_rate", request.rate_max}};
+  if (request.waves) json["waves"] = *request.waves;
+  if (request.paused) json["paused"] = true;
 }
 
 void from_json(const Json& json, MoveRequest& request) {
@@ -111,7 +127,9 @@ void from_json(const Json& json, MoveRequest& request) {
              .to = json.at("to"),
              .new_backups = json.value("new_backups", false),
              .way = WayNamed(json.value("way", "auto")),
-             .rate_max = json.value("max_rate", uint64_t{0})};
+             .rate_max = json.value("max_rate", uint64_t{0}),
+             .waves = WavesIn(json),
+             .paused = json.value("paused", false)};
   if (!json.value("copy_first", false)) return;
   if (request.way != Way::kAuto && request.way != Way::kCopyFirst) {
     throw std::invalid_argument("copy_first contradicts the way");
@@ -120,9 +138,9 @@ void from_json(const Json& json, MoveRequest& request) {
 }
 
 // Why the move ended early; or else why it took its way, and anything notable about its end.
-static std::string WhyOf(const MoveStatus& move) {
+static std::string WhyOf(const OperationStatus& move) {
   const bool ended_early =
-      move.state == MoveState::kOvertaken || move.state == MoveState::kCancelled;
+      move.state == OperationState::kOvertaken || move.state == OperationState::kCancelled;
   if (ended_early || move.why_this_way.empty()) return move.why;
   return move.why_this_way + (move.why.empty() ? "" : "; ") + move.why;
 }
@@ -132,10 +150,15 @@ void to_json(Json& json, const MoveLatency& p99) {
       {"before", p99.before / 1.0us}, {"during", p99.during / 1.0us}, {"after", p99.after / 1.0us}};
 }
 
-void to_json(Json& json, const MoveStatus& move) {
-  json = {{"id", move.id}};
-  json.update(Json(move.request));
+void to_json(Json& json, const OperationStatus& move) {
+  json = {{"id", move.id}, {"cause", NameOf(move.cause)}, {"reason", move.reason}};
+  if (move.cause <= Cause::kOperator) json.update(Json(move.request));
+  json.erase("paused");
   json.update({{"state", NameOf(move.state)},
+               {"phase", NameOf(move.phase)},
+               {"tablets", move.tablets},
+               {"waves", move.waves},
+               {"waves_done", move.waves_done},
                {"way", NameOf(move.way)},
                {"why", WhyOf(move)},
                {"changes_of_way", move.changes_of_way},

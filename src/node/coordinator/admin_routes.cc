@@ -25,7 +25,11 @@ void GetActive(const Call& call) {
   call.reply(Json{{"coordinator", leader.name}, {"address", leader.address}});
 }
 
-void GetStatus(const Call& call) { call.reply(Json(call.admin.Status())); }
+void GetStatus(const Call& call) {
+  Json status = call.admin.Status();
+  status["operations"] = call.admin.Operations(/*with_ended=*/false);
+  call.reply(std::move(status));
+}
 
 void GetEvents(const Call& call) {
   call.reply(Json::object({{"events", call.coordinator.EventsAfter(0)}}));
@@ -48,6 +52,10 @@ void GetTargets(const Call& call) {
 
 void GetMoves(const Call& call) { call.reply(Json::object({{"moves", call.admin.Moves()}})); }
 
+void GetOperations(const Call& call) {
+  call.reply(Json::object({{"operations", call.admin.Operations(/*with_ended=*/true)}}));
+}
+
 void GetMove(const Call& call) {
   const auto move = call.admin.MoveProgress(call.arguments.at("id"));
   move.ok() ? call.reply(Json(*move)) : call.reply(move.status());
@@ -58,18 +66,28 @@ void Init(const Call& call) {
 }
 
 void StartMove(const Call& call) {
-  call.admin.StartMove(call.arguments.get<MoveRequest>(), ReplyAs<MoveId>(call, "id"));
+  call.admin.StartMove(call.arguments.get<MoveRequest>(), ReplyAs<OperationId>(call, "id"));
 }
 
 void CancelMove(const Call& call) {
-  const MoveId id = call.arguments.at("id");
+  const OperationId id = call.arguments.at("id");
   call.admin.CancelMove(id, ReplyWith(call, Json::object({{"id", id}})));
 }
 
 void SetWay(const Call& call) {
-  const MoveId id = call.arguments.at("id");
+  const OperationId id = call.arguments.at("id");
   const Way way = WayNamed(call.arguments.at("way").get<std::string>());
   call.admin.SetWay(id, way, ReplyWith(call, {{"id", id}, {"way", NameOf(way)}}));
+}
+
+void Pause(const Call& call) {
+  const OperationId id = call.arguments.at("id");
+  call.admin.AllowWaves(id, 0, ReplyWith(call, Json::object({{"id", id}})));
+}
+
+void Resume(const Call& call) {
+  const OperationId id = call.arguments.at("id");
+  call.admin.AllowWaves(id, WavesIn(call.arguments), ReplyWith(call, Json::object({{"id", id}})));
 }
 
 void Drain(const Call& call) {
@@ -90,13 +108,25 @@ void SetBalancer(const Call& call) {
   call.admin.SetBalancer(on, ReplyWith(call, Json::object({{"balancer", on}})));
 }
 
-void AcceptLoss(const Call& call) {
-  call.admin.AcceptLoss(call.arguments.at("slots"), ReplyAs<std::vector<SlotRange>>(call, "slots"));
+void OrderRecovery(const Call& call, const RecoveryRequest& request) {
+  call.admin.Recover(request, [reply = call.reply,
+                               request](const absl::StatusOr<RecoveryPlan>& plan) {
+    if (!plan.ok()) return reply(plan.status());
+    if (plan->is_recorded || request.dry_run) return reply(Json(*plan));
+    reply(absl::FailedPreconditionError(
+        "some writes came after ones that are lost, and have not been saved. `gimbal accept-loss` "
+        "saves them"));
+  });
 }
 
-void Recover(const Call& call) {
-  call.admin.Recover(ReplyAs<std::vector<SlotRange>>(call, "slots"));
+void AcceptLoss(const Call& call) {
+  auto request = call.arguments.get<RecoveryRequest>();
+  request.slots = call.arguments.at("slots");
+  request.accept_loss = true;
+  OrderRecovery(call, request);
 }
+
+void Recover(const Call& call) { OrderRecovery(call, call.arguments.get<RecoveryRequest>()); }
 
 void ShutDown(const Call& call) {
   call.admin.ShutDown(call.arguments.value("force", false), ReplyWith(call, Json::object()));
@@ -111,7 +141,8 @@ constexpr AdminRoute kRoutes[] = {
     {kGet, "/v1/latency", GetLatency},
     {kGet, "/v1/targets", GetTargets},
     {kGet, "/v1/moves", GetMoves},
-    {kGet, R"(/v1/moves/(\d{1,20}))", GetMove},
+    {kGet, "/v1/operations", GetOperations},
+    {kGet, R"(/v1/(?:moves|operations)/(\d{1,20}))", GetMove},
     {kPost, "/v1/init", Init},
     {kPost, "/v1/moves", StartMove},
     {kPost, "/v1/drain", Drain},
@@ -120,8 +151,10 @@ constexpr AdminRoute kRoutes[] = {
     {kPost, "/v1/accept-loss", AcceptLoss},
     {kPost, "/v1/recover", Recover},
     {kPost, "/v1/shutdown", ShutDown},
-    {kPost, R"(/v1/moves/(\d{1,20})/cancel)", CancelMove},
-    {kPost, R"(/v1/moves/(\d{1,20})/way)", SetWay},
+    {kPost, R"(/v1/(?:moves|operations)/(\d{1,20})/cancel)", CancelMove},
+    {kPost, R"(/v1/(?:moves|operations)/(\d{1,20})/way)", SetWay},
+    {kPost, R"(/v1/(?:moves|operations)/(\d{1,20})/pause)", Pause},
+    {kPost, R"(/v1/(?:moves|operations)/(\d{1,20})/resume)", Resume},
 };
 
 }  // namespace

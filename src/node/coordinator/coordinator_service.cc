@@ -1,6 +1,5 @@
 #include "node/coordinator/coordinator_service.h"
 
-#include <httplib.h>
 #include <spdlog/spdlog.h>
 
 #include <future>
@@ -48,19 +47,18 @@ void Dispatch(Coordinator& coordinator, const AdminRoute& route, const Json& arg
   route.Run({coordinator, **admin, arguments, reply});
 }
 
-Answer Ask(CoordinatorThread& thread, const AdminRoute& route, const httplib::Request& request) {
+Answer Ask(CoordinatorThread& thread, const AdminRoute& route, const HttpMessage& request,
+           const std::string& id) {
   Json arguments = Json::object();
   if (route.method == AdminRoute::Method::kPost) {
     // Insisting on the type keeps a web page from posting here through the operator's browser.
-    const bool typed = request.get_header_value("Content-Type").starts_with("application/json");
+    const bool typed = request.Header("Content-Type").starts_with("application/json");
     arguments = ParseArguments(request.body);
     if (!typed || !arguments.is_object()) {
       return Answer::Refusal(absl::InvalidArgumentError("send a JSON object, as application/json"));
     }
   }
-  if (request.matches.size() > 1) {
-    arguments["id"] = std::strtoull(request.matches.str(1).c_str(), nullptr, 10);
-  }
+  if (!id.empty()) arguments["id"] = std::strtoull(id.c_str(), nullptr, 10);
   auto answer = std::make_shared<std::promise<Answer>>();
   std::future<Answer> future = answer->get_future();
   thread.Post([&route, arguments, answer](Coordinator& coordinator) {
@@ -70,15 +68,15 @@ Answer Ask(CoordinatorThread& thread, const AdminRoute& route, const httplib::Re
   return Answer::Refusal(absl::UnavailableError("the change is not recorded yet, but may be"));
 }
 
-void Respond(const Answer& answer, const std::string& scheme, const httplib::Request& request,
-             httplib::Response& response) {
-  response.status = answer.status;
+HttpMessage Respond(const Answer& answer, const std::string& scheme, const HttpMessage& request) {
+  HttpMessage response{
+      .status = answer.status,
+      .headers = {{"Content-Type", "application/json"}},
+      .body = answer.body.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n"};
   if (answer.status == kHttpRedirect) {
-    response.set_header("Location",
-                        scheme + "://" + answer.body.value("active", "") + request.path);
+    response.headers["Location"] = scheme + "://" + answer.body.value("active", "") + request.path;
   }
-  response.set_content(answer.body.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n",
-                       "application/json");
+  return response;
 }
 
 }  // namespace
@@ -103,17 +101,17 @@ CoordinatorService::CoordinatorService(const CoordinatorOptions& options, Socket
   const CoordinatorConfig config{.name = identity.name,
                                  .address = Endpoint{identity.host, identity.port}.ToString(),
                                  .seed = DrawIncarnation(),
+                                 .key_prefix = options.etcd.prefix,
                                  .grace = options.grace,
                                  .dials_servers = true};
   coordinator_ = std::make_unique<CoordinatorThread>(config, std::move(peer_listener),
                                                      identity.credentials.ForPeers(), options.etcd);
   for (const AdminRoute& route : AdminRoutes()) {
-    const auto handler = [this, &route](const httplib::Request& request,
-                                        httplib::Response& response) {
-      Respond(Ask(*coordinator_, route, request), http_->scheme(), request, response);
-    };
-    route.method == AdminRoute::Method::kGet ? http_->routes().Get(route.path_pattern, handler)
-                                             : http_->routes().Post(route.path_pattern, handler);
+    http_->routes().Add(
+        route.method == AdminRoute::Method::kGet ? "GET" : "POST", route.path_pattern,
+        [this, &route](const HttpMessage& request, const std::string& id) {
+          return Respond(Ask(*coordinator_, route, request, id), http_->scheme(), request);
+        });
   }
   AddMonitorRoutes(
       *http_, [this, name = identity.name] { return CheckUpCoordinator(name, *coordinator_); });
@@ -122,10 +120,11 @@ CoordinatorService::CoordinatorService(const CoordinatorOptions& options, Socket
 }
 
 absl::Status CoordinatorService::ReloadCredentials() {
-  const TlsContext trial(etcd_.tls.value_or(TlsFiles()));
+  const TlsContext trial =
+      etcd_.tls.enabled() ? TlsContext::ForDialling(etcd_.tls_files) : TlsContext();
   if (!trial.error().empty()) return absl::InvalidArgumentError(trial.error());
   if (absl::Status reloaded = credentials_.Reload(); !reloaded.ok()) return reloaded;
-  if (etcd_.tls) ++*etcd_.tls_version;
+  etcd_.tls.Adopt(trial);
   return absl::OkStatus();
 }
 

@@ -31,6 +31,7 @@ class CoordinatorThread final : private Mesh::Node {
     coordinator_.OnMessage(from, message);
   }
   void OnHangUp(NodeId from) override { coordinator_.OnHangUp(from); }
+  void OnOlderPeer() override { coordinator_.OnOlderPeer(); }
   std::optional<Address> Locate(NodeId /*peer*/) override { return std::nullopt; }
 
   SystemClock clock_;

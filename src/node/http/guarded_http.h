@@ -1,48 +1,46 @@
 #pragma once
 
-#include <httplib.h>
-
 #include <functional>
+#include <optional>
+#include <regex>
 #include <string>
+#include <vector>
 
-#include "io/net/blocking_stream.h"
+#include "io/net/http_message.h"
 #include "node/identity.h"
 
 namespace gimbal {
 
-// The library's server behind everything that protects an HTTP port, whatever its routes: TLS, the
-// token, bounds on a stranger's time and bytes, and the refusal of other origins' pages.
-class GuardedHttp final : public httplib::Server {
+// An HTTP port's routes, behind what protects them all: the token, bounds on a request's size, and
+// the refusal of other origins' pages. It does no I/O.
+class GuardedHttp {
  public:
-  // For a request's head, TLS included, and then as long again for its body.
-  static constexpr Duration kRequestTimeMax = 2s;
+  // `capture` is what the first group of the route's pattern matched, if it has one.
+  using Handler =
+      std::function<HttpMessage(const HttpMessage& request, const std::string& capture)>;
 
-  explicit GuardedHttp(const Identity& identity);
+  explicit GuardedHttp(Identity identity) : identity_(std::move(identity)) {}
 
-  const char* scheme() const { return identity_.credentials.tls.enabled() ? "https" : "http"; }
+  void Add(std::string method, const std::string& path_pattern, Handler handler);
 
-  // The socket must not block.
-  BlockingStream Open(Socket socket) const {
-    return {std::move(socket), identity_.credentials.tls.Accept()};
-  }
-  // Whether Serve() can admit or refuse the request without waiting for more input.
-  static bool HasHead(BlockingStream& stream);
-  // Answers one request.
-  bool Serve(BlockingStream connection);
-
-  // Is given each connection, on the thread that listens.
-  std::function<void(Socket)> on_accept;
+  static HttpParser NewParser();
+  // The bytes of the response, once the parser wants no more. Thread-safe.
+  std::string Answer(HttpParser& parser) const;
 
  private:
-  // In place of the library's way, which has no bounds.
-  bool process_and_close_socket(socket_t fd) override;
+  struct Route {
+    std::string method;
+    std::regex path;
+    Handler handler;
+  };
 
-  // Returns false, and writes the refusal, if the request may not go on to its route.
-  bool Admit(const httplib::Request& request, httplib::Response& response) const;
-  bool IsFromAnotherSite(const httplib::Request& request) const;
-  bool MayBeRebound(const httplib::Request& request) const;
+  HttpMessage Dispatch(const HttpMessage& request) const;
+  // Nothing if the request may go on to its route.
+  std::optional<HttpMessage> RefusalOf(const HttpMessage& request) const;
+  bool MayBeRebound(const HttpMessage& request) const;
 
   const Identity identity_;
+  std::vector<Route> routes_;
 };
 
 }  // namespace gimbal

@@ -20,13 +20,14 @@ using testing::StartsWith;
 class HttpServerTest : public testing::Test {
  protected:
   HttpServerTest() {
-    http_->routes().Get("/(.*)", [](const auto& /*request*/, auto& /*response*/) {});
-    http_->routes().Post("/echo", [](const httplib::Request& request, httplib::Response& response) {
-      response.set_content(request.body, "text/plain");
+    http_->routes().Add("GET", "/(.*)", [](const auto&, const auto&) { return HttpMessage{}; });
+    http_->routes().Add("POST", "/echo", [](const HttpMessage& request, const auto&) {
+      return HttpMessage{.body = request.body};
     });
-    http_->routes().Post("/hold", [this](const auto& /*request*/, auto& /*response*/) {
+    http_->routes().Add("POST", "/hold", [this](const auto&, const auto&) {
       holding_.set_value();
       release_.get_future().wait();
+      return HttpMessage{};
     });
     pthread_attr_t usual;
     pthread_attr_t small;
@@ -62,10 +63,9 @@ class HttpServerTest : public testing::Test {
 TEST_F(HttpServerTest, NoPartOfARequestReachesUnboundedRecursion) {
   std::string ranges = "Range: bytes=-";
   while (ranges.size() < 8100) ranges += ",-";
-  for (const char* before : {"", "Host: a\n"}) {
-    EXPECT_THAT(Answer(Send("GET / HTTP/1.1\r\n" + (before + ranges) + "\r\n\r\n")),
-                StartsWith("HTTP/1.1 200"));
-  }
+  EXPECT_THAT(Answer(Send("GET / HTTP/1.1\r\n" + ranges + "\r\n\r\n")), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(Answer(Send("GET / HTTP/1.1\r\nHost: a\n" + ranges + "\r\n\r\n")),
+              StartsWith("HTTP/1.1 400"));
   EXPECT_THAT(Answer(Send("GET /" + std::string(8100, 'a') + " HTTP/1.1\r\n\r\n")),
               StartsWith("HTTP/1.1 414"));
 }
@@ -77,6 +77,14 @@ TEST_F(HttpServerTest, ABodyReachesItsRouteAsItWasSent) {
         Answer(Send("POST /echo HTTP/1.1\r\nContent-Length: 4\r\n" + header + "\r\n\r\nbody")),
         testing::EndsWith("\r\n\r\nbody"));
   }
+}
+
+TEST_F(HttpServerTest, ABodyMayComeInChunksAndOneThatIsTooLongIsRefusedAtOnce) {
+  EXPECT_THAT(Answer(Send("POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
+                          "2\r\nbo\r\n2\r\ndy\r\n0\r\n\r\n")),
+              testing::EndsWith("\r\n\r\nbody"));
+  EXPECT_THAT(Answer(Send("POST /echo HTTP/1.1\r\nContent-Length: 65537\r\n\r\n")),
+              StartsWith("HTTP/1.1 413"));
 }
 
 TEST_F(HttpServerTest, WhenTooManyConnectionsWaitTheOldestIsClosed) {

@@ -13,12 +13,15 @@ namespace {
 struct Snapshot {
   absl::StatusOr<std::string> readiness;
   std::optional<ClusterStatus> cluster;
-  std::vector<MoveStatus> moves;
+  std::vector<OperationStatus> moves;
+  std::vector<OperationStatus> operations;
 };
 
 Snapshot TakeSnapshot(Coordinator& coordinator) {
   const auto admin = coordinator.admin();
-  if (admin.ok()) return {"active", (*admin)->Status(), (*admin)->Moves()};
+  if (admin.ok())
+    return {"active", (*admin)->Status(), (*admin)->Moves(),
+            (*admin)->Operations(/*with_ended=*/false)};
   const Leader leader = coordinator.leader();
   if (leader.is_self || leader.name.empty()) return {admin.status()};
   return {fmt::format("standing by for {} at {}", leader.name, leader.address)};
@@ -33,6 +36,8 @@ void AddServers(Metrics& out, const std::vector<ServerStatus>& servers) {
     add("server_draining", "1 if it is draining.", server.info.state == ServerState::kDraining);
     add("server_limping", "1 if it is much slower than the others.", server.limping);
     add("server_slots_owned", "Slots that it owns.", server.slots_owned);
+    add("server_clock_ahead_seconds", "Its wall clock, less the median of its peers'.",
+        static_cast<double>(server.clock_ahead) / 1000);
     add("server_disk_bytes", "The size of its --data-dir.", server.disk.bytes);
     add("server_disk_alarms", "Troubles with its disk.", server.disk.alarms.size());
   }
@@ -58,12 +63,12 @@ void AddTablets(Metrics& out, const std::vector<TabletStatus>& tablets) {
 }
 
 // Summed, because a series for each move would pile up without end.
-void AddMoves(Metrics& out, const std::vector<MoveStatus>& moves) {
+void AddMoves(Metrics& out, const std::vector<OperationStatus>& moves) {
   uint64_t running = 0;
   uint64_t copied = 0;
   uint64_t expected = 0;
-  for (const MoveStatus& move : moves) {
-    if (move.state != MoveState::kRunning) continue;
+  for (const OperationStatus& move : moves) {
+    if (move.state != OperationState::kRunning) continue;
     ++running;
     copied += move.filled.bytes;
     expected += move.bytes_total;
@@ -73,10 +78,29 @@ void AddMoves(Metrics& out, const std::vector<MoveStatus>& moves) {
   out.Add("moves_expected_bytes", "What they are expected to copy in all.", expected);
 }
 
-void AddWays(Metrics& out, const std::vector<MoveStatus>& moves) {
+void AddOperations(Metrics& out, const std::vector<OperationStatus>& operations) {
+  using enum Cause;
+  for (const Cause cause : {kBalancer, kOperator, kDrain, kDeparture, kRepair, kRecovery}) {
+    uint64_t running = 0;
+    uint64_t paused = 0;
+    uint64_t left = 0;
+    for (const OperationStatus& one : operations) {
+      if (one.cause != cause) continue;
+      ++running;
+      paused += one.phase == Phase::kPaused ? 1 : 0;
+      left += one.bytes_total - one.filled.bytes;
+    }
+    const std::string name(NameOf(cause));
+    out.Add("operations_running", "Operations that have not ended.", running, {{"cause", name}});
+    out.Add("operations_paused", "Those of them that are paused.", paused, {{"cause", name}});
+    out.Add("operations_remaining_bytes", "What they have yet to copy.", left, {{"cause", name}});
+  }
+}
+
+void AddWays(Metrics& out, const std::vector<OperationStatus>& moves) {
   for (const Way way : {Way::kOwnershipFirst, Way::kThroughBackups, Way::kCopyFirst}) {
-    const auto runs_so = [&](const MoveStatus& move) {
-      return move.state == MoveState::kRunning && move.way == way;
+    const auto runs_so = [&](const OperationStatus& move) {
+      return move.state == OperationState::kRunning && move.way == way;
     };
     out.Add("moves_by_way", "Operators' moves in flight, by their way.",
             std::ranges::count_if(moves, runs_so), {{"way", std::string(NameOf(way))}});
@@ -84,7 +108,7 @@ void AddWays(Metrics& out, const std::vector<MoveStatus>& moves) {
 }
 
 // A move's labels replace those of the one before, so the series do not pile up.
-void AddLastMove(Metrics& out, const MoveStatus& move) {
+void AddLastMove(Metrics& out, const OperationStatus& move) {
   out.Add("last_move_info", "The id of the newest move of an operator.",
           static_cast<uint64_t>(move.id),
           {{"way", std::string(NameOf(move.way))},
@@ -125,7 +149,8 @@ absl::StatusOr<Checkup> CheckUpCoordinator(const std::string& name, CoordinatorT
     AddTablets(out, cluster->tablets);
     AddMoves(out, snapshot.moves);
     AddWays(out, snapshot.moves);
-    AddLastMove(out, snapshot.moves.empty() ? MoveStatus{.state = MoveState::kDone}
+    AddOperations(out, snapshot.operations);
+    AddLastMove(out, snapshot.moves.empty() ? OperationStatus{.state = OperationState::kDone}
                                             : snapshot.moves.back());
   }
   return checkup;

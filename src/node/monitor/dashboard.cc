@@ -21,10 +21,11 @@ void AddDashboardRoutes(HttpServer& http) {
   for (const WebFile& file : WebFiles()) {
     const std::string name = file.name;
     const std::string path = name == "index.html" ? "/" : "/web/" + name;
-    http.routes().Get(path, [file](const auto& /*request*/, httplib::Response& response) {
-      response.set_header("Content-Security-Policy", kPolicy);
-      response.set_header("Cache-Control", "no-cache");
-      response.set_content(file.bytes.data(), file.bytes.size(), TypeOf(file.name));
+    http.routes().Add("GET", path, [file](const HttpMessage&, const std::string&) {
+      return HttpMessage{.headers = {{"Content-Type", TypeOf(file.name)},
+                                     {"Content-Security-Policy", kPolicy},
+                                     {"Cache-Control", "no-cache"}},
+                         .body = {file.bytes.data(), file.bytes.size()}};
     });
   }
 }

@@ -5,13 +5,15 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/version.h"
+
 namespace gimbal {
 
 using prometheus::MetricType;
 
 Metrics::Metrics(const std::string& role, const std::string& name) {
   Add("build_info", "Always 1; the labels say what this process is.", 1,
-      {{"role", role}, {"name", name}, {"version", GIMBAL_VERSION}});
+      {{"role", role}, {"name", name}, {"version", std::string(ProgramVersion())}});
 }
 
 prometheus::ClientMetric& Metrics::AddSeries(std::string_view name, const char* help,

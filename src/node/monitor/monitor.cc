@@ -25,11 +25,12 @@ constexpr Page kPages[] = {
 
 void AddMonitorRoutes(HttpServer& http, const std::function<absl::StatusOr<Checkup>()>& examine) {
   for (const Page& page : kPages) {
-    http.routes().Get(page.path, [examine, page](const auto& /*request*/, auto& response) {
+    http.routes().Add("GET", page.path, [examine, page](const HttpMessage&, const std::string&) {
       const absl::StatusOr<Checkup> checkup = examine();
       const Text text = checkup.ok() ? page.write(*checkup) : checkup.status();
-      response.status = text.ok() ? kHttpOk : kHttpUnavailable;
-      response.set_content(text.value_or(std::string(text.status().message())) + "\n", page.type);
+      return HttpMessage{.status = text.ok() ? kHttpOk : kHttpUnavailable,
+                         .headers = {{"Content-Type", page.type}},
+                         .body = text.value_or(std::string(text.status().message())) + "\n"};
     });
   }
 }

@@ -44,6 +44,17 @@ void AddShard(Metrics& out, size_t index, const Vitals& shard) {
   };
   add("requests_total", "Requests read.", shard.requests);
   add("requests_waiting", "Requests that have been read and not answered.", shard.requests_waiting);
+  add("keyspace_hits_total", "Keys that reads have found.", shard.key_counts.hits);
+  add("keyspace_misses_total", "Keys that reads have not found.", shard.key_counts.misses);
+  add("expired_keys_total", "Keys deleted because they had expired.", shard.key_counts.expired);
+  RequestCounts::Errors errors = shard.errors;
+  // A series that begins at 1 shows no increase.
+  for (const char* code : {"MOVED", "TRYAGAIN", "UNCERTAIN", "OOM", "CLUSTERDOWN"})
+    errors.try_emplace(code);
+  for (const auto& [code, count] : errors) {
+    out.Add("error_replies_total", "Errors and redirections, by their first word.", count,
+            {{"shard", std::to_string(index)}, {"code", code}});
+  }
   add("clients", "Client connections.", shard.clients);
   const ClientMemory::Usage& memory = shard.client_memory;
   add("client_connection_bytes", "Memory that its connections take when idle.", memory.fixed_bytes);
@@ -62,9 +73,7 @@ void AddShard(Metrics& out, size_t index, const Vitals& shard) {
   add("priority_keys_total", "Keys in those batches.", shard.filled.priority_keys);
   add("busy_seconds_total", "Time spent on requests and peers' messages.", shard.busy_time);
   add("busy_polling", "1 while the shard polls instead of sleeping.", shard.polling ? 1 : 0);
-  add("bulk_rate_bytes", "Bulk bytes a second that the shard may pull or send.", shard.bulk_rate);
-  add("bulk_latency_target_seconds", "The p99 of requests that the bulk rate is held to.",
-      shard.latency_target);
+  add("bulk_share", "The share of the shard's time that bulk data may take.", shard.bulk_share);
   add("pacer_window_bytes", "Bulk bytes that may be in flight.", shard.bulk_window_bytes);
   add("pacer_target_seconds", "The round trip that the bulk window is held to.",
       shard.round_trip_target);

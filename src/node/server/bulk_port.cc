@@ -8,14 +8,33 @@ namespace {
 // Even an idle relay has connections to time out.
 constexpr Duration kStepInterval = 1s;
 
+// A chunk costs its filler some 8 us whatever its size, and this one about as much again.
+constexpr size_t kRelayedChunkBytes = 256 * kKiB;
+// A shard gathers and sends this much in one slice.
+constexpr size_t kSteppedChunkBytes = 32 * kKiB;
+
 }  // namespace
 
 BulkPort::BulkPort(EventLoop& loop, BulkRelay& relay, uint16_t shard)
-    : relay_(relay), dock_(relay.DockOf(shard)) {
+    : loop_(loop), relay_(relay), dock_(relay.DockOf(shard)) {
   dock_.inbound.WakeUp(loop);
-  if (relay.has_own_thread()) return;
-  // It stays ready until the relay is stepped, which waits for the shard to be idle.
-  loop.Watch(relay.fd(), relay_watcher_, {.read = true}, Priority::kBackground);
+}
+
+void BulkPort::FollowRelay(bool is_crowded) {
+  if (dock_.is_crowded.load(std::memory_order_relaxed) != is_crowded) dock_.is_crowded = is_crowded;
+  const bool steps = !relay_.has_own_thread();
+  if (std::exchange(steps_relay_, steps) == steps) return;
+  if (steps) {
+    // It stays ready until the relay is stepped, which waits for the shard to be idle.
+    loop_.Watch(relay_.fd(), relay_watcher_, {.read = true}, Priority::kBackground);
+  } else {
+    loop_.Forget(relay_.fd());
+  }
+  relay_watcher_.step_due = Instant::min();
+}
+
+size_t BulkPort::ChunkBytes() const {
+  return steps_relay_ ? kSteppedChunkBytes : kRelayedChunkBytes;
 }
 
 Parcel* BulkPort::Address(NodeId to, const Endpoint& port) {
@@ -47,8 +66,7 @@ void BulkPort::SendChunk(NodeId to, const Endpoint& port, ListedChunk&& listed, 
 
 bool BulkPort::HasWork(const Clock& clock, bool polls) {
   if (arrived_ == nullptr) arrived_ = polls ? dock_.inbound.Poll() : dock_.inbound.Receive();
-  return arrived_ != nullptr ||
-         (!relay_.has_own_thread() && clock.Now() >= relay_watcher_.step_due);
+  return arrived_ != nullptr || (steps_relay_ && clock.Now() >= relay_watcher_.step_due);
 }
 
 void BulkPort::Work(Mesh::Node& node, Store& store, const Clock& clock) {

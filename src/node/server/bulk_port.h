@@ -13,6 +13,10 @@ class BulkPort final {
  public:
   BulkPort(EventLoop& loop, BulkRelay& relay, uint16_t shard);
 
+  // To be called in each turn.
+  void FollowRelay(bool is_crowded);
+  size_t ChunkBytes() const;
+
   void Send(NodeId to, const Endpoint& port, const Message& message);
   void SendChunk(NodeId to, const Endpoint& port, ListedChunk&& listed, Store& store);
 
@@ -31,7 +35,9 @@ class BulkPort final {
   Parcel* Address(NodeId to, const Endpoint& port);
   void TakeDelivery(Mesh::Node& node, Store& store);
 
+  EventLoop& loop_;
   BulkRelay& relay_;
+  bool steps_relay_ = false;
   RelayWatcher relay_watcher_;
   BulkRelay::Dock& dock_;
   std::string gathered_;

@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <sched.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "wire/codec.h"
@@ -15,6 +16,7 @@ constexpr Duration kIdleWait = 1s;
 // It sleeps between polls, since the pager and the disk's threads need its core.
 constexpr Duration kPollInterval = 100us;
 constexpr Duration kPollingTime = 5 * kPollInterval;
+constexpr Duration kCrowdedWait = 50ms;
 
 }  // namespace
 
@@ -42,7 +44,8 @@ BulkRelay::~BulkRelay() { StopThread(); }
 
 void BulkRelay::StopThread() {
   if (!thread_.joinable()) return;
-  loop_.Post([this] { stopping_ = true; });
+  stopping_ = true;
+  loop_.Post([] {});
   thread_.join();
 }
 
@@ -52,14 +55,26 @@ void BulkRelay::Run() {
   // machine that is never idle, so a repair always ends.
   const sched_param no_priority{};
   pthread_setschedparam(pthread_self(), SCHED_BATCH, &no_priority);
+  std::unique_lock lock(stepping_);
   for (bool busy = false; !stopping_;) {
+    if (IsCrowded()) {
+      lock.unlock();
+      has_own_thread_ = false;
+      while (IsCrowded() && !stopping_) std::this_thread::sleep_for(kCrowdedWait);
+      lock.lock();
+      has_own_thread_ = busy = true;
+    }
     busy = Turn(busy ? Instant{} : loop_.Now() + (polls_ ? kPollInterval : kIdleWait));
   }
 }
 
+bool BulkRelay::IsCrowded() const {
+  return std::ranges::any_of(docks_, [](const Dock& dock) { return dock.is_crowded.load(); });
+}
+
 bool BulkRelay::Step() {
   const std::unique_lock lock(stepping_, std::try_to_lock);
-  return lock && Turn(Instant{});
+  return lock && !stopping_ && Turn(Instant{});
 }
 
 bool BulkRelay::Turn(Instant deadline) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <mutex>
 #include <optional>
@@ -29,7 +30,8 @@ struct Parcel {
 // Does a server's bulk I/O. System calls, checksums and copies are most of what bulk data costs, so
 // with a core to spare they get a thread of their own. Without one, such a thread would either
 // starve or hold a shard up for a whole time slice, and the shards take turns to call Step() as
-// background work. See journal/slices-or-threads.md.
+// background work. They do the same while they have to compete for their CPUs, since the core that
+// seemed spare is then not. See journal/slices-or-threads.md.
 class BulkRelay final : private Mesh::Node {
  public:
   // Several shards' largest windows. Beyond that parcels are dropped, and pulled again.
@@ -40,6 +42,8 @@ class BulkRelay final : private Mesh::Node {
     Conveyor<Delivery> inbound{kParcelsMax};
     // They come from `inbound`, and go back there.
     Chute<Delivery> to_fill{kParcelsMax};
+    // The shard has to compete for its CPU.
+    std::atomic<bool> is_crowded = false;
   };
 
   BulkRelay(const ServerInfo& server, Socket listener, PeerSecurity security, Resolver& resolver,
@@ -51,7 +55,9 @@ class BulkRelay final : private Mesh::Node {
 
   Dock& DockOf(uint16_t shard) { return docks_[shard]; }
 
-  bool has_own_thread() const { return has_own_thread_; }
+  // Whether its thread does the work at present. It may change at any moment: whatever is sent
+  // meanwhile is dealt with either way.
+  bool has_own_thread() const { return has_own_thread_.load(std::memory_order_relaxed); }
   // Readable when Step() has something to do.
   int fd() const { return loop_.fd(); }
   // Does a little, unless another thread is doing so. Returns whether there may be more.
@@ -59,6 +65,7 @@ class BulkRelay final : private Mesh::Node {
 
  private:
   void Run();
+  bool IsCrowded() const;
   bool Turn(Instant deadline);
   // Both return whether there was anything to do.
   bool SendParcels();
@@ -67,7 +74,7 @@ class BulkRelay final : private Mesh::Node {
   void OnMessage(NodeId from, const Message& message) override;
   std::optional<Address> Locate(NodeId peer) override;
 
-  const bool has_own_thread_;
+  std::atomic<bool> has_own_thread_;
   Resolver& resolver_;
   std::deque<Dock> docks_;
   EventLoop loop_;
@@ -77,7 +84,7 @@ class BulkRelay final : private Mesh::Node {
   // Until then its thread looks for work at short intervals, so that shards need not wake it.
   Instant polls_until_;
   bool polls_ = false;
-  bool stopping_ = false;
+  std::atomic<bool> stopping_ = false;
   std::mutex stepping_;
   std::thread thread_;
 };

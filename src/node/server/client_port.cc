@@ -55,11 +55,12 @@ class ClientPort::Connection final : private Watcher,
                                      private ClientLink,
                                      private ClientMemory::Holder {
  public:
-  Connection(ClientPort& port, Role role, Socket socket)
+  Connection(ClientPort& port, PortOffset offset, Socket socket)
       : port_(port),
         stream_(port.loop_, std::move(socket), port.tls_.Accept(), *this, Priority::kCostly),
-        caller_(role == Role::kBackup ? Caller::kUnknown : Caller::kClient),
-        session_(port.shard_.Connect(*this, role)),
+        was_dealt_(offset < port.shard_.server().shards),
+        caller_(was_dealt_ ? Caller::kClient : Caller::kUnknown),
+        session_(port.shard_.Connect(*this, offset)),
         account_(port.shard_.client_memory(), *this) {
     // Only a peer may keep a reserved descriptor, so its holder must soon show that it is one.
     if (!IsKnown() || port.TakesAReservedDescriptor(stream_.socket())) {
@@ -68,7 +69,10 @@ class ClientPort::Connection final : private Watcher,
     AskForFlush();
   }
 
-  ~Connection() override { port_.strangers_.Remove(stranger_); }
+  ~Connection() override {
+    port_.strangers_.Remove(stranger_);
+    if (was_dealt_) port_.spread_->NoteClosed(port_.shard_.id().shard);
+  }
 
   void TurnAway() {
     port_.strangers_.Remove(stranger_);
@@ -111,10 +115,15 @@ class ClientPort::Connection final : private Watcher,
     }
     const bool writable = std::exchange(writable_, false) || !stream_.Blocked();
     if (broken_ || (writable && !stream_.Flush()) || !MayStay()) return false;
+    session_->NoteOutputTaken();
     SettleAccount(now);
+    if (input_.ended) session_->NoteEndOfInput();
     const bool finished =
         session_->Finished() || (input_.ended && !input_.stalled && session_->Idle());
-    if (finished && stream_.Unsent() == 0) return false;
+    if (finished && stream_.Unsent() == 0) {
+      stream_.EndTls();
+      return false;
+    }
 
     const bool ready = !finished && session_->Ready();
     if (ready && (input_.stalled || stream_.BytesAhead() > 0)) port_.resumable_.push_back(this);
@@ -147,10 +156,12 @@ class ClientPort::Connection final : private Watcher,
     AskForFlush();
   }
 
-  uint64_t PeerHost() override { return stream_.socket().PeerHost(); }
   void Reoffer() override {
     if (input_.stalled) Resume();
   }
+
+  std::string PeerAddress() override { return stream_.socket().PeerAddress(); }
+  void Disconnect() override { TurnAway(); }
 
   void AskForFlush() {
     if (!std::exchange(woken_, true)) port_.woken_.push_back(this);
@@ -273,6 +284,7 @@ class ClientPort::Connection final : private Watcher,
 
   ClientPort& port_;
   Stream stream_;
+  const bool was_dealt_;
   Caller caller_;
   // Set while its replies are being gathered.
   std::optional<Instant> send_by_;
@@ -297,20 +309,28 @@ ClientPort::ClientPort(EventLoop& loop, Listeners listeners, TlsContext tls, Sha
     : loop_(loop),
       tls_(std::move(tls)),
       shard_(shard),
+      spread_(std::move(listeners.spread)),
       on_peer_(std::move(on_peer)),
       primary_(loop, Listening(std::move(listeners.primary)),
-               std::bind_front(&ClientPort::Accept, this, Role::kPrimary)),
-      backup_(loop, Listening(std::move(listeners.backup)),
-              std::bind_front(&ClientPort::Accept, this, Role::kBackup)) {}
+               std::bind_front(&ClientSpread::Deal, spread_.get(), shard.id().shard)),
+      backup_(
+          loop, Listening(std::move(listeners.backup)),
+          std::bind_front(&ClientPort::Accept, this, shard.server().shards + shard.id().shard)) {
+  spread_->SetTaker(shard.id().shard, [this](PortOffset offset, Socket socket) {
+    loop_.Post([this, offset, socket = std::make_shared<Socket>(std::move(socket))] {
+      Accept(offset, std::move(*socket));
+    });
+  });
+}
 
-void ClientPort::Accept(Role role, Socket socket) {
+void ClientPort::Accept(PortOffset offset, Socket socket) {
   socket.GiveUpAfter(kSilenceMax);
   socket.StampArrivals();
   if (TakesAReservedDescriptor(socket)) {
     Warn("few file descriptors are left: closing new clients' connections (raise `ulimit -n`)");
     while (Connection* stranger = strangers_.NextToMakeRoom()) stranger->TurnAway();
   }
-  connections_.insert(std::make_unique<Connection>(*this, role, std::move(socket)));
+  connections_.insert(std::make_unique<Connection>(*this, offset, std::move(socket)));
 }
 
 // The kernel gives out the lowest number that is free, so the highest eighth is the reserve.
@@ -318,7 +338,7 @@ bool ClientPort::TakesAReservedDescriptor(const Socket& socket) const {
   return static_cast<size_t>(socket.fd()) >= descriptor_limit_ / 8 * 7;
 }
 
-ClientPort::~ClientPort() = default;
+ClientPort::~ClientPort() { spread_->SetTaker(shard_.id().shard, nullptr); }
 
 void ClientPort::Resume() {
   for (Connection* connection : resumable_) connection->Resume();

@@ -10,6 +10,7 @@
 #include "crypto/tls.h"
 #include "io/net/acceptor.h"
 #include "io/net/stream.h"
+#include "node/server/client_spread.h"
 #include "node/server/strangers.h"
 #include "shard/shard.h"
 
@@ -27,6 +28,8 @@ class ClientPort {
   struct Listeners {
     Socket primary;
     Socket backup;
+    // The server's. Connections to `primary` go to whichever thread it chooses.
+    std::shared_ptr<ClientSpread> spread;
   };
 
   ClientPort(EventLoop& loop, Listeners listeners, TlsContext tls, Shard& shard,
@@ -47,7 +50,7 @@ class ClientPort {
  private:
   class Connection;
 
-  void Accept(Role role, Socket socket);
+  void Accept(PortOffset offset, Socket socket);
   void FlushWoken(bool gathers, Instant now);
   // Whether its descriptor is among those that are kept for peers, probes and files.
   bool TakesAReservedDescriptor(const Socket& socket) const;
@@ -57,6 +60,7 @@ class ClientPort {
   EventLoop& loop_;
   const TlsContext tls_;
   Shard& shard_;
+  const std::shared_ptr<ClientSpread> spread_;
   const std::function<void(Stream)> on_peer_;
   const size_t descriptor_limit_ = DescriptorLimit();
   std::vector<Connection*> woken_;

@@ -12,6 +12,8 @@
 #include <fstream>
 #include <string>
 
+#include "node/server/control_groups.h"
+
 namespace gimbal {
 namespace {
 
@@ -32,13 +34,6 @@ int64_t QuotaOf(const Path& group) {
   return quota > 0 && period > 0 ? quota / period : kUnlimited;
 }
 
-// Every group above counts too. In a container the mount may be the process's own group.
-int64_t LeastQuotaDownTo(Path mount, const Path& group) {
-  int64_t least = QuotaOf(mount);
-  for (const Path& name : group.relative_path()) least = std::min(least, QuotaOf(mount /= name));
-  return least;
-}
-
 }  // namespace
 
 std::vector<int> UsableCpus() {
@@ -53,14 +48,7 @@ std::vector<int> UsableCpus() {
 
 size_t CountCores(const Path& root) {
   int64_t cores = std::ssize(UsableCpus());
-  std::ifstream memberships(root / "proc/self/cgroup");
-  for (std::string line; std::getline(memberships, line);) {
-    // NUMBER:CONTROLLERS:GROUP. Version 1 mounts each list of controllers under its name; version 2
-    // lists none.
-    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
-    if (fields.size() != 3) continue;
-    cores = std::min(cores, LeastQuotaDownTo(root / "sys/fs/cgroup" / fields[1], fields[2]));
-  }
+  for (const Path& group : ControlGroups(root)) cores = std::min(cores, QuotaOf(group));
   return std::max<int64_t>(cores, 1);
 }
 

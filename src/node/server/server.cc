@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/keyed_hash.h"
+#include "base/version.h"
 #include "node/monitor/server_checkup.h"
 #include "node/server/cpus.h"
 #include "node/server/locked_code.h"
@@ -18,9 +19,6 @@ namespace {
 
 // For a scrape and a probe at once, beside a few connections that say nothing.
 constexpr size_t kHttpThreads = 4;
-
-// Large enough to pay for waking the relay's thread, and small enough to stay in its cache.
-constexpr size_t kRelayedChunkBytes = size_t{128} * 1024;
 
 // A server that was killed may keep its ports until it has given all its memory back.
 void AwaitPredecessor(const ServerOptions& options) {
@@ -80,18 +78,17 @@ absl::StatusOr<ShardThread::Setup> PrepareShard(const ServerOptions& options,
   auto peers = Socket::Bind(options.identity.Bound(info.PeerPort(index)));
   if (!peers.ok()) return peers.status();
 
-  std::vector<Endpoint> coordinators = options.coordinators;
-  for (Endpoint& coordinator : coordinators) {
-    coordinator.port = CoordinatorPeerPort(coordinator.port);
-  }
+  const std::vector<Endpoint> coordinators = options.CoordinatorsPeerPorts();
   return ShardThread::Setup{
       .shard = {.server = info,
                 .index = index,
-                .coordinators = static_cast<uint16_t>(coordinators.size()),
-                .users = options.identity.credentials.users.value_or(Users())},
+                .coordinators = CoordinatorDirectory::SizeFor(coordinators),
+                .users = options.identity.credentials.users.value_or(Users()),
+                .scripts_are_off = options.identity.credentials.scripts_are_off},
       .credentials = options.identity.credentials,
       .listeners = {.primary = *std::move(clients), .backup = *std::move(peers)},
-      .coordinators = coordinators};
+      .coordinators = coordinators,
+      .witness = options.witness};
 }
 
 // Shakes hands with itself, as a client would that trusts the same authority and dials `host`.
@@ -114,10 +111,31 @@ absl::Status CheckAsAClient(const TlsContext& tls, const std::string& host) {
 // With the wrong authority a new server cannot join, and says so. But peers do not check names.
 absl::Status CheckNameInCertificate(const Identity& identity) {
   const TlsContext& tls = identity.credentials.tls;
-  return CheckAsAClient(tls, "").ok() ? CheckAsAClient(tls, identity.host) : absl::OkStatus();
+  const std::string& host =
+      identity.announced.host.empty() ? identity.host : identity.announced.host;
+  return CheckAsAClient(tls, "").ok() ? CheckAsAClient(tls, host) : absl::OkStatus();
+}
+
+ServerInfo NewIncarnation(const ServerOptions& options) {
+  return {.id = options.witness ? options.witness->server() : ServerId{DrawIncarnation()},
+          .name = options.identity.name,
+          .host = options.identity.host,
+          .zone = options.zone,
+          .port = options.identity.port,
+          .shards = options.threads,
+          .memory_budget = options.memory_bytes,
+          .version = std::string(ProgramVersion()),
+          .announced = options.identity.announced,
+          .has_tls = options.identity.credentials.tls.enabled()};
 }
 
 }  // namespace
+
+std::vector<Endpoint> ServerOptions::CoordinatorsPeerPorts() const {
+  std::vector<Endpoint> all = coordinators;
+  for (Endpoint& coordinator : all) coordinator.port = CoordinatorPeerPort(coordinator.port);
+  return all;
+}
 
 absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& options) {
   absl::Status valid = options.identity.Check(ServerPortCount(options.threads));
@@ -134,25 +152,20 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   const size_t descriptors = RaiseDescriptorLimit();
   if (!LockCodeInMemory()) spdlog::info("not all code is locked in memory: raise ulimit -l to 64M");
 
-  const ServerInfo info{.id = ServerId{DrawIncarnation()},
-                        .name = options.identity.name,
-                        .host = options.identity.host,
-                        .zone = options.zone,
-                        .port = options.identity.port,
-                        .shards = options.threads,
-                        .memory_budget = options.memory_bytes};
+  const ServerInfo info = NewIncarnation(options);
   // Every port is taken before any shard speaks: a second copy of a running server must fail
   // without the coordinator taking it for a restart.
   std::vector<ShardThread::Setup> setups;
   const auto group = std::make_shared<ShardGroup>(info.shards);
+  const auto spread = std::make_shared<ClientSpread>(info.shards);
   for (uint16_t index = 0; index < info.shards; ++index) {
     auto setup = PrepareShard(options, info, index);
     if (!setup.ok()) return setup.status();
     setup->shard.group = group;
+    setup->listeners.spread = spread;
     // Shards that polled on every core would leave none for the threads that fault memory in.
     const bool must_sleep = options.busy_poll == BusyPoll::kAuto && spare == SpareCore::kNone;
     setup->shard.busy_poll = must_sleep ? BusyPoll::kOff : options.busy_poll;
-    if (spare != SpareCore::kNone) setup->shard.chunk_bytes = kRelayedChunkBytes;
     setups.push_back(*std::move(setup));
   }
   auto http = HttpServer::Listen(options.identity, info.HttpPort(), kHttpThreads);
@@ -170,7 +183,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
     return opened;
   }
   server->credentials_ = options.identity.credentials;
-  server->host_ = info.host;
+  server->host_ = info.AddressForClients().host;
   server->http_ = *std::move(http);
   AddMonitorRoutes(*server->http_, std::bind_front(&Server::CheckUp, server.get(), info.name));
   server->http_->Start();

@@ -34,6 +34,10 @@ struct ServerOptions {
   // Empty to keep the data only in memory.
   std::string data_dir;
   BusyPoll busy_poll = BusyPoll::kAuto;
+  // Without one, its death is noticed only by its silence.
+  std::shared_ptr<Witness> witness;
+
+  std::vector<Endpoint> CoordinatorsPeerPorts() const;
 };
 
 // How many ports a server may use, from its --port up.

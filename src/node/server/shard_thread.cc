@@ -26,6 +26,13 @@ void PauseBetweenPolls() {
   PauseCpu(kPauses);
 }
 
+Mesh::Ticks LinkTicks(const Scheduler& scheduler) {
+  // See journal/gathering-entries.md.
+  constexpr Duration kGatheringMax = 400us;
+  return {.can_wait = scheduler.LinkTick(),
+          .soon = scheduler.GathersOutput() ? kGatheringMax : 0us};
+}
+
 ShardOptions CountedBy(KernelCounts& kernel, ShardOptions options) {
   options.kernel = &kernel;
   return options;
@@ -44,7 +51,7 @@ void StopTheProcess() {
 }  // namespace
 
 ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, BulkRelay& relay)
-    : coordinators_(std::move(setup.coordinators)),
+    : coordinators_(std::move(setup.coordinators), resolver),
       resolver_(resolver),
       mesh_(loop_, {setup.shard.server.id, setup.shard.index}, std::nullopt, *this,
             setup.credentials.ForPeers()),
@@ -57,7 +64,7 @@ ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, Bulk
       clients_(loop_, std::move(setup.listeners), setup.credentials.tls, shard_,
                std::bind_front(&Mesh::Adopt, &mesh_)),
       map_log_({setup.shard.server.id, setup.shard.index}),
-      thread_(&ShardThread::Run, this, setup.shard.index) {}
+      thread_(&ShardThread::Run, this, setup.shard.index, setup.witness) {}
 
 ShardThread::~ShardThread() { AwaitEnd(); }
 
@@ -103,17 +110,21 @@ std::future<Vitals> ShardThread::AskForVitals() {
   return future;
 }
 
-void ShardThread::Run(uint16_t index) {
+void ShardThread::Run(uint16_t index, const std::shared_ptr<Witness>& witness) {
   if (!runs_) return;
+  if (witness) witness->Enter(index);
   pthread_setname_np(pthread_self(), fmt::format("shard-{}", index).c_str());
   if (disk_ != nullptr) LogLoad(index, shard_.disk()->Status(), clock_.Now() - began_);
   shard_.scheduler().Add(
       {.shares = kBulkShares,
        .has_work = [this] { return bulk_.HasWork(clock_, shard_.scheduler().IsPolling()); },
-       .run_slice = [this] { bulk_.Work(*this, shard_.store(), clock_); }});
+       .run_slice = [this] { bulk_.Work(*this, shard_.store(), clock_); },
+       .is_bulk = [] { return true; }});
   shard_.inbox().Open([this] { loop_.Post([] {}); });
   const CpuWaitClock waits;
   while (!stopping_) {
+    bulk_.FollowRelay(shard_.scheduler().IsCrowded());
+    shard_.SetChunkBytes(bulk_.ChunkBytes());
     Turn();
     if (shard_.departure()) FollowDeparture();
     if (shard_.scheduler().WantsCpuWait()) NoteCpuWait(waits.Read());
@@ -121,6 +132,7 @@ void ShardThread::Run(uint16_t index) {
   shard_.inbox().Close();
   shard_.Stop();
   if (disk_ != nullptr) CloseDisk();
+  if (witness) witness->Leave(index);
 }
 
 void ShardThread::CloseDisk() {
@@ -134,9 +146,11 @@ void ShardThread::CloseDisk() {
 void ShardThread::Turn() {
   const bool had_queued = shard_.RunQueuedRequests();
   const bool has_input = had_queued || mesh_.HasOwn() || clients_.CanResume();
-  const bool has_output = mesh_.HasUnflushed() || clients_.HasGathered();
+  const Instant next_flush = mesh_.NextFlush(LinkTicks(shard_.scheduler()));
+  const bool has_output = next_flush == Instant{} || clients_.HasGathered();
   const bool stays_awake =
       has_input || has_output || shard_.scheduler().StaysAwake() || !shard_.inbox().BeginSleep();
+  if (!stays_awake && next_flush != Instant::max()) link_tick_.Set(next_flush);
   const bool found_input =
       loop_.Poll(stays_awake ? Instant{} : shard_.NextDeadline(), Scheduler::kTurnBudget);
   shard_.inbox().EndSleep();
@@ -160,9 +174,8 @@ void ShardThread::NoteCpuWait(Duration total) {
 
 // Peers go before clients, since a write still has their round trip ahead of it.
 void ShardThread::SendAll() {
-  const bool gathers = shard_.scheduler().GathersOutput();
-  gathers ? mesh_.FlushPressing() : mesh_.Flush();
-  clients_.Flush(gathers);
+  mesh_.Flush(LinkTicks(shard_.scheduler()));
+  clients_.Flush(shard_.scheduler().GathersOutput());
 }
 
 void ShardThread::OnMessage(NodeId from, const Message& message) {
@@ -192,10 +205,7 @@ void ShardThread::FollowMap() {
 }
 
 std::optional<Address> ShardThread::Locate(NodeId peer) {
-  if (peer.IsCoordinator()) {
-    if (peer.shard >= coordinators_.size()) return std::nullopt;
-    return resolver_.Find(coordinators_[peer.shard]);
-  }
+  if (peer.IsCoordinator()) return coordinators_.Find(peer.shard, loop_.Now());
   const ServerInfo* server = shard_.map().FindServer(peer.server);
   if (server == nullptr) return std::nullopt;
   return resolver_.Find({server->host, server->PeerPort(peer.shard)});

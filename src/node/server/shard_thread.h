@@ -9,13 +9,16 @@
 #include <thread>
 #include <vector>
 
+#include "io/loop/alarm.h"
 #include "io/net/resolver.h"
 #include "io/peer/mesh.h"
 #include "node/credentials.h"
 #include "node/server/bulk_port.h"
 #include "node/server/client_port.h"
+#include "node/server/coordinator_directory.h"
 #include "node/server/disk_thread.h"
 #include "node/server/map_log.h"
+#include "node/server/witness.h"
 #include "shard/shard.h"
 
 namespace gimbal {
@@ -29,6 +32,8 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
     ClientPort::Listeners listeners;
     // Their peer ports.
     std::vector<Endpoint> coordinators;
+    // May be null.
+    std::shared_ptr<Witness> witness;
     // Null for no disk.
     std::unique_ptr<DiskThread> disk;
     // Is told how this shard's load ended, and waits to say whether every shard has loaded. If not,
@@ -58,7 +63,7 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
   std::future<Vitals> AskForVitals();
 
  private:
-  void Run(uint16_t index);
+  void Run(uint16_t index, const std::shared_ptr<Witness>& witness);
   void Turn();
   void NoteCpuWait(Duration total);
   void FollowDeparture();
@@ -68,18 +73,17 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
 
   void Send(NodeId to, const Message& message) override;
   void SendChunk(NodeId to, ListedChunk&& listed) override;
-  bool IsBeforeFormat(NodeId peer, uint32_t format) const override {
-    return mesh_.IsBeforeFormat(peer, format);
-  }
   void OnMessage(NodeId from, const Message& message) override;
   std::optional<Address> Locate(NodeId peer) override;
   Duration CpuTime() override;
+  uint16_t CountCoordinators() override { return mesh_.CountCoordinators(); }
   void TakeLinkCounts(LinkCountsByServer& counts) override { mesh_.TakeLinkCounts(counts); }
 
-  const std::vector<Endpoint> coordinators_;
+  CoordinatorDirectory coordinators_;
   Resolver& resolver_;
   SystemClock clock_;
   EventLoop loop_;
+  Alarm link_tick_{loop_};
   Mesh mesh_;
   BulkPort bulk_;
   const Instant began_ = clock_.Now();

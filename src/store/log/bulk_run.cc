@@ -45,9 +45,13 @@ BulkRun::Piece BulkRun::CutPiece(std::string_view run) {
     } else if (record.expires_at != 0) {
       piece.earliest_expiry = std::min(piece.earliest_expiry, record.expires_at);
     }
-    if (!IsUsers(record)) continue;
-    ++piece.user_records;
-    if (record.expires_at != 0) ++piece.expiring_records;
+    if (!HoldsUsersData(record)) continue;
+    if (IsUsers(record)) {
+      ++piece.user_records;
+      piece.expiring_records += record.expires_at != 0 ? 1 : 0;
+    } else if (const auto id = IdInKeyOf(PageNumber::kAnchor, record.key)) {
+      piece.anchors.push_back(*id);
+    }
     piece.key_value_bytes += record.key.bytes.size() + record.value.size();
   }
   piece.bytes = run.substr(0, size);

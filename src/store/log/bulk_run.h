@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "store/memory/block.h"
+#include "store/record/page_key.h"
 #include "store/record/record.h"
 
 namespace gimbal {
@@ -22,7 +23,7 @@ class BulkRun {
     uint32_t offset;
   };
 
-  // What will be one segment.
+  // The records that will become one segment.
   struct Piece {
     std::string_view bytes;
     // Null until Store::Lend(), and again once a slot has taken it.
@@ -32,23 +33,29 @@ class BulkRun {
     uint32_t first_entry = 0;
     uint32_t records = 0;
     uint32_t tombstone_bytes = 0;
-    // Of users' keys, without tombstones.
+    // Counts the records of users' keys, without tombstones.
     uint32_t user_records = 0;
+    // Those of them that have a deadline.
     uint32_t expiring_records = 0;
+    // This includes the pages of their collections.
     uint32_t key_value_bytes = 0;
-    // Its entries are in the order of their hashes.
+    // The collections whose anchors it has.
+    std::vector<CollectionId> anchors;
+    // Whether the piece's entries are in the order of their hashes.
     bool sorted = false;
 
-    // If not, its records had better join the head of the log.
+    // The records of a piece that is not worth a segment are appended to the head of the log
+    // instead.
     bool IsWorthASegment() const;
   };
 
-  // Keeps views of `run`. Returns false, and holds nothing, if it is malformed.
+  // Checks, hashes and cuts up `run`, and keeps views of it. Returns false, and holds nothing, if
+  // the run is malformed.
   bool Survey(std::string_view run, const HashSecret& secret);
   // Does nothing if the run was surveyed with this secret.
   void Rehash(const HashSecret& secret);
 
-  // Copies the pieces to the blocks that they have been lent. For any thread.
+  // Copies the pieces to the blocks that they have been lent. Any thread may call this.
   void FillBlocks();
 
   size_t Bytes() const;

@@ -59,7 +59,7 @@ class SlotLog {
   Record Read(Location at) const { return EncodedRecord(BytesAt(at)).Decode(); }
 
   // What BytesAt() needs.
-  void PrefetchSegment(uint32_t segment) const { PrefetchObject(segments_[segment]); }
+  void PrefetchSegment(uint32_t segment) const { PrefetchObject(segments_.WithoutBranch(segment)); }
   // What Append() needs: first the head's descriptor, and later the room at its end.
   void PrefetchHead() const {
     if (head_ != kNoSegment) PrefetchSegment(head_);
@@ -82,6 +82,9 @@ class SlotLog {
   void KeepTombstones(bool keep);
   size_t TombstoneBytes() const { return tombstone_bytes_; }
   bool KeepsTombstones() const { return tombstones_from_ != kNoPosition; }
+  // For SlotStore::EraseTombstones(). The caller must kill what it finds.
+  using Locations = absl::InlinedVector<Location, kSegmentRecordsMax>;
+  bool FindTombstones(Version through, Locations& found);
 
   // Whether this is a tombstone that is no longer kept, and only waits for the cleaner.
   bool IsVoid(const Record& record, Location at) const {
@@ -96,7 +99,7 @@ class SlotLog {
     bool is_void;
   };
   Listing List(Location at) const {
-    const Segment& segment = segments_[at.segment];
+    const Segment& segment = segments_.WithoutBranch(at.segment);
     const bool may_be_void = segment.tombstone_bytes > 0 && segment.position < tombstones_from_;
     return {segment.block.Data() + at.offset, segment.size / segment.records,
             may_be_void && IsVoid(Read(at), at)};
@@ -184,6 +187,8 @@ class SlotLog {
   absl::btree_set<uint32_t> unused_;
   absl::btree_map<uint64_t, uint32_t> by_position_;
   uint64_t cleaning_hand_ = 0;
+  // No segment that ends before this has a tombstone.
+  uint64_t tombstone_hand_ = 0;
   // A pass ends where the log ended when it began, or it could follow its own copies for ever.
   uint64_t packing_hand_ = 0;
   uint64_t packing_end_ = 0;

@@ -1,4 +1,4 @@
-// The two sweeps that read a log in order: for export, and for expiry.
+// The sweeps that read a log in order: for export, for expiry, and for old tombstones.
 
 #include "store/log/slot_log.h"
 
@@ -65,6 +65,29 @@ size_t SlotLog::ExportSegment(uint32_t number, size_t from, size_t to, VersionRa
   });
   out.append(data + run_start, run_end - run_start);
   return resume_at;
+}
+
+bool SlotLog::FindTombstones(Version through, Locations& found) {
+  if (tombstone_bytes_ == 0) {
+    tombstone_hand_ = end_;
+    return true;
+  }
+  auto next = by_position_.upper_bound(tombstone_hand_);
+  if (next != by_position_.begin()) --next;
+  bool has_later = false;
+  for (size_t cost = 0; next != by_position_.end(); ++next, ++cost) {
+    tombstone_hand_ = next->first;
+    if (cost >= kSegmentRecordsMax) return false;
+    if (segments_[next->second].tombstone_bytes == 0) continue;
+    cost += segments_[next->second].records;
+    ForEachAlive(next->second, [&](const Record& record, Location at) {
+      if (!record.IsTombstone()) return;
+      if (record.version <= through || IsVoid(record, at)) return found.push_back(at);
+      has_later = true;
+    });
+    if (has_later) break;
+  }
+  return true;
 }
 
 void SlotLog::VisitExpired(WallMs now, absl::FunctionRef<void(const Record&)> visit) {

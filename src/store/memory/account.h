@@ -25,8 +25,8 @@ struct Footprint {
 // A slot's way to the arena. It keeps the slot's usage and its shard's total in step.
 class Account {
  public:
-  Account(const MemoryPool& pool, Arena& arena, Footprint& total)
-      : total_(&total), arena_(arena), pool_(pool) {}
+  Account(const MemoryPool& pool, Arena& arena, Footprint& total, Slot slot = kNoSlot)
+      : total_(&total), arena_(arena), pool_(pool), slot_(slot) {}
 
   const Footprint& Own() const { return own_; }
   const MemoryPool& Pool() const { return pool_; }
@@ -52,6 +52,7 @@ class Account {
   }
   // A block of the same arena that is in no account.
   Block Adopt(Block block) {
+    block.SetSlot(slot_);
     Add(&Footprint::held_bytes, block.Footprint());
     return block;
   }
@@ -83,6 +84,7 @@ class Account {
   const MemoryPool& pool_;
   uint64_t last_pin_ = 0;
   size_t heap_bytes_ = 0;
+  Slot slot_;
 };
 
 }  // namespace gimbal

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 #include <limits>
+#include <mutex>
 
 namespace gimbal {
 namespace {
@@ -70,12 +71,21 @@ size_t Arena::Compact() {
   BlockHeader* last = end_->Previous();
   if (BlockHeader* hole = holes_.BestFit(last->units)) {
     const size_t bytes = last->Bytes();
-    last->owner->Bind(Carve(hole, last->units));
-    std::memcpy(hole + 1, last + 1, bytes - kUnitBytes);
+    Move(*last, Carve(hole, last->units));
     MakeHole(last);
     return bytes;
   }
   return Slide();
+}
+
+// The two may overlap.
+void Arena::Move(BlockHeader& from, BlockHeader* to) {
+  const BlockHeader moved = from;
+  const std::lock_guard lock(LatchOf(moved.slot));
+  std::memmove(to + 1, &from + 1, moved.Bytes() - kUnitBytes);
+  Resize(to, moved.units);
+  to->slot = moved.slot;
+  moved.Owner().Bind(to);
 }
 
 // The hand sweeps the whole arena from the bottom, pushing a hole that swallows those it meets.
@@ -87,9 +97,7 @@ size_t Arena::Slide() {
   const BlockHeader moved = *hand_;
   const uint32_t hole_units = hole->units;
   holes_.Remove(hole);
-  std::memmove(hole + 1, hand_ + 1, moved.Bytes() - kUnitBytes);
-  Resize(hole, moved.units);
-  moved.owner->Bind(hole);
+  Move(*hand_, hole);
   hand_ = hole->Next();
   Resize(hand_, hole_units);
   MakeHole(hand_);
@@ -120,7 +128,7 @@ size_t Arena::TopFor(const BlockHeader* end) const {
 
 BlockHeader* Arena::Carve(BlockHeader* hole, uint32_t units) {
   holes_.Remove(hole);
-  hole->owner = &skipped_;  // Any owner, so that the rest does not join it again.
+  hole->SetOwner(skipped_);  // Any owner, so that the rest does not join it again.
   Trim(hole, units);
   return hole;
 }
@@ -147,7 +155,7 @@ void Arena::MakeHole(BlockHeader* header) {
   }
   if (header < hand_ && hand_ < header->Next()) hand_ = header;
   if (header->Next() != end_) {
-    header->owner = nullptr;
+    header->owner = 0;
     holes_.Add(header);
     return;
   }

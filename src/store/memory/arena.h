@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <functional>
+#include <utility>
 
 #include "store/memory/block.h"
 #include "store/memory/hole_lists.h"
@@ -48,6 +50,10 @@ class Arena {
   size_t Bytes() const { return static_cast<size_t>(end_ - first_) * sizeof(BlockHeader); }
   size_t HoleBytes() const { return holes_.Bytes() + (skipped_ ? skipped_.Footprint() : 0); }
 
+  // Without these, no other thread may read a block that is not pinned.
+  void SetLatches(std::function<SlotLatch&(Slot)> latch_of) { latch_of_ = std::move(latch_of); }
+  SlotLatch& LatchOf(Slot slot) { return latch_of_ && slot != kNoSlot ? latch_of_(slot) : unread_; }
+
   // Whether Compact() can do anything now.
   bool CanCompact() const;
 
@@ -60,6 +66,7 @@ class Arena {
     Block block;
   };
 
+  void Move(BlockHeader& from, BlockHeader* to);
   size_t Slide();
   BlockHeader* Grow(uint32_t units);
   BlockHeader* Append(uint32_t units);
@@ -70,6 +77,8 @@ class Arena {
   void MakeHole(BlockHeader* header);
 
   MemoryPool& pool_;
+  std::function<SlotLatch&(Slot)> latch_of_;
+  SlotLatch unread_;
   Region& region_;
   BlockHeader* first_;
   BlockHeader* end_;

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <utility>
 
 #include "base/check.h"
+#include "store/memory/slot_latch.h"
 
 namespace gimbal {
 
@@ -14,10 +16,18 @@ class Block;
 struct BlockHeader {
   uint32_t units;
   uint32_t previous_units;
-  Block* owner;  // Null for a hole.
+  // The address of its Block, or 0 for a hole. Linux gives out longer ones only if asked to.
+  uintptr_t owner : 48;
+  // Whose latch must be held to move it.
+  uintptr_t slot : 16;
 
   size_t Bytes() const { return size_t{units} * sizeof(BlockHeader); }
-  bool IsHole() const { return owner == nullptr; }
+  bool IsHole() const { return owner == 0; }
+  Block& Owner() const { return *std::bit_cast<Block*>(uintptr_t{owner}); }
+  void SetOwner(const Block& block) {
+    owner = std::bit_cast<uintptr_t>(&block);
+    CHECK(&Owner() == &block);
+  }
   BlockHeader* Next() { return this + units; }
   BlockHeader* Previous() { return this - previous_units; }
 };
@@ -38,15 +48,19 @@ class Block {
   char* Data() const { return reinterpret_cast<char*>(header_ + 1); }
   size_t Capacity() const { return Footprint() - sizeof(BlockHeader); }
   size_t Footprint() const { return header_->Bytes(); }
+  void SetSlot(Slot slot) { header_->slot = slot; }
 
  private:
   friend class Arena;
 
-  explicit Block(BlockHeader* header) { Bind(header); }
+  explicit Block(BlockHeader* header) {
+    Bind(header);
+    SetSlot(kNoSlot);
+  }
 
   void Bind(BlockHeader* header) {
     header_ = header;
-    if (header != nullptr) header->owner = this;
+    if (header != nullptr) header->SetOwner(*this);
   }
 
   BlockHeader* header_ = nullptr;

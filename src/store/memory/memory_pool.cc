@@ -92,9 +92,12 @@ bool MemoryPool::Warm(Region& region, size_t bytes, size_t bytes_to_come) const 
   return !pager_ || pager_->Warm(region, bytes, bytes_to_come);
 }
 
+size_t MemoryPool::AddressesPerRegion(size_t budget) {
+  return budget + budget / 2 + kSpareAddresses;
+}
+
 Region& MemoryPool::AddRegion() {
-  return regions_.Add(budget_ + budget_ / 2 + kSpareAddresses,
-                      pager_ && budget_ >= kHugePagesBudgetMin);
+  return regions_.Add(AddressesPerRegion(budget_), pager_ && budget_ >= kHugePagesBudgetMin);
 }
 
 size_t MemoryPool::SetTop(Region& region, size_t top) {

@@ -69,9 +69,16 @@ class MemoryPool {
   size_t HistoryBytes() const { return history_.load(std::memory_order_relaxed); }
   void AddHistoryBytes(size_t change) { history_.fetch_add(change, std::memory_order_relaxed); }
 
+  // What the shards have set aside for snapshots; see store/slot_snapshots.h. It is on the heap.
+  size_t SnapshotBytes() const { return snapshots_.load(std::memory_order_relaxed); }
+  void AddSnapshotBytes(size_t change) { snapshots_.fetch_add(change, std::memory_order_relaxed); }
+
   // The allocator keeps freed pages for a second. If the process is well over its budget, this
   // gives them back at once, which can take milliseconds. Otherwise it costs one system call.
   void TrimHeapIfOverBudget() const;
+
+  // How much address space each shard's store maps.
+  static size_t AddressesPerRegion(size_t budget);
 
  private:
   friend class Arena;
@@ -99,6 +106,7 @@ class MemoryPool {
   std::atomic<size_t> garbage_ = 0;
   std::atomic<size_t> client_bytes_ = 0;
   std::atomic<size_t> history_ = 0;
+  std::atomic<size_t> snapshots_ = 0;
   RegionList regions_;
   std::unique_ptr<Pager> pager_;
 };

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <cstddef>
 #include <memory>
 #include <utility>
@@ -18,6 +19,13 @@ class PagedVector {
   T& operator[](size_t i) { return const_cast<T&>(std::as_const(*this)[i]); }
   const T& operator[](size_t i) const {
     return i < kPageSize ? first_[i] : (*rest_)[i / kPageSize - 1][i % kPageSize];
+  }
+  // For a loop over random places, in which the branch of operator[] could not be predicted.
+  const T& WithoutBranch(size_t i) const {
+    if (!rest_) return first_[i];
+    const size_t is_later = i >= kPageSize ? 1 : 0;
+    const std::array pages{first_.data(), std::as_const((*rest_)[i / kPageSize - is_later]).data()};
+    return pages[is_later][i % kPageSize];
   }
   T& Back() { return (*this)[size_ - 1]; }
 

@@ -40,6 +40,8 @@ Region::Region(size_t capacity, bool huge_pages)
   CHECK(mapping_ != MAP_FAILED);
   const auto address = reinterpret_cast<uintptr_t>(mapping_);
   base_ = static_cast<char*>(mapping_) + (RoundUp(address, kHugePageBytes) - address);
+  // A core dump would hold users' data, and keep the sockets open for as long as it takes.
+  madvise(base_, capacity_, MADV_DONTDUMP);
   // A kernel without huge pages refuses both, which costs only speed.
   madvise(base_, huge_from_, MADV_NOHUGEPAGE);
   madvise(base_ + huge_from_, capacity_ - huge_from_, MADV_HUGEPAGE);

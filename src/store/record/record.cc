@@ -13,8 +13,9 @@ size_t EncodedSize(const Record& record) { return EncodedRecord::SizeOf(record);
 
 void AppendRecord(const Record& record, std::string& out) {
   const size_t at = out.size();
-  out.resize(at + EncodedSize(record));
-  EncodedRecord::Write(record, out.data() + at);
+  out.resize(at + EncodedSize(record) - record.value.size());
+  EncodedRecord::WriteUpToValue(record, out.data() + at);
+  out += record.value;
 }
 
 std::optional<Record> TakeRecord(std::string_view& run) {

@@ -17,9 +17,11 @@ inline constexpr size_t kValueBytesMax = 1024 * 1024;
 
 // The outcomes of ONCE requests are records too, so they move, replicate and are pulled like any
 // other; a key space of their own keeps them from colliding with users' keys.
-enum class KeySpace : uint8_t { kUser, kOnce };
+// The same goes for the pages of large collections (page_key.h). No client can name either kind.
+enum class KeySpace : uint8_t { kUser, kOnce, kPage };
 
-enum class ValueType : uint8_t { kTombstone, kString, kHash };
+// A kHash is a plain hash in one record. A kCollection says in its value what it is.
+enum class ValueType : uint8_t { kTombstone, kString, kHash, kCollection };
 
 struct Key {
   std::string_view bytes;
@@ -28,7 +30,7 @@ struct Key {
   bool operator==(const Key&) const = default;
 };
 
-// For tables in this process. It differs from one process to the next.
+// Hashes a key for tables in this process. The result differs from one process to the next.
 inline uint64_t HashOf(const Key& key) {
   return KeyedHash()(key.bytes) + static_cast<uint64_t>(key.space);
 }
@@ -39,10 +41,11 @@ inline uint32_t IndexHashOf(const HashSecret& secret, const Key& key) {
   return static_cast<uint32_t>(HashWith(secret, key.bytes) >> 32);
 }
 
-// The same in every process, so a client can make it collide. It must not place keys in a table.
+// A hash that is the same in every process. A client can make it collide, so it must not place keys
+// in a table.
 uint64_t DigestOf(std::string_view bytes);
 
-// A view: the bytes belong to whoever produced it.
+// A view of one record. The bytes belong to whoever produced the view.
 struct Record {
   Key key;
   std::string_view value;
@@ -54,8 +57,8 @@ struct Record {
   bool ExpiredAt(WallMs now) const { return expires_at != 0 && expires_at <= now; }
 };
 
-// Records have one encoding, in segments, log entries and pulls alike; a run of them is simply
-// one after another.
+// Records have the same encoding in segments, log entries and pulls. A run is any number of encoded
+// records, one after another.
 size_t EncodedSize(const Record& record);
 void AppendRecord(const Record& record, std::string& out);
 

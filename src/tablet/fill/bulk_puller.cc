@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "base/marks.h"
-#include "tablet/fill/turns.h"
 #include "wire/timing.h"
 
 namespace gimbal {
@@ -41,6 +40,7 @@ constexpr size_t kManyInOneSlotShare = 16;
 // keeps as much room as it lacks, which lasts if tombstones come more slowly than records do.
 uint64_t RateMaxOf(const Context& context, const SlotTable& slots, const Fill& fill,
                    const Tablet& lineage) {
+  if (context.clock.Now() < fill.uncapped_until) return 0;
   const size_t room = context.pool.Room();
   if (fill.has_many_tombstones && room < context.pool.Budget() / kShortOfRoomShare) return 0;
   const size_t lacking = fill.reservation->bytes();
@@ -67,15 +67,22 @@ void BulkPuller::Advance() {
     if (fill == nullptr) return;
     const Tablet& lineage = *fills_.Lineage(*fill);
     const SlotTask& first = fill->ready.front();
+    const Slot slot = first.slot;
+    if (NeedsNoDonor(first)) {
+      fill->ready.pop_front();
+      fills_.Extend(*fill, slot, slots_[slot].copy->since);
+      wake_at_ = now;
+      return;
+    }
     const auto donor =
         first.donor ? first.donor : donors_.Pick(lineage, first.refused, first.passed_over);
     if (!donor) {
-      SlotTask task = std::move(fill->ready.front());
       fill->ready.pop_front();
-      GiveUp(*fill, lineage, std::move(task));
+      GiveUp(*fill, slot);
       continue;
     }
-    const size_t bytes = BytesForNextPull(lineage, *donor, now);
+    MaybeProbe(*donor, now);
+    const size_t bytes = window_.NextPullBytes(BytesInFlight());
     if (bytes == 0) return;
     if (!context_.store.Warm(BytesInFlight() + bytes, bytes_to_come_)) {
       wake_at_ = std::min(wake_at_, now + kColdPoolWait);
@@ -86,22 +93,8 @@ void BulkPuller::Advance() {
   }
 }
 
-// None if it must wait.
-size_t BulkPuller::BytesForNextPull(const Tablet& lineage, NodeId donor, Instant now) {
-  const auto purpose = PurposeOf(context_.map, lineage);
-  if (const Instant ready_at = flow_.ReadyAt(purpose, now); ready_at > now) {
-    wake_at_ = std::min(wake_at_, ready_at);
-    return 0;
-  }
-  MaybeProbe(donor, now);
-  return flow_.NextPullBytes(purpose, BytesInFlight());
-}
-
 void BulkPuller::MaybeProbe(NodeId donor, Instant now) {
-  if (flow_.TakeProbe(now, BytesInFlight())) {
-    context_.outbox.Send(donor, Probe{now});
-  }
-  wake_at_ = std::min(wake_at_, flow_.NextProbeAt());
+  if (const auto to = window_.TakeProbe(donor, now)) context_.outbox.Send(*to, Probe{now});
 }
 
 size_t BulkPuller::BytesInFlight() const {
@@ -126,22 +119,23 @@ bool BulkPuller::MayPull(Fill& fill, Instant now) {
   if (tablet == nullptr || fills_.RoomFor(fill) <= room_lacked_) return false;
   const auto rate_max = static_cast<double>(RateMaxOf(context_, slots_, fill, *tablet));
   Instant allowed = rate_max == 0 ? now : fill.rate_cap.ReadyAt(rate_max, now);
-  if (tablet->AwaitsAnAbsentee()) allowed = fill.began_at + kAbsenteeWait;
+  // When the absentee is back, the map that replaces this shard comes before the seal does.
+  if (tablet->AwaitsAnAbsentee() || !Includes(tablet->members, context_.self)) {
+    allowed = fill.began_at + kAbsenteeWait;
+  }
   allowed = std::max(allowed, fill.rests_until);
   if (allowed > now) wake_at_ = std::min(wake_at_, allowed);
   return allowed <= now;
 }
 
-// Repairs before moves; among them the fewest complete copies first, then in turn. But one that
-// follows an unfinished decider is mostly refused, and must not hold up those that can go on.
+// Repairs before moves; among them the fewest complete copies first, then in turn.
 void BulkPuller::ChooseNextFills(Instant now) {
-  std::tuple<bool, bool, ptrdiff_t> best_rank;
+  std::tuple<bool, ptrdiff_t> best_rank;
   std::vector<const Fill*> best;
   for (auto& [ref, fill] : fills_.all()) {
     if (!MayPull(fill, now)) continue;
     const Tablet& tablet = *fills_.Lineage(fill);
-    const bool follows = fills_.AwaitsTheDecider(tablet) && tablet.NeedsItsDecider();
-    const std::tuple rank(!context_.map.IsRestoring(tablet), follows, -std::ssize(tablet.filling));
+    const std::tuple rank(!context_.map.IsRestoring(tablet), -std::ssize(tablet.filling));
     if (best.empty() || rank < best_rank) {
       best.clear();
       best_rank = rank;
@@ -164,28 +158,26 @@ void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) 
             .donor = donor,
             .bytes_due = static_cast<int64_t>(bytes),
             .heard_at = now};
-  SlotPull message{.id = ++pulls_started_,
-                   .bytes = static_cast<uint32_t>(bytes),
-                   .first_epoch = lineage.FirstEpochToPull(context_.self)};
+  SlotPull message{.id = ++pulls_started_, .bytes = static_cast<uint32_t>(bytes)};
   // Slots that this donor has refused keep their places and do not end the pull. In a recovery they
   // lie all over the queue, and each would cost a round trip.
   std::vector<SlotTask> skipped;
   while (!fill.ready.empty() && pull.tasks.size() < slots_per_pull_ &&
          skipped.size() < kSlotsSkippedMax) {
     SlotTask& task = fill.ready.front();
-    if (task.donor.value_or(donor) != donor) break;
+    if (task.donor.value_or(donor) != donor || NeedsNoDonor(task)) break;
     if (!pull.tasks.empty() && Includes(task.passed_over, donor)) break;
     if (Includes(task.refused, donor)) {
       skipped.push_back(std::move(task));
     } else {
-      message.asks.push_back({task.slot, slots_[task.slot].copy->since, task.cursor,
-                              fills_.KeptThrough(fill, task.slot)});
+      message.asks.push_back(AskFor(task));
       pull.tasks.push_back(std::move(task));
     }
     fill.ready.pop_front();
   }
   for (SlotTask& task : std::views::reverse(skipped)) fill.ready.push_front(std::move(task));
   fill.pulled_at = now;
+  repairing_ = context_.map.IsRestoring(lineage);
   // In advance, until the pull ends and what it brought is known.
   pull.is_capped = rate_max != 0;
   Spend(fill, pull, pull.bytes_due);
@@ -196,37 +188,30 @@ void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) 
   context_.outbox.Send(donor, message);
 }
 
+bool BulkPuller::NeedsNoDonor(const SlotTask& task) const {
+  return !task.tried_own_copy && !task.donor && fills_.OwnCopySuffices(task.slot);
+}
+
+SlotAsk BulkPuller::AskFor(const SlotTask& task) const {
+  const SlotState& state = slots_[task.slot];
+  const Copy* kept = state.copy->CompleteOlder();
+  return {.slot = task.slot,
+          .since = state.copy->since,
+          .cursor = task.cursor,
+          .kept = fills_.KeptThrough(task.slot),
+          .kept_through = kept == nullptr ? Version{} : kept->through,
+          .recovered = state.recovered};
+}
+
 void BulkPuller::Spend(Fill& fill, const Pull& pull, int64_t bytes) {
-  flow_.Spend(bytes);
   if (pull.is_capped) fill.rate_cap.Spend(static_cast<double>(bytes));
 }
 
-void BulkPuller::GiveUp(Fill& fill, const Tablet& lineage, SlotTask task) {
-  // Only the decider may skip a gap. The others copy what it has, and so end up the same.
-  const bool decides = lineage.IsDecider(context_.self);
-  if (decides && lineage.accept_loss) {
-    Mark("fill.accepted_a_gap");
-    const Copy& copy = *slots_[task.slot].copy;
-    const Version next = task.refusals.WhereToGoOnFrom(lineage, copy.since);
-    const bool may_tear = task.refusals.MayTear(lineage, copy, next);
-    if ((may_tear && copy.records->IndexSize() > 0) || task.refusals.PassesOverAChoice()) {
-      fills_.NoteTorn(task.slot);
-    } else if (may_tear || task.refusals.IsUnchosen(lineage, copy)) {
-      fills_.NoteUnrecordedChoice(lineage, task.slot);
-    }
-    fills_.Extend(fill, task.slot, next);
-    // A slot serves, by priority pulls, as soon as its gap is skipped; so do that for all first.
-    // One that is being folded into an older copy is not in the queue.
-    if (!slots_[task.slot].copy->IsComplete() && !fill.ready.empty()) {
-      fill.ready.push_back(std::move(fill.ready.front()));
-      fill.ready.pop_front();
-    }
-    return;
-  }
+void BulkPuller::GiveUp(Fill& fill, Slot slot) {
   Mark("fill.found_no_donor");
-  if (Planted("fill.guesses_when_lost")) return fills_.Extend(fill, task.slot, Version{});
-  if (!fills_.AwaitsTheDecider(lineage)) fills_.SetLost(fill, task.slot, true);
-  fill.stuck.push_back({task.slot});
+  if (Planted("fill.guesses_when_lost")) return fills_.Extend(fill, slot, Version{});
+  fills_.SetLost(fill, slot, true);
+  fill.stuck.push_back({slot});
 }
 
 void BulkPuller::OnChunk(NodeId from, const SlotChunk& chunk) {
@@ -238,24 +223,17 @@ void BulkPuller::OnChunk(NodeId from, const SlotChunk& chunk) {
   Pull& pull = found->second;
   Fill* fill = fills_.Find(pull.tablet);
   bool sound = fill != nullptr && chunk.index == pull.chunks_received;
-  // Every copy that a recovery makes of a torn slot keeps its name, since any may be the last.
-  const Tablet* lineage = sound && !chunk.torn.empty() ? fills_.Lineage(*fill) : nullptr;
-  if (lineage != nullptr && lineage->recovery && !Planted("loss.only_the_decider_names")) {
-    for (const Slot slot : chunk.torn) {
-      if (fill->tablet.slots.Contains(slot)) fills_.NoteTorn(slot);
-    }
-  }
   size_t bytes = 0;
   for (const SlotPart& part : chunk.parts) {
-    sound = sound && !pull.tasks.empty() && Merge(*fill, pull, part, chunk.spans);
+    sound = sound && !pull.tasks.empty() && Merge(*fill, pull, part);
     bytes += part.records.size();
   }
   pull.bytes_due -= static_cast<int64_t>(bytes);
   const Duration wait = now - std::exchange(pull.heard_at, now);
   patience.OnWaited(wait, pull.chunks_received == 0);
-  if (pull.chunks_received == 0) flow_.OnPullWaited(wait, now);
+  if (pull.chunks_received == 0) window_.OnPullWaited(wait, now);
   ++pull.chunks_received;
-  flow_.NoteReceived(bytes);
+  window_.NoteReceived(bytes);
 
   if (sound && !chunk.last) return;
   excess_bytes_ = std::max<int64_t>(-pull.bytes_due, 0);
@@ -268,26 +246,23 @@ void BulkPuller::OnChunk(NodeId from, const SlotChunk& chunk) {
 bool BulkPuller::MakeRoomBesideLoadedCopies(Fill& fill, Pull& pull, const SlotPart& part) {
   if (slots_.FitsBesideLoadedCopies(part.slot)) return true;
   const Tablet* lineage = fills_.Lineage(fill);
-  const bool recovers = lineage != nullptr && lineage->recovery;
-  const bool decides = recovers && lineage->IsDecider(context_.self);
-  const bool has_its_turn = !recovers || decides || Planted("disk.all_make_way_at_once") ||
-                            IsFirstToFill(*lineage, context_.self);
-  const bool donor_has_it_all = part.version == Version{} && pull.donor != context_.self;
-  if ((donor_has_it_all && has_its_turn) || Planted("disk.makes_way_for_an_incomplete_copy")) {
+  const bool may_give_up = lineage == nullptr || slots_.MayGiveUpLoadedCopies(*lineage);
+  const bool is_whole = part.version == Version{};
+  if ((is_whole && may_give_up && pull.donor != context_.self) ||
+      Planted("disk.makes_way_for_an_incomplete_copy")) {
     slots_.FreeLoadedCopiesThatAreBehind(part.slot);
     return true;
   }
-  // The decider may also still need this shard's copy, so the others wait for it to finish.
-  if (!recovers || decides || part.status == SlotPart::Status::kEnd) {
-    return true;
-  }
+  if (may_give_up || !is_whole || part.status == SlotPart::Status::kEnd) return true;
+  // Another donor may have just the changes, or the coordinator a server with more room.
+  Mark("fill.kept_a_loaded_copy");
+  fills_.NoteLackOfRoom(context_.clock.Now());
   fill.stuck.push_back({part.slot});
   pull.tasks.pop_front();
   return false;
 }
 
-bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part,
-                       std::span<const CopySpan> spans) {
+bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
   SlotTask& task = pull.tasks.front();
   if ((part.slot != task.slot || part.from != task.cursor) && !Planted("fill.mixes_two_sweeps")) {
     Mark("fill.chunk_of_another_sweep");
@@ -296,11 +271,10 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part,
   Copy& copy = *slots_[task.slot].copy;
   if (part.status == SlotPart::Status::kRefused) {
     SlotTask again{.slot = task.slot,
+                   .tried_own_copy = task.tried_own_copy,
                    .refused = std::move(task.refused),
-                   .passed_over = std::move(task.passed_over),
-                   .refusals = std::move(task.refusals)};
+                   .passed_over = std::move(task.passed_over)};
     again.refused.push_back(pull.donor);
-    again.refusals.Add(part, spans);
     fill.ready.push_back(std::move(again));
     pull.tasks.pop_front();
     return true;
@@ -380,11 +354,10 @@ BulkPuller::Pulls::iterator BulkPuller::End(Pulls::iterator at, bool answered) {
   return pulls_.erase(at);
 }
 
-void BulkPuller::OnEcho(NodeId from, const Echo& echo) {
+void BulkPuller::OnEcho(NodeId from, const Echo& echo, Duration own_lag) {
   echo_came_at_ = context_.clock.Now();
   patience_[from].OnEcho(echo_came_at_);
-  if (echo.throttled) flow_.NoteThrottledPeer(echo_came_at_);
-  flow_.OnEcho(echo.probe_sent_at, echo.overloaded, echo_came_at_);
+  window_.OnEcho(from, echo.probe_sent_at, own_lag + echo.lag, echo_came_at_);
   Wake();
 }
 
@@ -404,7 +377,7 @@ void BulkPuller::Tick(Instant now) {
     // get an answer. If not it is cut, and a longer wait would only outlast the cut.
     if (echo_came_at_ > pull.heard_at || Planted("fill.grows_patient_in_a_cut")) {
       too_short[pull.donor] = patience;
-      flow_.OnPullWaited(waited, now);
+      window_.OnPullWaited(waited, now);
     }
     at = End(at, false);
   }
@@ -415,7 +388,7 @@ void BulkPuller::Tick(Instant now) {
     sizes_.clear();
     excess_bytes_ = 0;
     admitted_at_ = now;
-    flow_.ForgetLinks();
+    window_.ForgetIfStale(now);
   }
 
   if (now - stuck_retried_at_ < kStuckRetryInterval) return;

@@ -6,24 +6,24 @@
 #include <map>
 #include <optional>
 #include <set>
-#include <span>
 
 #include "tablet/fill/donor_choice.h"
 #include "tablet/fill/fill.h"
-#include "tablet/fill/flow_controller.h"
+#include "tablet/fill/link_window.h"
 #include "tablet/fill/pull_patience.h"
 
 namespace gimbal {
 
-// Completes a shard's copies, with as many pulls in flight as the flow controller allows, spread
+// Completes a shard's copies, with as many pulls in flight as the window allows, spread
 // over slots and donors.
 class BulkPuller {
  public:
-  BulkPuller(Context& context, SlotTable& slots, Fills& fills, FlowController& flow)
-      : context_(context), slots_(slots), fills_(fills), flow_(flow), donors_(context) {}
+  BulkPuller(Context& context, SlotTable& slots, Fills& fills)
+      : context_(context), slots_(slots), fills_(fills), donors_(context) {}
 
   void OnChunk(NodeId from, const SlotChunk& chunk);
-  void OnEcho(NodeId from, const Echo& echo);
+  // `own_lag` is as Echo::lag.
+  void OnEcho(NodeId from, const Echo& echo, Duration own_lag);
   void OnSize(const SizeReply& reply);
 
   // Has the next Advance() look again: most turns change nothing, and should cost nothing.
@@ -32,6 +32,10 @@ class BulkPuller {
   void Advance();
   void Tick(Instant now);
   Instant NextDeadline() const { return wake_at_; }
+
+  // Its latest pull was for a tablet that lacks a copy.
+  bool IsRepairing() const { return repairing_ && !pulls_.empty(); }
+  const LinkWindow& window() const { return window_; }
 
  private:
   struct Pull {
@@ -52,16 +56,17 @@ class BulkPuller {
   bool MayPull(Fill& fill, Instant now);
   void ChooseNextFills(Instant now);
   void MaybeProbe(NodeId donor, Instant now);
-  size_t BytesForNextPull(const Tablet& lineage, NodeId donor, Instant now);
   void StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now);
-  void Spend(Fill& fill, const Pull& pull, int64_t bytes);
+  static void Spend(Fill& fill, const Pull& pull, int64_t bytes);
   size_t BytesInFlight() const;
-  void GiveUp(Fill& fill, const Tablet& lineage, SlotTask task);
+  bool NeedsNoDonor(const SlotTask& task) const;
+  SlotAsk AskFor(const SlotTask& task) const;
+  void GiveUp(Fill& fill, Slot slot);
   bool MakeRoomBesideLoadedCopies(Fill& fill, Pull& pull, const SlotPart& part);
   size_t BytesUntilReplaced(Slot slot) const;
   bool AdmitBesideOldCopy(const Pull& pull, const SlotPart& part);
   void PutOff(Fill& fill, Pull& pull, const SlotPart& part);
-  bool Merge(Fill& fill, Pull& pull, const SlotPart& part, std::span<const CopySpan> spans);
+  bool Merge(Fill& fill, Pull& pull, const SlotPart& part);
   bool HasCaughtUp(Slot slot, Version donors_commit);
   // Puts back the tasks that it did not finish.
   Pulls::iterator End(Pulls::iterator pull, bool answered);
@@ -69,13 +74,14 @@ class BulkPuller {
   Context& context_;
   SlotTable& slots_;
   Fills& fills_;
-  FlowController& flow_;
   DonorChoice donors_;
+  LinkWindow window_;
 
   // Each gets one pull, in this order. `bytes_to_come_` is as of when they were chosen.
   std::deque<TabletRef> next_fills_;
   size_t bytes_to_come_ = 0;
   Pulls pulls_;
+  bool repairing_ = false;
   uint64_t pulls_started_ = 0;
   // Grows while slots turn out small, so that each chunk is full.
   size_t slots_per_pull_ = 4;

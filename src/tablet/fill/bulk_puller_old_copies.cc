@@ -42,7 +42,7 @@ bool WouldFillTheServer(const Context& context, const Copy& copy, NodeId donor,
 // short, about `bytes` of those records make way, as long as a member has them all.
 void DropWhatEarlierFillsPulled(const Context& context, Copy& copy, size_t bytes) {
   const Tablet* tablet = context.map.FindTablet(copy.slot);
-  if (context.pool.Room() > context.pool.Budget() / 2 || tablet == nullptr || tablet->recovery ||
+  if (context.pool.Room() > context.pool.Budget() / 2 || tablet == nullptr ||
       context.map.CountCompleteCopies(*tablet) == 0) {
     return;
   }
@@ -134,7 +134,7 @@ void BulkPuller::PutOff(Fill& fill, Pull& pull, const SlotPart& part) {
                              kDroppingStepsMax * kDroppingStepBytes);
   const bool is_too_much = part.next.after == Version{} ||
                            WouldFillTheServer(context_, *slots_[task.slot].copy, pull.donor, part);
-  if (is_too_much && fills_.KeptThrough(fill, task.slot) != Version{}) {
+  if (is_too_much && fills_.KeptThrough(task.slot) != Version{}) {
     if (!Includes(task.passed_over, pull.donor)) {
       task.passed_over.push_back(pull.donor);
       task.donor.reset();

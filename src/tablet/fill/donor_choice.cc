@@ -13,20 +13,7 @@ constexpr Duration kShunTime = 1500ms;
 
 }  // namespace
 
-// A server that came back after a loss was accepted could change what the decider has shown.
-bool DonorChoice::MayAsk(const Tablet& tablet, NodeId node) const {
-  return !tablet.IsDecider(context_.self) || Includes(tablet.recovery->sources, node) ||
-         Planted("loss.decider_asks_whoever_returns");
-}
-
 bool DonorChoice::IsGood(const Tablet& tablet, NodeId node) const {
-  if (tablet.recovery && !tablet.IsDecider(context_.self)) {
-    // Most donors have only copies from before the loss, which are of no use to this shard.
-    return context_.map.IsLive(node.server) && node != context_.self &&
-           (tablet.IsDecider(node) ||
-            (Includes(tablet.members, node) && !Includes(tablet.filling, node)));
-  }
-  if (!MayAsk(tablet, node)) return false;
   // A member that is back needs only the changes, which those that stayed are likeliest to know.
   const bool is_back = Includes(tablet.donors, context_.self);
   return context_.map.IsLive(node.server) && !Includes(tablet.filling, node) &&
@@ -45,8 +32,7 @@ std::optional<NodeId> DonorChoice::Pick(const Tablet& tablet, const Nodes& refus
   };
   std::optional<NodeId> best;
   const auto consider = [&](NodeId node) {
-    if (Includes(refused, node) || !context_.map.IsLive(node.server) || !MayAsk(tablet, node))
-      return;
+    if (Includes(refused, node) || !context_.map.IsLive(node.server)) return;
     if (!best || cost(node) < cost(*best)) best = node;
   };
   for (const NodeId member : tablet.members) {

@@ -38,8 +38,6 @@ class DonorChoice {
     Instant shunned_until = Instant::min();
   };
 
-  bool MayAsk(const Tablet& tablet, NodeId node) const;
-
   Context& context_;
   std::map<NodeId, Experience> experience_;
   uint64_t asked_ = 0;

@@ -18,10 +18,6 @@ constexpr size_t kOverdraftShare = 32;
 // Of the budget. It is half of the headroom that copies leave, so the rest stays for deletions.
 constexpr size_t kFinishingShare = 512;
 
-// Torn slots are in every report for this long, so that a coordinator and an operator see them.
-constexpr Duration kTornSlotsToldFor = 600s;
-constexpr size_t kTornRangesMax = 1024;
-
 // A reservation is granted by what is committed, but the room for copies ends by what is taken, and
 // the cleaner leaves some garbage alone. So a fill could stop just short of its end, and keep its
 // donors from ever freeing their copies. It may go into the headroom if all of its rest fits there,
@@ -55,7 +51,6 @@ void Fills::OnSealed(SlotRange slots) {
 }
 
 void Fills::OnMapChanged() {
-  ReviewSuspects();
   for (auto& [tablet, fill] : fills_) {
     if (fill.slots_incomplete == 0) continue;
     const Nodes before = std::exchange(fill.live_holders, LiveHolders(fill));
@@ -94,23 +89,11 @@ void Fills::OnInstalled(const TabletRef& tablet) {
   fill.reservation.emplace(context_.pool);
   fill.live_holders = LiveHolders(fill);
   for (const Slot slot : tablet.slots.Each()) {
-    Copy& copy = *slots_[slot].copy;
-    if (copy.rests_on == kUnknownWrite && BeginsItsRecovery(copy)) copy.RestOn(Version{});
-    const auto suspect = slots_.suspects().find(slot);
-    if (suspect != slots_.suspects().end() && suspect->second.if_carried_on && copy.IsComplete()) {
-      NoteTorn(slot);
-      slots_.ClearSuspect(slot);
-    }
+    const Copy& copy = *slots_[slot].copy;
     if (copy.MayLackKeys()) fill.ready.push_back({slot});
     if (!copy.IsComplete()) ++fill.slots_incomplete;
   }
   if (fill.slots_incomplete > 0) ++incomplete_fills_;
-}
-
-bool Fills::BeginsItsRecovery(const Copy& copy) const {
-  const Tablet* tablet = context_.map.FindTablet(copy.slot);
-  return tablet != nullptr && tablet->IsDecider(context_.self) && IsStartOfARecovery(copy.since) &&
-         Next(copy.since) >= StartOf(tablet->recovery->epoch);
 }
 
 const Fill* Fills::Find(const TabletRef& tablet) const {
@@ -129,7 +112,7 @@ uint64_t Fills::SlotsIncomplete() const {
 }
 
 size_t Fills::BytesToCome() const {
-  size_t bytes = 0;
+  size_t bytes = bytes_of_next_wave_;
   for (const auto& [tablet, fill] : fills_) {
     if (fill.reservation && fill.reservation->granted()) bytes += fill.reservation->bytes();
   }
@@ -164,22 +147,12 @@ FillCounts Fills::Totals() const {
 
 const Tablet* Fills::Lineage(const Fill& fill) const {
   const Tablet* tablet = context_.map.FindTablet(fill.tablet.slots.first);
-  if (tablet == nullptr || tablet->epoch < fill.tablet.epoch) return nullptr;
-  if (!tablet->recovery) return tablet;
-  const Epoch first = tablet->recovery->epoch;
-  const bool has_started = tablet->history.empty() || tablet->history.back().epoch >= first;
-  return has_started && fill.tablet.epoch >= first ? tablet : nullptr;
+  return tablet == nullptr || tablet->epoch < fill.tablet.epoch ? nullptr : tablet;
 }
 
-Version Fills::KeptThrough(const Fill& fill, Slot slot) const {
+Version Fills::KeptThrough(Slot slot) const {
   const Copy* older = slots_[slot].copy->CompleteOlder();
-  if (older == nullptr) return {};
-  // Any other may hold writes that the cluster has since given up for lost.
-  const Tablet* lineage = Lineage(fill);
-  const bool in_lineage = lineage != nullptr && Includes(lineage->donors, context_.self) &&
-                          older->installed >= lineage->settled &&
-                          (!lineage->recovery || older->installed >= lineage->recovery->epoch);
-  return in_lineage ? older->Reach() : Version{};
+  return older == nullptr ? Version{} : std::max(older->through, older->Reach());
 }
 
 bool Fills::FitsTwice(const Copy& copy) const {
@@ -190,25 +163,18 @@ bool Fills::FitsTwice(const Copy& copy) const {
 
 // The disk has no complete copy of the slot from then until the new one has been saved.
 bool Fills::MayAbsorb(const Fill& fill) const {
-  return !slots_.HasADisk() || context_.map.CountCompleteCopies(*Lineage(fill)) >= 2;
+  return !slots_.HasADisk() || Lineage(fill)->saved_twice;
 }
 
 bool Fills::CompleteFromOwnCopy(const Fill& fill, Slot slot) {
-  const Copy& copy = *slots_[slot].copy;
-  if (copy.since <= KeptThrough(fill, slot)) {
-    const bool is_the_only_way = !FitsTwice(*copy.CompleteOlder()) && !MayAbsorb(fill);
-    return slots_.FoldIntoOlder(slot, /*after_loss=*/false, is_the_only_way);
-  }
-  // After a loss an older copy will do only for the decider, and only where pulling from this shard
-  // would give the same records. That would need the memory twice.
-  const Tablet* lineage = Lineage(fill);
-  return lineage != nullptr && lineage->IsDecider(context_.self) &&
-         slots_.FoldIntoOlder(slot, /*after_loss=*/true);
+  if (!OwnCopySuffices(slot)) return false;
+  const bool is_the_only_way = !FitsTwice(*slots_[slot].copy->CompleteOlder()) && !MayAbsorb(fill);
+  return slots_.FoldIntoOlder(slot, is_the_only_way);
 }
 
 bool Fills::TryToAbsorbOwnCopy(Fill& fill, Slot slot) {
   const Copy& copy = *slots_[slot].copy;
-  if (copy.since > KeptThrough(fill, slot)) return false;
+  if (!OwnCopySuffices(slot)) return false;
   if (FitsTwice(*copy.CompleteOlder()) || !MayAbsorb(fill) || !slots_.BeginToAbsorbOlder(slot)) {
     return false;
   }
@@ -231,10 +197,6 @@ void Fills::Extend(Fill& fill, Slot slot, Version since) {
     const auto freed = static_cast<int64_t>(copy.records->TombstoneBytes());
     overdraft_ = std::max(overdraft_ - freed, -OverdraftMax());
   }
-  const bool chooses =
-      since < copy.since && IsStartOfARecovery(copy.since) && copy.rests_on == Version{};
-  // A choice of nothing must not read as no choice, and no copy ends at the first version.
-  if (chooses && !Planted("loss.choice_is_not_recorded")) copy.RestOn(std::max(since, Version{1}));
   copy.Extend(since);
   SetLost(fill, slot, false);
   context_.events.OnChanged({slot, slot});
@@ -243,7 +205,7 @@ void Fills::Extend(Fill& fill, Slot slot, Version since) {
   if (!copy.IsComplete() && !CompleteFromOwnCopy(fill, slot)) {
     if (TryToAbsorbOwnCopy(fill, slot)) return;
     Mark("fill.went_on_to_an_older_donor");
-    fill.ready.push_front({slot});
+    fill.ready.push_front({.slot = slot, .tried_own_copy = true});
     return;
   }
   if (const Tablet* lineage = Lineage(fill)) slots_.FreeReplacedCopies(*lineage, slot);
@@ -267,54 +229,6 @@ void Fills::PutHotSlotsFirst() {
     const auto sorted = std::min(std::ssize(fill.ready), kHotSlots);
     std::ranges::partial_sort(fill.ready, fill.ready.begin() + sorted, std::greater(), rank);
   }
-}
-
-void Fills::NoteTorn(Slot slot) {
-  Mark("fill.kept_writes_above_a_gap");
-  slots_.NoteTorn(slot);
-  torn_at_ = context_.clock.Now();
-}
-
-void Fills::NoteUnrecordedChoice(const Tablet& lineage, Slot slot) {
-  Copy& copy = *slots_[slot].copy;
-  if (IsStartOfARecovery(copy.began)) {
-    if (!Planted("loss.records_only_the_first_choice")) copy.RestOn(copy.began);
-  } else if (!Planted("loss.forgets_a_gap_under_an_empty_copy")) {
-    slots_.Suspect(slot, {.after = lineage.recovery->epoch});
-  }
-}
-
-void Fills::ReviewSuspects() {
-  for (auto at = slots_.suspects().begin(); at != slots_.suspects().end();) {
-    const auto [slot, suspicion] = *at++;
-    const Tablet* tablet = context_.map.FindTablet(slot);
-    if (tablet == nullptr) continue;
-    const Copy* copy = slots_[slot].copy.get();
-    const bool is_recovered_again = tablet->recovery && tablet->recovery->epoch > suspicion.after;
-    const bool is_served =
-        copy != nullptr && !copy->loaded && !tablet->recovery && tablet->epoch >= copy->installed;
-    if (copy != nullptr && is_recovered_again) NoteTorn(slot);
-    if (copy == nullptr || is_recovered_again || is_served) slots_.ClearSuspect(slot);
-  }
-}
-
-std::vector<SlotRange> Fills::TornSlots(Instant now) {
-  ReviewSuspects();
-  const auto awaits_a_recovery = [&](Slot slot) {
-    const Tablet* tablet = context_.map.FindTablet(slot);
-    const Copy* copy = slots_[slot].copy.get();
-    return (tablet != nullptr && tablet->recovery) || (copy != nullptr && copy->loaded);
-  };
-  if (slots_.torn().empty()) return {};
-  if (std::ranges::any_of(slots_.torn(), awaits_a_recovery)) torn_at_ = now;
-  if (now - torn_at_ > kTornSlotsToldFor) slots_.ForgetTorn();
-  std::vector<SlotRange> ranges;
-  for (const Slot slot : slots_.torn()) {
-    const bool goes_on = !ranges.empty() && ranges.back().last + 1 == slot;
-    if (!goes_on && ranges.size() < kTornRangesMax) ranges.push_back({slot, slot});
-    ranges.back().last = slot;
-  }
-  return ranges;
 }
 
 void Fills::SetLost(Fill& fill, Slot slot, bool lost) {

@@ -10,7 +10,6 @@
 #include "base/token_bucket.h"
 #include "store/memory/copy_reservation.h"
 #include "tablet/context.h"
-#include "tablet/fill/refusals.h"
 #include "tablet/log/replicas.h"
 #include "tablet/slots/slot_table.h"
 #include "wire/pull_messages.h"
@@ -21,6 +20,8 @@ namespace gimbal {
 // The bulk pull of one incomplete slot, from its present `since`.
 struct SlotTask {
   Slot slot = 0;
+  // The shard's own older copy has been tried, and did not complete it.
+  bool tried_own_copy = false;
   // How often the sweep has ended while this member's log was behind the donor's.
   uint32_t times_behind = 0;
   // A sweep that has begun goes on at the same donor.
@@ -29,8 +30,6 @@ struct SlotTask {
   Nodes refused;
   // These would send more than fits beside the old copy. Another may have just the changes.
   Nodes passed_over;
-  // What those who refused have instead.
-  Refusals refusals;
 };
 
 // What one replica still lacks.
@@ -58,6 +57,8 @@ struct Fill {
 
   // By offset in the tablet: how many keys requests have had to wait for.
   std::vector<uint32_t> misses;
+  // A request needs so many keys, one after another, that only a whole slot will answer it in time.
+  Instant uncapped_until = Instant::min();
   bool missed_since_sorted = false;
 
   // Holds it to the move's --max-rate, if there is one.
@@ -112,8 +113,9 @@ class Fills {
   const std::map<TabletRef, Fill>& all() const { return fills_; }
   bool AnyIncomplete() const { return incomplete_fills_ > 0; }
   uint64_t SlotsIncomplete() const;
-  // The memory that the fills have reserved, and not used yet.
+  // The memory that the fills have reserved, and not used yet, with that of the next wave.
   size_t BytesToCome() const;
+  void SetBytesOfNextWave(size_t bytes) { bytes_of_next_wave_ = bytes; }
   // Of every fill that the shard has had.
   FillCounts Totals() const;
 
@@ -128,18 +130,13 @@ class Fills {
   Instant lacked_room_at() const { return lacked_room_at_; }
   void NoteLackOfRoom(Instant now) { lacked_room_at_ = now; }
 
-  // Where the map's donors for this fill are; null while the map is behind, or while a recovery
-  // has yet to start, since its sources may change until their logs are sealed.
+  // Where the map's donors for this fill are; null while the map is behind.
   const Tablet* Lineage(const Fill& fill) const;
 
-  // A slot that no holder has is not lost while another member may yet decide what it holds.
-  bool AwaitsTheDecider(const Tablet& lineage) const {
-    return lineage.recovery && !lineage.IsDecider(context_.self) &&
-           context_.map.IsLive(lineage.recovery->decider.server);
-  }
-
   // How far this shard can take a complete copy that it kept from before it was away; 0 if none.
-  Version KeptThrough(const Fill& fill, Slot slot) const;
+  Version KeptThrough(Slot slot) const;
+  // That copy has all that the member's lacks, so Extend() may need no donor.
+  bool OwnCopySuffices(Slot slot) const { return slots_[slot].copy->since <= KeptThrough(slot); }
 
   // Every write to the slot after `since` has been merged.
   void Extend(Fill& fill, Slot slot, Version since);
@@ -152,20 +149,8 @@ class Fills {
   void PutHotSlotsFirst();
   void SetLost(Fill& fill, Slot slot, bool lost);
 
-  // The decider has kept writes above a gap, so the slot may be in a state that it never had.
-  void NoteTorn(Slot slot);
-  // The slot is whole, but its next writes will rest on a choice that no copy's `rests_on` shows.
-  void NoteUnrecordedChoice(const Tablet& lineage, Slot slot);
-  // For reports, until some minutes after the recovery. If they are very many, some others are
-  // among them.
-  std::vector<SlotRange> TornSlots(Instant now);
-
  private:
   int64_t OverdraftMax() const;
-  // The copy began with the recovery that this shard decides, and has nothing from before it yet.
-  bool BeginsItsRecovery(const Copy& copy) const;
-  // Names those that a later recovery has taken in, and clears those that none will.
-  void ReviewSuspects();
   bool FitsTwice(const Copy& copy) const;
   bool MayAbsorb(const Fill& fill) const;
   bool CompleteFromOwnCopy(const Fill& fill, Slot slot);
@@ -176,11 +161,11 @@ class Fills {
   Replicas& replicas_;
   std::map<TabletRef, Fill> fills_;
   size_t incomplete_fills_ = 0;
+  size_t bytes_of_next_wave_ = 0;
   FillCounts ended_;
   // Negative if completed slots have freed more than was overdrawn.
   int64_t overdraft_ = 0;
   Instant lacked_room_at_ = Instant::min();
-  Instant torn_at_;
 };
 
 }  // namespace gimbal

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/marks.h"
-#include "tablet/fill/turns.h"
 #include "wire/memory_limits.h"
 
 namespace gimbal {
@@ -19,8 +18,7 @@ constexpr Duration kAnswerTimeout = 2s;
 // A fill waits this long before it takes the server's room to serve. By then the other fills of the
 // same failure are known, and the coordinator has had time to find or make more room.
 constexpr Duration kSqueezeAfter = 5s;
-// The coordinator's word outlasts a takeover, but not for good: one of format 3 never takes it
-// back.
+// The coordinator's word outlasts a takeover, but not for good.
 constexpr Duration kOutlookLasts = 1min;
 // A fill that ran into the pool's limit counts as short of memory for this long, so that one which
 // gets a little room now and then does not pass for healthy.
@@ -53,11 +51,8 @@ bool LacksMemory(const Context& context, const Fills& fills, const Fill& fill) {
 // Loaded copies make way when a pull shows a complete copy. But a fill that lacks memory does not
 // pull, and those that an interrupted recovery has left may hold all of that memory. So in a
 // recovery they also make way when a complete member answers such a fill with its size.
-void FreeLoadedCopiesInTheWay(const Context& context, SlotTable& slots, const Fill& fill,
-                              const Tablet* tablet) {
-  if (tablet == nullptr || !tablet->recovery || tablet->NeedsItsDecider() ||
-      tablet->IsDecider(context.self) || context.map.CountCompleteCopies(*tablet) == 0 ||
-      !IsFirstToFill(*tablet, context.self) || Planted("disk.makes_way_only_when_it_pulls")) {
+void FreeLoadedCopiesInTheWay(SlotTable& slots, const Fill& fill, const Tablet* tablet) {
+  if (tablet == nullptr || !tablet->IsRecovering() || !slots.MayGiveUpLoadedCopies(*tablet)) {
     return;
   }
   for (const Slot slot : fill.tablet.slots.Each()) {
@@ -72,7 +67,7 @@ void FillReservations::OnQuery(NodeId from, const SizeQuery& query) {
   SizeReply reply{query.tablet};
   for (const Slot slot : query.tablet.slots.Each()) {
     const Copy* copy = slots_[slot].copy.get();
-    while (copy != nullptr && !copy->IsComplete()) copy = copy->older.get();
+    while (copy != nullptr && (!copy->IsComplete() || copy->IsVoid())) copy = copy->older.get();
     if (copy == nullptr) return;
     reply.bytes += copy->records->NeededBytes();
     reply.keys += copy->records->RecordCount();
@@ -85,7 +80,7 @@ void FillReservations::OnReply(const SizeReply& reply) {
   Fill* fill = fills_.Find(reply.tablet);
   if (fill == nullptr || fill->slots_incomplete == 0) return;
   if (LacksMemory(context_, fills_, *fill)) {
-    FreeLoadedCopiesInTheWay(context_, slots_, *fill, fills_.Lineage(*fill));
+    FreeLoadedCopiesInTheWay(slots_, *fill, fills_.Lineage(*fill));
   }
   // The bound keeps the pool's sums from overflowing.
   fill->bytes_whole = std::min<uint64_t>(reply.bytes, 16 * context_.pool.Budget());
@@ -121,13 +116,18 @@ void FillReservations::OnOutlook(NodeId from, const RepairOutlook& outlook) {
   keeps_room_until_ = outlook.cannot_end ? context_.clock.Now() + kOutlookLasts : Instant::min();
 }
 
-// An older copy counts, since it is either completed or freed when its slot has been filled.
+// An older copy counts, since it is either completed or freed when its slot has been filled. One
+// from the disk counts in full, since it makes way if it must.
 uint64_t FillReservations::BytesHeld(SlotRange slots) const {
   uint64_t bytes = 0;
   for (const Slot slot : slots.Each()) {
     size_t largest = 0;
     for (const Copy* copy = slots_[slot].copy.get(); copy != nullptr; copy = copy->older.get()) {
-      largest = std::max(largest, copy->NeededBytes());
+      if (copy->loaded) {
+        bytes += copy->NeededBytes();
+      } else {
+        largest = std::max(largest, copy->NeededBytes());
+      }
       if (copy->IsComplete()) break;
     }
     bytes += largest;
@@ -150,6 +150,13 @@ uint64_t FillReservations::TombstoneBytes(SlotRange slots) const {
 void FillReservations::OnMapChanged(std::span<const Tablet> changed) {
   for (const Tablet& tablet : changed) {
     kept_.erase(kept_.lower_bound(tablet.slots.first), kept_.upper_bound(tablet.slots.last));
+    coming_next_.erase(coming_next_.lower_bound(tablet.slots.first),
+                       coming_next_.upper_bound(tablet.slots.last));
+    if (tablet.turn == Turn::kNext && Includes(tablet.next_members, context_.self) &&
+        !Includes(tablet.members, context_.self)) {
+      coming_next_[tablet.slots.first] =
+          std::min<uint64_t>(tablet.bytes_expected, context_.pool.Budget());
+    }
     // The copy is not measured before the new epoch has started, so as not to delay the handover.
     if (!tablet.started || Includes(tablet.members, context_.self)) continue;
     const bool is_donor = Includes(tablet.donors, context_.self);
@@ -159,11 +166,19 @@ void FillReservations::OnMapChanged(std::span<const Tablet> changed) {
       kept_[tablet.slots.first] = {.tablet = {tablet.slots, tablet.epoch}, .bytes_held = bytes};
     }
   }
+  CountTheNextWave();
 }
 
 void FillReservations::Begin(const TabletRef& tablet) {
   Fill& fill = *fills_.Find(tablet);
   if (fill.slots_incomplete > 0) Review(fill, context_.clock.Now());
+}
+
+// The pager then works through the pause between two waves.
+void FillReservations::CountTheNextWave() {
+  size_t bytes = 0;
+  for (const auto& [first, expected] : coming_next_) bytes += expected;
+  fills_.SetBytesOfNextWave(bytes);
 }
 
 void FillReservations::Tick(Instant now) {

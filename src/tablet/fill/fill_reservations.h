@@ -38,6 +38,7 @@ class FillReservations {
  private:
   // Grants its reservation if that fits now, and asks for its size if that is due.
   void Review(Fill& fill, Instant now);
+  void CountTheNextWave();
   void Ask(Fill& fill, Instant now);
   size_t CountCompleteCopies(const Fill& fill) const;
   uint64_t BytesHeld(SlotRange slots) const;
@@ -48,6 +49,8 @@ class FillReservations {
   Fills& fills_;
   // By first slot.
   std::map<Slot, CopySize> kept_;
+  // By first slot: what this shard is to get in the next wave of a move.
+  std::map<Slot, uint64_t> coming_next_;
   size_t loaded_when_measured_ = 0;
   Instant next_measuring_at_;
   Instant next_freeing_at_;

@@ -131,11 +131,11 @@ void KeyPuller::SendBatch(Instant now) {
 
   auto& pull = std::get<KeyPull>(pull_);
   pull.id = batch.id = ++batches_sent_;
-  pull.first_epoch = batch.first_epoch;
   pull.asks.clear();
   for (const Wanted& wanted : batch.keys) {
     const Key key = wanted.missed.key();
-    pull.asks.push_back({wanted.slot, key.space, key.bytes, wanted.since});
+    pull.asks.push_back(
+        {wanted.slot, key.space, key.bytes, wanted.since, slots_[wanted.slot].recovered});
   }
   Mark("key_pull.sent");
   context_.outbox.Send(batch.donor, pull_);
@@ -157,12 +157,11 @@ void KeyPuller::ChooseDonorAndKeys(Batch& batch) {
       const Tablet* lineage = fills_.Lineage(*fill);
       const auto donor = lineage == nullptr ? std::nullopt : donors_.Pick(*lineage, wanted.refused);
       if (!donor) {
-        if (lineage != nullptr) ConfirmDoubtedLoss(*fill, *lineage, wanted.slot);
+        if (lineage != nullptr) ConfirmDoubtedLoss(*fill, wanted.slot);
         unanswerable_.push_back(std::move(wanted));
         continue;
       }
       batch.donor = *donor;
-      batch.first_epoch = lineage->FirstEpochToPull(context_.self);
       ++fill->counts.priority_pulls;
     } else if (!Suits(batch, wanted, *fill)) {
       queued_.push_back(std::move(wanted));
@@ -180,8 +179,7 @@ bool KeyPuller::Suits(const Batch& batch, const Wanted& wanted, const Fill& fill
   if (Includes(wanted.refused, batch.donor)) return false;
   if (wanted.tablet == batch.keys.front().tablet) return true;
   const Tablet* lineage = fills_.Lineage(fill);
-  return lineage != nullptr && lineage->FirstEpochToPull(context_.self) == batch.first_epoch &&
-         donors_.IsGood(*lineage, batch.donor);
+  return lineage != nullptr && donors_.IsGood(*lineage, batch.donor);
 }
 
 void KeyPuller::OnReply(NodeId from, const KeyReply& reply) {
@@ -225,16 +223,17 @@ void KeyPuller::Settle(Wanted& wanted, NodeId donor, const KeyAnswer& answer) {
   const Key key = wanted.missed.key();
   std::string_view bytes = answer.record;
   std::optional<Record> record = TakeRecord(bytes);
-  // A record that a source had itself pulled from a lost copy may never come by a sweep.
-  const Tablet* lineage = fills_.Lineage(*fill);
-  const bool decides = lineage != nullptr && lineage->IsDecider(context_.self);
-  if (record && decides && record->version <= answer.since) record.reset();
   if (record && record->key == key) {
     if (fill->waits_for_memory || answer.record.size() > context_.pool.RoomForCopies()) {
       Mark("key_pull.lacked_room");
       if (Planted("key_pull.needs_room")) return unanswerable_.push_back(std::move(wanted));
       slots_.glimpses().Add(copy.id, wanted.missed.hash(), answer.record);
       if (wanted.use == Use::kLasting) keep_glimpses_until_ = context_.clock.Now() + kHoldMax;
+    } else if (record->version > slots_[wanted.slot].CommitOf(copy) &&
+               !Planted("key_pull.stores_what_is_ahead")) {
+      // The log brings it. A copy must have no write after its `through`, which may be a cut.
+      Mark("key_pull.was_ahead_of_the_log");
+      slots_.glimpses().Add(copy.id, wanted.missed.hash(), answer.record);
     } else if (!wanted.worth_storing && answer.record.size() <= kGlimpseBytesMax) {
       Mark("key_pull.glimpsed");
       slots_.glimpses().Add(copy.id, wanted.missed.hash(), answer.record);
@@ -275,9 +274,9 @@ void KeyPuller::AskAboutDoubtedSlots(Instant now) {
   }
 }
 
-void KeyPuller::ConfirmDoubtedLoss(Fill& fill, const Tablet& lineage, Slot slot) {
+void KeyPuller::ConfirmDoubtedLoss(Fill& fill, Slot slot) {
   if (!fill.doubted.contains(slot) || context_.clock.Now() - fill.doubted_at < kReturnTime ||
-      fills_.AwaitsTheDecider(lineage) || Planted("loss.stays_in_doubt")) {
+      Planted("loss.stays_in_doubt")) {
     return;
   }
   Mark("key_pull.confirmed_a_loss");

@@ -63,7 +63,6 @@ class KeyPuller {
   struct Batch {
     uint64_t id = 0;
     NodeId donor;
-    Epoch first_epoch{};
     Instant sent_at;
     std::vector<Wanted> keys;
   };
@@ -81,7 +80,7 @@ class KeyPuller {
   bool Suits(const Batch& batch, const Wanted& wanted, const Fill& fill) const;
   void AskAboutDoubtedSlots(Instant now);
   // Every live holder has refused a key of the slot.
-  void ConfirmDoubtedLoss(Fill& fill, const Tablet& lineage, Slot slot);
+  void ConfirmDoubtedLoss(Fill& fill, Slot slot);
   void NoteRoundTrip(Duration sample);
   void Settle(Wanted& wanted, NodeId donor, const KeyAnswer& answer);
   void Finish(const Wanted& wanted);

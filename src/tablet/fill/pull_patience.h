@@ -21,7 +21,7 @@ class PullPatience {
     value_ = std::clamp(std::max(value_, kWaits * wait), kMin, kMax);
   }
   // A pull has timed out after that long, though the link is not cut.
-  void OnTooShort(Duration waited) { value_ = std::clamp(2 * waited, value_, kMax); }
+  void OnTooShort(Duration waited) { value_ = std::clamp(waited + waited / 2, value_, kMax); }
 
   // Whether a sweep that has begun at this donor should go on there after a timeout. At another it
   // would begin again.

@@ -29,6 +29,12 @@ Handover::Handover(Context& context, Peers& peers, Tablet proposal)
       if (!Includes(earlier_, member)) earlier_.push_back(member);
     }
   }
+  // They have no log to choose, but know the last writes, which spare most members a pull.
+  if (proposal_.recovery == RecoveryStage::kAtCut) {
+    for (const NodeId donor : proposal_.donors) {
+      if (!Includes(earlier_, donor)) earlier_.push_back(donor);
+    }
+  }
   // This also opens the connections, outside the pause.
   peers_.PingSoon(proposal_.members);
   peers_.PingSoon(earlier_);
@@ -43,33 +49,34 @@ void Handover::OnSealed(NodeId from, const Sealed& sealed) {
   }
 }
 
-// A promise runs out while the other answers are awaited, too.
+// A promise runs out while the other answers are awaited, too. It ends with its holder.
 void Handover::CountDownPromises(Instant now) {
   const Duration passed = now - std::exchange(counted_down_to_, now);
   for (auto& [member, tails] : answers_) {
     for (LogTail& tail : tails) {
       for (OpenPromise& promise : tail.promises) {
-        promise.remaining = std::max(promise.remaining - passed, Duration{});
+        const ServerId holder = promise.holder.server;
+        const bool has_ended =
+            context_.map.HasDied(holder) ||
+            (!context_.map.IsLive(holder) && Planted("handover.takes_down_for_dead"));
+        promise.remaining =
+            has_ended ? Duration{} : std::max(promise.remaining - passed, Duration{});
       }
     }
   }
 }
 
 bool Handover::NeedsWarming(Instant now) const {
-  return proposal_.move != MoveId{} && Includes(proposal_.filling, context_.self) &&
+  return proposal_.IsMoving() && Includes(proposal_.filling, context_.self) &&
          now - began_ < kWarmingMax && !context_.store.Warm(kWarmBytes);
 }
 
 // Seals stop the old epoch, so they wait until there is a prospect of starting the new one.
 bool Handover::MaySeal() const {
   const auto answered = [&](NodeId member) { return peers_.HasAnswered(member, began_); };
-  const auto given_up = [&](const Membership& earlier) {
-    return proposal_.HasGivenUp(earlier) ||
-           (proposal_.recovery && Planted("loss.covers_later_epochs"));
-  };
   return std::ranges::all_of(proposal_.members, answered) &&
-         (std::ranges::all_of(proposal_.history, given_up) ||
-          std::ranges::any_of(earlier_, answered));
+         (proposal_.history.empty() || std::ranges::any_of(earlier_, answered) ||
+          (proposal_.IsRecovering() && Planted("loss.covers_later_epochs")));
 }
 
 // An answer can be megabytes. It is lost, and not just slow, if a later ping's has got through.
@@ -80,7 +87,7 @@ void Handover::SendSeals(Instant now) {
     const Instant overdue = sent->second + kSealPatience;
     if (!first && (now < overdue || !peers_.HasAnswered(member, overdue))) continue;
     sent->second = now;
-    context_.outbox.Send(member, Seal{ref(), context_.unswept});
+    context_.outbox.Send(member, Seal{ref()});
   }
 }
 
@@ -89,6 +96,7 @@ void Handover::SendSeals(Instant now) {
 // One that the coordinator cannot hear, and so calls down, may well be answering here.
 bool Handover::WorthWaitingFor(NodeId earlier) const {
   if (answers_.contains(earlier) || peers_.IsSilent(earlier)) return false;
+  if (context_.map.HasDied(earlier.server)) return false;
   return context_.map.IsLive(earlier.server) ||
          peers_.HasAnswered(earlier, context_.clock.Now() - 2 * kPingInterval);
 }
@@ -99,6 +107,7 @@ std::optional<Install> Handover::Advance(Instant now) {
     if (warming_ || !MaySeal()) return std::nullopt;
     Mark("handover.sealing");
     sealing_began_ = now;
+    sealed_at_ = context_.clock.WallNow();
   }
   SendSeals(now);
   if (std::ranges::any_of(earlier_, [&](NodeId member) { return WorthWaitingFor(member); })) {
@@ -108,10 +117,9 @@ std::optional<Install> Handover::Advance(Instant now) {
   auto tails = ChooseLog(proposal_, answers_);
   if (!tails) return std::nullopt;
   Mark("handover.chose_a_log");
-  const Recovery recovery = proposal_.recovery.value_or(Recovery{});
   LastWrites last_writes = ChooseLastWrites(*tails, answers_, last_writes_);
-  return Install{ref(),          proposal_.members, std::move(*tails),
-                 recovery.epoch, recovery.decider,  std::move(last_writes)};
+  return Install{ref(),           proposal_.members, std::move(*tails), std::move(last_writes),
+                 proposal_.voids, sealed_at_};
 }
 
 }  // namespace gimbal

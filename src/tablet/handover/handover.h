@@ -43,6 +43,7 @@ class Handover {
   Instant began_;
   bool warming_ = false;
   std::optional<Instant> sealing_began_;
+  WallMs sealed_at_ = 0;
   std::map<NodeId, Instant> seals_sent_at_;
   SealAnswers answers_;
   // Of the answers that have any, and only if some member is new.

@@ -1,6 +1,7 @@
 #include "tablet/handover/log_choice.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <tuple>
 
@@ -10,13 +11,16 @@
 namespace gimbal {
 namespace {
 
-// Cuts the proposal wherever the history or an answer changes, as after a merge.
+// Cuts the proposal wherever the history, the cut or an answer changes, as after a merge.
 std::vector<SlotRange> Pieces(const Tablet& proposal, const SealAnswers& answers) {
   std::set<Slot> lasts{proposal.slots.last};
   for (const Membership& earlier : proposal.history) {
     if (earlier.slots.Overlaps(proposal.slots)) {
       lasts.insert(earlier.slots.Intersect(proposal.slots).last);
     }
+  }
+  if (proposal.recovery == RecoveryStage::kAtCut) {
+    for (const Void& given_up : proposal.voids) lasts.insert(given_up.slots.last);
   }
   for (const auto& [node, tails] : answers) {
     for (const LogTail& tail : tails) lasts.insert(tail.slots.last);
@@ -55,24 +59,21 @@ LogTail Narrow(const LogTail& tail, SlotRange piece, const SealAnswers& answers)
   return narrow;
 }
 
-// Nothing links this epoch to the data before it, so every member starts an empty copy and takes
-// what the donors still have.
-LogTail TailAfterLoss(const Tablet& proposal, SlotRange piece, const Membership& lost) {
-  Mark("handover.accepted_a_lost_log");
-  LogTail tail{.slots = piece,
-               .commit = Version{static_cast<uint64_t>(StartOf(proposal.epoch)) - 1}};
-  for (const NodeId member : lost.members) {
-    tail.promises.push_back({member, kPromise + kPromiseMargin});
-  }
-  return tail;
+// Members that were given up could not be sealed, so whatever they were promised is waited out.
+std::optional<LogTail> TailAtCut(const Tablet& proposal, SlotRange piece) {
+  const auto newest_first = std::views::reverse(proposal.voids);
+  const auto last = std::ranges::find_if(
+      newest_first, [&](const Void& given_up) { return given_up.slots.Contains(piece); });
+  if (last == newest_first.end()) return std::nullopt;
+  Mark("handover.went_on_from_the_cut");
+  return LogTail{
+      .slots = piece, .commit = last->cut, .promises = {{NodeId{}, kPromise + kPromiseMargin}}};
 }
 
 std::optional<LogTail> ChooseForPiece(const Tablet& proposal, SlotRange piece,
                                       const SealAnswers& answers) {
   for (const Membership& earlier : proposal.history) {
     if (!earlier.slots.Contains(piece)) continue;
-    // Even if one of its members is back, so that every attempt makes the same choice.
-    if (proposal.HasGivenUp(earlier)) return TailAfterLoss(proposal, piece, earlier);
     const LogTail* best = nullptr;
     for (const NodeId member : earlier.members) {
       const auto answer = answers.find(member);
@@ -82,17 +83,18 @@ std::optional<LogTail> ChooseForPiece(const Tablet& proposal, SlotRange piece,
     }
     if (best == nullptr) {
       if (Planted("handover.skips_an_unsealed_epoch")) continue;
-      if (proposal.recovery && Planted("loss.covers_later_epochs"))
-        return TailAfterLoss(proposal, piece, earlier);
+      if (proposal.IsRecovering() && Planted("loss.covers_later_epochs"))
+        return TailAtCut(proposal, piece);
       return std::nullopt;
     }
     if (best->installed >= earlier.epoch) return Narrow(*best, piece, answers);
     Mark("handover.fell_back");
   }
-  if (proposal.settled == Epoch{}) return LogTail{.slots = piece};  // No epoch has ever served.
+  if (proposal.recovery == RecoveryStage::kAtCut) return TailAtCut(proposal, piece);
+  if (proposal.settled == Epoch{} && proposal.voids.empty())
+    return LogTail{.slots = piece};  // No epoch has ever served.
   // One has, so those who answered have lost their copies, or the map is out of date.
-  if (!proposal.accept_loss || proposal.history.empty()) return std::nullopt;
-  return TailAfterLoss(proposal, piece, proposal.history.front());
+  return std::nullopt;
 }
 
 }  // namespace
@@ -115,7 +117,7 @@ LastWrites ChooseLastWrites(const std::vector<LogTail>& chosen, const SealAnswer
   for (const LogTail& tail : chosen) {
     for (const auto& [member, its_own] : told) {
       const LogTail& its_tail = TailAt(answers.at(member), tail.slots.first);
-      if (its_tail.installed != tail.installed || its_tail.commit != tail.commit) continue;
+      if (its_tail.commit != tail.commit) continue;
       for (const Slot slot : tail.slots.Each()) {
         last_writes[slot - first] = std::min(last_writes[slot - first], its_own[slot - first]);
       }

@@ -17,7 +17,8 @@ using SealAnswers = std::map<NodeId, std::vector<LogTail>>;
 // For each slot it walks the history from the newest epoch, and needs one answer from each. A
 // member installed in that epoch or a later one has every write that ever committed, and its seal
 // stops any more. A member that was never installed proves that the epoch never served and, being
-// sealed, never will; then the walk goes on. The tails name the promises still to be waited out.
+// sealed, never will; then the walk goes on, in a recovery as far as the cut. The tails name the
+// promises still to be waited out.
 std::optional<std::vector<LogTail>> ChooseLog(const Tablet& proposal, const SealAnswers& answers);
 
 // The last writes that go with the chosen log, from those that the answers came with.

@@ -10,6 +10,9 @@ namespace {
 
 // A claim costs a round trip, so it also covers the writes that follow.
 constexpr uint64_t kAllowancesPerClaim = 4;
+// And those that wait, up to one part in this many of the room. Other owners take what is claimed
+// for gone, so a larger part would make them refuse writes that fit.
+constexpr uint64_t kShareForQueuedWrites = 6;
 
 }  // namespace
 
@@ -43,10 +46,19 @@ Admission::Verdict Admission::AdmitWithinRoom(size_t bytes, size_t uncommitted) 
     used_ = true;
     return Verdict::kNow;
   }
+  if (wanted_ > 0) {
+    queued_ = std::min(queued_ + bytes, least.bytes / kShareForQueuedWrites);
+    return Verdict::kLater;
+  }
   if (bytes > least.bytes + claim_.bytes) return Verdict::kNoRoom;
-  Mark("owner.claimed_room");
-  Claim(bytes + kAllowancesPerClaim * least.allowance);
+  wanted_ = bytes + kAllowancesPerClaim * least.allowance;
   return Verdict::kLater;
+}
+
+void Admission::ClaimWhatIsWanted() {
+  if (wanted_ == 0) return;
+  Mark("owner.claimed_room");
+  Claim(std::exchange(wanted_, 0) + std::exchange(queued_, 0));
 }
 
 void Admission::Claim(uint64_t bytes) {

@@ -36,6 +36,10 @@ class Admission {
   // For an entry behind `uncommitted` bytes of others. After kNow it must be ordered.
   Verdict Admit(Demand demand, size_t uncommitted);
 
+  // Call it before claim() is sent. Until then smaller writes can use the rest of the last claim,
+  // and need not queue behind the large one that wants the next.
+  void ClaimWhatIsWanted();
+
   // What the members should keep set aside, beyond the entries that are ordered.
   const RoomClaim& claim() const { return claim_; }
   bool AwaitsClaim() const { return awaited_; }
@@ -62,6 +66,9 @@ class Admission {
   size_t overdraft_max_;
   size_t overdraft_ = 0;
   RoomClaim claim_;
+  // For the next claim: by the first write that has to wait, and by those behind it.
+  uint64_t wanted_ = 0;
+  uint64_t queued_ = 0;
   bool awaited_ = false;
   bool used_ = false;
 };

@@ -17,19 +17,23 @@ constexpr size_t kPendingBytesInDoubtMax = 32 * 1024;
 
 void Backup::OnAppend(const Append& append) {
   if (append.previous > last()) gap_ = true;
+  for (const EntryView& entry : append.entries) PrefetchForAdd(entry.slot);
   for (const EntryView& entry : append.entries) {
     if (entry.version != Next(last()) || !ref().slots.Contains(entry.slot)) continue;
     Add({entry.slot, entry.version, std::string(entry.records)});
   }
   // Only news of a commit, with nothing left to acknowledge, goes unanswered.
-  ack_due_ |= !append.entries.empty() || append.commit < append.previous || append.wants_ack;
+  if (!append.entries.empty() || append.commit < append.previous || append.wants_ack) {
+    ack_can_wait_ = append.can_wait && (ack_can_wait_ || !ack_due_);
+    ack_due_ = true;
+  }
   if (append.commit <= last()) commit_due_ = std::max(commit_due_, append.commit);
   // The claim no longer covers the entries in a gap, which are still on their way.
   if (append.previous <= last() || Planted("backup.takes_a_claim_past_a_gap"))
     Reserve(append.claim);
 }
 
-void Backup::AskForCommit() {
+void Backup::Hurry() {
   if (std::exchange(asked_at_last_, last()) == last()) return;
   wants_commit_ = ack_due_ = true;
 }
@@ -37,17 +41,23 @@ void Backup::AskForCommit() {
 void Backup::Flush() {
   CommitThrough(commit_due_);
   Reserve(granted());
-  if (log().bytes() > kPendingBytesInDoubtMax) AskForCommit();
+  if (log().bytes() > kPendingBytesInDoubtMax) Hurry();
   if (!std::exchange(ack_due_, false)) return;
+  const bool can_wait = std::exchange(ack_can_wait_, false) && !wants_commit_ && !gap_;
   context_.outbox.Send(members().front(), Ack{.tablet = ref(),
                                               .through = last(),
                                               .room = context_.OwnRoom(),
                                               .granted = granted(),
                                               .wants_commit = std::exchange(wants_commit_, false),
-                                              .gap = std::exchange(gap_, false)});
+                                              .gap = std::exchange(gap_, false),
+                                              .can_wait = can_wait});
 }
 
 void Backup::Tick(Instant /*now*/) {
+  if (commit() >= logged_) {
+    commits_known_at_ = std::exchange(logged_at_, context_.clock.WallNow());
+    logged_ = log().empty() ? commit() : last();
+  }
   // No later entry has come to carry the commit point.
   const bool quiet = std::exchange(last_at_tick_, last()) == last();
   if (quiet && !log().empty()) wants_commit_ = ack_due_ = true;

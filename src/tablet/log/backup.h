@@ -13,9 +13,12 @@ class Backup final : public Replica {
   void OnAppend(const Append& append);
   void OnRepeatedInstall() { ack_due_ = true; }
 
-  // A read is waiting for a pending entry. Otherwise commit points travel with later entries,
-  // which halves the messages that a write costs.
-  void AskForCommit();
+  // Asks for the commit point. Otherwise that travels with later entries, which halves the messages
+  // that a write costs.
+  void Hurry() override;
+
+  // Whether commit() covers every write of this epoch that was acknowledged before then.
+  bool KnowsCommitsAsOf(WallMs time) const { return log().empty() || time <= commits_known_at_; }
 
   void Flush() override;
   void Tick(Instant now) override;
@@ -25,11 +28,16 @@ class Backup final : public Replica {
 
   Version commit_due_{};
   bool ack_due_ = true;
+  bool ack_can_wait_ = false;
   bool gap_ = false;
   bool wants_commit_ = false;
   // last() when the commit point was last asked for, and at the last tick.
   Version asked_at_last_{};
   Version last_at_tick_{};
+  // No entry beyond `logged_` had come by `logged_at_`.
+  Version logged_{};
+  WallMs logged_at_ = 0;
+  WallMs commits_known_at_ = 0;
 };
 
 }  // namespace gimbal

@@ -11,6 +11,9 @@ namespace {
 // Only a broken connection loses messages, so reminders can be slow.
 constexpr Duration kReminderInterval = 40ms;
 
+// So much is worth its packets, and must not wait while it fills the log.
+constexpr size_t kUnhurriedBytesMax = 16 * 1024;
+
 // All tablets together may overdraw by a 256th of the budget, and each by a few ONCE records.
 size_t OverdraftMax(const MemoryPool& pool, SlotRange slots) {
   constexpr size_t kBudgetShare = 256;
@@ -31,7 +34,7 @@ Owner::Owner(Context& context, SlotTable& slots, Install install, Nodes earlier,
   for (const NodeId member : members()) {
     if (!Includes(earlier_, member)) earlier_.push_back(member);
     if (member == context.self) continue;
-    followers_.push_back({.node = member, .sent = last(), .waiting_since = now});
+    followers_.push_back({.node = member, .sent = last(), .hurried = last(), .waiting_since = now});
     context.outbox.Send(member, *install_);
   }
 }
@@ -40,7 +43,21 @@ bool Owner::CanOrder() const {
   return !draining_ && log().bytes() < kPendingBytesMax && SequenceOf(last()) < kSequenceMax;
 }
 
+bool Owner::IsThirdMachineFull() {
+  if (std::exchange(map_checked_, context_.map.version()) != context_.map.version()) {
+    const Tablet* tablet = context_.map.FindTablet(ref().slots.first);
+    // A later epoch may have found room, but this one's members are where they were.
+    if (tablet != nullptr && (tablet->epoch == ref().epoch || tablet->third_machine_is_full)) {
+      third_machine_is_full_ = tablet->third_machine_is_full;
+    }
+  }
+  return third_machine_is_full_ && !Planted("write.lands_on_two_machines");
+}
+
 Admission::Verdict Owner::Admit(Demand demand) {
+  if (IsThirdMachineFull() && demand.bytes > 0 && !demand.deletes) {
+    return Admission::Verdict::kNoRoom;
+  }
   admission_.OnRoom(0, context_.OwnRoom());
   return admission_.Admit(demand, log().bytes());
 }
@@ -51,6 +68,10 @@ void Owner::OnGranted(size_t member, const RoomClaim& granted) {
 
 bool Owner::IsUpToDate(const Follower& follower) const {
   return follower.acked == last() && admission_.HasAnswered(NumberOf(follower));
+}
+
+bool Owner::MustHurry(const Follower& follower) const {
+  return std::max(follower.acked, follower.hurried) < hurried_;
 }
 
 Owner::Follower* Owner::Find(NodeId node) {
@@ -80,6 +101,7 @@ void Owner::OnAck(NodeId from, const Ack& ack) {
   if (ack.wants_commit) {
     follower->wants_commit = true;
     follower->commit_sent = {};
+    hurried_ = std::max(hurried_, ack.through);
   }
   // Every Append behind a lost one reports the same gap; resend once for them all.
   if (ack.gap && now - kReminderInterval >= follower->rewound_at) {
@@ -128,12 +150,15 @@ void Owner::AnnounceStart() {
 
 void Owner::Flush() {
   Commit();
+  admission_.ClaimWhatIsWanted();
   Reserve(admission_.claim());
   OnGranted(0, granted());
+  if (log().bytes() > kUnhurriedBytesMax) Hurry();
   for (Follower& follower : followers_) {
     const bool commit_due = follower.wants_commit && follower.commit_sent < commit();
     const bool claim_due = follower.claim_sent < admission_.claim().id;
-    if (follower.sent < last() || commit_due || claim_due) SendEntries(follower);
+    if (follower.sent < last() || commit_due || claim_due || MustHurry(follower))
+      SendEntries(follower);
   }
 }
 
@@ -146,6 +171,9 @@ void Owner::SendEntries(Follower& follower) {
   append.previous = follower.sent;
   append.claim = admission_.claim();
   append.wants_ack = !admission_.HasAnswered(NumberOf(follower));
+  append.can_wait =
+      follower.sent < last() && !MustHurry(follower) && !append.wants_ack && !follower.wants_commit;
+  if (!append.can_wait) follower.hurried = last();
   const auto unsent =
       std::min(SequenceOf(last()) - SequenceOf(follower.sent), log().entries().size());
   for (auto entry = log().entries().end() - static_cast<ptrdiff_t>(unsent);

@@ -23,10 +23,13 @@ class Owner final : public Replica {
   bool CanOrder() const;
   // Admit() would answer kLater for anything beyond the allowance.
   bool AwaitsClaim() const { return admission_.AwaitsClaim(); }
+  // As the map says of this epoch. If so, only deletions are admitted.
+  bool IsThirdMachineFull();
   // Whether every member has memory for an entry. After kLater, OnChanged() says when to ask again.
   Admission::Verdict Admit(Demand demand);
   // The entry's version must be Next(last()).
   void Order(Entry entry) { Add(std::move(entry)); }
+  void Hurry() override { hurried_ = last(); }
 
   void OnAck(NodeId from, const Ack& ack);
   void OnRoom(NodeId from, const Room& room);
@@ -44,6 +47,8 @@ class Owner final : public Replica {
     Version acked{};  // Nothing until it is installed.
     Version sent{};
     Version commit_sent{};
+    // It has been asked to acknowledge this much at once.
+    Version hurried{};
     bool wants_commit = false;
     uint64_t claim_sent = 0;
     // When it last acknowledged something, had nothing to, or was reminded.
@@ -55,6 +60,7 @@ class Owner final : public Replica {
   Follower* Find(NodeId node);
   size_t NumberOf(const Follower& follower) const { return 1 + (&follower - followers_.data()); }
   bool IsUpToDate(const Follower& follower) const;
+  bool MustHurry(const Follower& follower) const;
   void OnGranted(size_t member, const RoomClaim& granted);
   void SendEntries(Follower& follower);
   Version CommitDue() const override;
@@ -63,6 +69,10 @@ class Owner final : public Replica {
 
   absl::InlinedVector<Follower, 3> followers_;
   Admission admission_;
+  Version hurried_{};
+  // What the map said of this epoch when it had that version.
+  MapVersion map_checked_ = 0;
+  bool third_machine_is_full_ = false;
   // The log was full, and is not yet half empty.
   bool draining_ = false;
   // Kept until the epoch starts, to be repeated.

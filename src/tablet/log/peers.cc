@@ -52,6 +52,11 @@ void Peers::Refresh() {
     return !peer.needed && !(peer.silent && context_.map.IsLive(node.server));
   });
   ChooseProbed();
+  std::vector<ServerId> voters;
+  for (const auto& [node, peer] : peers_) voters.push_back(node.server);
+  for (const auto& [node, pinged_at] : probed_at_) voters.push_back(node.server);
+  std::ranges::sort(voters);
+  context_.time.SetPeers(voters);
 }
 
 void Peers::ChooseProbed() {
@@ -75,6 +80,11 @@ void Peers::PingSoon(const Nodes& nodes) {
   }
 }
 
+void Peers::OnStandstill() {
+  context_.time.ForgetReadings();
+  for (auto& [node, peer] : peers_) peer.ping_soon = any_ping_soon_ = true;
+}
+
 void Peers::SendPing(NodeId to, Peer& peer, Instant now) {
   Ping ping{.sent_at = now, .map_version = context_.map.version(), .silent = SilentServers()};
   peer.list_withheld = peer.answered_ping_at < peer.long_list_sent_at;
@@ -89,6 +99,7 @@ void Peers::SendPing(NodeId to, Peer& peer, Instant now) {
 void Peers::OnPing(NodeId from, const Ping& ping) {
   const Instant now = context_.clock.Now();
   Pong pong{ping.sent_at, context_.map.version(), context_.OwnRoom()};
+  pong.wall = context_.clock.WallNow();
   if (const auto found = peers_.find(from); found != peers_.end()) {
     found->second.accuses = ping.silent;
     found->second.accused_at = now;
@@ -117,14 +128,18 @@ void Peers::OnPong(NodeId from, const Pong& pong) {
   if (pong.ping_sent_at > now || (found == peers_.end() && !probed_at_.contains(from))) return;
   const Duration round_trip = now - std::max(pong.ping_sent_at, now - kSuspicion);
   link_counts_[from.server].Add({.pings = 1, .ping_us = static_cast<uint64_t>(round_trip / 1us)});
+  const bool knew_the_time = context_.time.IsKnown();
+  const bool awaits_a_second_answer = context_.time.Note(from.server, pong.wall, pong.ping_sent_at);
+  if (!knew_the_time && context_.time.IsKnown()) context_.events.OnChanged(kAllSlots);
   if (found == peers_.end()) return;
   Peer& peer = found->second;
+  // Its first answer was slow, and requests may be waiting for a second.
+  if (awaits_a_second_answer && !context_.time.IsKnown()) peer.ping_soon = any_ping_soon_ = true;
   peer.answered_ping_at = std::max(peer.answered_ping_at, pong.ping_sent_at);
   peer.room = pong.room;
   if (peer.list_withheld && peer.answered_ping_at >= peer.long_list_sent_at) {
     peer.ping_soon = any_ping_soon_ = true;
   }
-  if (round_trip < kSuspicion) round_trips_.Record(round_trip);
   // An answer that is too late to renew a promise does not show that the link works again.
   if (peer.silent && now - pong.ping_sent_at >= kPromise &&
       !Planted("peer.late_answer_ends_silence")) {
@@ -139,10 +154,10 @@ void Peers::OnPong(NodeId from, const Pong& pong) {
   for (const TabletRef& tablet : pong.promised) {
     Replica* replica = replicas_.Find(tablet);
     if (replica == nullptr) continue;
-    const bool held = replica->promises().HoldsAll(now);
+    const bool were_awaited = replica->promises().AreAwaited(now);
     replica->promises().Take(from,
                              Planted("promise.counted_from_answer") ? now : pong.ping_sent_at);
-    if (!held) context_.events.OnChanged(tablet.slots);
+    if (were_awaited) context_.events.OnChanged(tablet.slots);
     if (replica->IsOwner()) static_cast<Owner*>(replica)->OnRoom(from, pong.room);
   }
   if (!peer.needed && !peer.silent) peers_.erase(found);
@@ -172,6 +187,7 @@ void Peers::Flush() {
 }
 
 void Peers::Tick(Instant now) {
+  context_.time.Vote();
   for (auto& [node, peer] : peers_) {
     if (now - (kPingInterval - kPingSlack) < peer.pinged_at) continue;
     if (peer.unanswered < kUnansweredPingsMax) {
@@ -214,6 +230,8 @@ bool Peers::IsSilent(NodeId node) const {
 std::vector<ServerId> Peers::SilentServers() const {
   std::vector<ServerId> silent;
   for (const auto& [node, peer] : peers_) {
+    // Another shard of this server may be a donor. The coordinator sees by itself if that stalls.
+    if (node.server == context_.self.server) continue;
     if (peer.silent && (silent.empty() || silent.back() != node.server)) {
       silent.push_back(node.server);
     }

@@ -13,7 +13,7 @@
 namespace gimbal {
 
 // Pings the shards that this one shares tablets with. One exchange tests the link, renews the
-// promises of every shared tablet, and tells how much memory the peer has left.
+// promises of every shared tablet, and tells the peer's wall clock and how much memory it has left.
 class Peers {
  public:
   Peers(Context& context, Replicas& replicas) : context_(context), replicas_(replicas) {}
@@ -22,6 +22,8 @@ class Peers {
   void Refresh();
   // Pings them at the end of this turn, without waiting for their time.
   void PingSoon(const Nodes& nodes);
+  // The monotonic clock has stood still, so their answers must be asked for again.
+  void OnStandstill();
 
   void OnPing(NodeId from, const Ping& ping);
   void OnPong(NodeId from, const Pong& pong);
@@ -43,8 +45,6 @@ class Peers {
   std::vector<ServersApart> PeersApart() const;
   // Adds the pings that have been answered since the last call.
   void TakeLinkCounts(LinkCountsByServer& counts);
-  // Of every ping that has been answered.
-  const LatencyCounts& round_trips() const { return round_trips_; }
 
  private:
   struct Peer {
@@ -79,7 +79,6 @@ class Peers {
   // it is slow. Their silence is not reported.
   std::map<NodeId, Instant> probed_at_;
   LinkCountsByServer link_counts_;
-  LatencyCounts round_trips_;
   std::optional<Instant> cut_off_at_;
   bool any_ping_soon_ = false;
 };

@@ -20,11 +20,16 @@ void Promises::Give(NodeId holder, Instant now) {
 }
 
 void Promises::Take(NodeId giver, Instant asked_at) {
-  held_until_ = Instant::max();
+  Instant earliest = Instant::max();
   for (Other& other : others_) {
     if (other.node == giver) other.held_until = std::max(other.held_until, asked_at + kPromise);
-    held_until_ = std::min(held_until_, other.held_until);
+    earliest = std::min(earliest, other.held_until);
   }
+  held_until_.store(earliest, std::memory_order_relaxed);
+}
+
+std::optional<Instant> Promises::ConfirmedAt() const {
+  return HeldUntil() == Instant::min() ? std::nullopt : std::optional(HeldUntil() - kPromise);
 }
 
 bool Promises::EverHeldFrom(NodeId giver) const {

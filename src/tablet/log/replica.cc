@@ -16,14 +16,23 @@ namespace {
 // Less than this is not worth telling the other shards of.
 constexpr size_t kReservedBytesStep = 4096;
 
-// What an earlier recovery chose must be chosen again, since this one may have other sources.
-void BeginAgainBelow(Epoch recovery, SlotRange range, SlotTable& slots) {
-  if (Planted("loss.choice_outlives_its_recovery")) return;
-  for (const Slot slot : range.Each()) {
-    for (Copy* copy = slots[slot].copy.get(); copy != nullptr; copy = copy->older.get()) {
-      if (copy->installed < recovery) copy->since = copy->SinceForALaterRecovery();
-    }
+// Takes a sealed copy to the commit point of the chosen log. It may have missed any number of
+// epochs, if its slot had no write in them.
+bool CarryOn(Copy& copy, Version commit, Version last_write, TabletEvents& events) {
+  if (copy.CatchUp(commit, events)) return true;
+  if (last_write >= commit || !copy.CatchUp(last_write, events)) return false;
+  Mark("copy.missed_no_write");
+  copy.through = commit;
+  return true;
+}
+
+std::map<Slot, Voids> BySlot(const Voids& voids) {
+  std::map<Slot, Voids> by_slot;
+  for (Void given_up : voids) {
+    for (const Slot slot : std::exchange(given_up.slots, {}).Each())
+      by_slot[slot].push_back(given_up);
   }
+  return by_slot;
 }
 
 }  // namespace
@@ -37,59 +46,64 @@ Replica::Replica(Context& context, SlotTable& slots, const Install& install)
       reservation_(context.pool),
       last_(StartOf(install.tablet.epoch)) {
   const Instant now = context.clock.Now();
-  const bool decides = install.decider == context.self;
-  if (decides) {
-    // A key that the lost copies had deleted may come back from an older one.
-    slots_.absent_keys().Clear();
-    slots_.glimpses().Clear();
-  }
-  if (install.recovery != Epoch{}) BeginAgainBelow(install.recovery, ref_.slots, slots_);
+  slots_.SetFrozen(ref_.slots, false);
+  if (!Planted("install.brings_no_voids")) slots_.ApplyVoids(install.voids);
+  const std::map<Slot, Voids> voids = BySlot(install.voids);
   for (const LogTail& tail : install.tails) {
-    Adopt(tail, decides || Planted("loss.backups_keep_their_copies") ? Epoch{} : install.recovery,
-          install.last_writes);
+    Adopt(tail, install, voids);
     promises_.Inherit(tail.promises, now);
-  }
-  if (install.recovery == Epoch{}) return;
-  for (const Slot slot : ref_.slots.Each()) {
-    Copy& copy = *slots_[slot].copy;
-    if (copy.began == Version{}) copy.began = copy.since;
-    // The decider has carried on a copy from before the recovery. It may skip a gap under that,
-    // which no copy here would show, and its own suspect would be lost with its disk.
-    const bool may_hide_a_choice = !copy.IsComplete() && copy.since != EndOf(EpochOf(copy.since)) &&
-                                   copy.since < StartOf(install.recovery);
-    if (!decides && may_hide_a_choice && !Planted("loss.forgets_a_gap_under_an_empty_copy")) {
-      slots_.Suspect(slot, {.after = install.recovery});
-    }
   }
 }
 
-// A copy that was last installed before `first_epoch` is not carried on.
-void Replica::Adopt(const LogTail& tail, Epoch first_epoch, const LastWrites& last_writes) {
+TabletTraffic Replica::TakeTraffic() {
+  TabletTraffic traffic = std::exchange(traffic_, {});
+  const auto take = [](std::atomic<uint32_t>& count) {
+    return count.load(std::memory_order_relaxed) == 0 ? 0 : count.exchange(0);
+  };
+  for (SharedReads& reads : shared_reads_) {
+    const uint32_t skipping = take(reads.skipping);
+    const uint32_t exposed = take(reads.exposed);
+    traffic.reads += skipping + exposed;
+    traffic.skipping += skipping;
+    traffic.exposed += exposed;
+  }
+  return traffic;
+}
+
+void Replica::Push(Entry entry) {
+  if (IsInDoubt(entry)) ++slots_[entry.slot].shared.entries_in_doubt;
+  log_.Push(std::move(entry));
+}
+
+void Replica::Adopt(const LogTail& tail, const Install& install,
+                    const std::map<Slot, Voids>& voids) {
+  const LastWrites& last_writes = install.last_writes;
   std::multimap<Slot, const Entry*> inherited;
   for (const Entry& entry : tail.pending) inherited.emplace(entry.slot, &entry);
   for (const Slot slot : tail.slots.Each()) {
     SlotState& state = slots_[slot];
     CHECK(state.replica == nullptr);
     Copy* copy = state.copy.get();
+    const Version last_write =
+        last_writes.empty() ? kUnknownWrite : last_writes[slot - ref_.slots.first];
     const bool continues =
-        copy != nullptr && copy->installed >= first_epoch &&
-        (copy->CatchUp(tail.commit, context_.events) || Planted("rejoin.mixes_old_and_new_copy"));
-    if (!continues) {
-      copy = &slots_.StartCopy(
-          slot, tail.commit,
-          last_writes.empty() ? kUnknownWrite : last_writes[slot - ref_.slots.first]);
-    }
+        copy != nullptr && (CarryOn(*copy, tail.commit, last_write, context_.events) ||
+                            Planted("rejoin.mixes_old_and_new_copy"));
+    const auto [first, end] = inherited.equal_range(slot);
+    // An inherited entry may have been acknowledged at any time.
+    const WallMs as_of = first == end ? install.sealed_at : 0;
+    if (!continues) copy = &slots_.StartCopy(slot, tail.commit, last_write, as_of);
     if (Planted("install.keeps_own_pending_entries")) {
-      for (const Entry& entry : copy->pending) log_.Push(entry);
+      for (const Entry& entry : copy->pending) Push(entry);
     }
     // If the chosen log is from this copy's epoch, no epoch in between has served.
     const bool own_log = copy->sole_owner && copy->installed == tail.installed;
-    const auto [first, end] = inherited.equal_range(slot);
     copy->sole_owner = IsOwner() && (own_log || first == end);
     copy->pending = {};
     copy->promises = nullptr;
     copy->RememberDeletions();
     copy->installed = ref_.epoch;
+    if (const auto own = voids.find(slot); own != voids.end()) copy->voids = own->second;
     // The disk gets the new epoch together with the entries that it inherits, or it would show them
     // as abandoned.
     for (auto at = first; at != end && copy->watcher != nullptr; ++at) {
@@ -106,8 +120,9 @@ void Replica::Adopt(const LogTail& tail, Epoch first_epoch, const LastWrites& la
     if (entry.version <= copy.through) continue;
     Mark("install.inherited_an_entry");
     if (Planted("install.applies_inherited_entries")) copy.Apply(entry, context_.events);
-    log_.Push(entry);
+    Push(entry);
   }
+  for (const Slot slot : tail.slots.Each()) slots_[slot].Publish();
 }
 
 void Replica::Seal() {
@@ -118,6 +133,8 @@ void Replica::Seal() {
   }
   for (const Slot slot : ref_.slots.Each()) {
     SlotState& state = slots_[slot];
+    state.shared.Withdraw();
+    state.shared.entries_in_doubt.store(0, std::memory_order_relaxed);
     state.replica = nullptr;
     state.copy->through = std::max(state.copy->through, commit_);
     state.copy->promises = promises;
@@ -129,7 +146,7 @@ void Replica::Seal() {
 void Replica::Add(Entry entry) {
   CHECK(entry.version == Next(last_));
   last_ = entry.version;
-  log_.Push(std::move(entry));
+  Push(std::move(entry));
 }
 
 void Replica::Reserve(const RoomClaim& claim) {
@@ -143,10 +160,25 @@ void Replica::Reserve(const RoomClaim& claim) {
   reservation_.Resize(pending + granted_.bytes, pending + granted_.bytes);
 }
 
+void Replica::ApplyInherited() {
+  std::map<Slot, std::vector<Entry>> inherited;
+  while (!log_.empty() && log_.entries().front().version < StartOf(ref_.epoch)) {
+    Entry entry = log_.PopFront();
+    inherited[entry.slot].push_back(std::move(entry));
+  }
+  foreseen_ = 0;
+  is_applying_inherited_ = true;
+  for (const auto& [slot, entries] : inherited) {
+    slots_[slot].copy->ApplyInherited(entries, ref_.epoch, context_.events);
+    slots_[slot].shared.entries_in_doubt -= entries.size();
+  }
+  is_applying_inherited_ = false;
+}
+
 void Replica::CommitThrough(Version commit) {
   // Every member has every committed entry, so only a broken peer could name a later one.
   if (commit <= commit_ || commit > last_ || EpochOf(commit) != ref_.epoch) return;
-  commit_ = commit;
+  if (std::exchange(commit_, commit) == Version{}) ApplyInherited();
   while (!log_.empty() && log_.entries().front().version <= commit) {
     if (foreseen_ == 0) {
       Prefetcher prefetcher(slots_, SlotStore::Purpose::kMerge);
@@ -156,6 +188,7 @@ void Replica::CommitThrough(Version commit) {
     --foreseen_;
     const Entry entry = log_.PopFront();
     slots_[entry.slot].copy->Apply(entry, context_.events);
+    if (IsInDoubt(entry)) --slots_[entry.slot].shared.entries_in_doubt;
   }
   if (wake_at_ && *wake_at_ <= commit) {
     wake_at_.reset();
@@ -168,7 +201,10 @@ void Replica::Foresee(Version commit, Prefetcher& prefetcher) {
     if (entry.version > commit || prefetcher.IsFull()) break;
     ++foreseen_;
     std::string_view run = entry.records;
-    if (const auto first = TakeRecord(run)) prefetcher.Add(entry.slot, first->key);
+    // Most entries have one record, and perhaps its ONCE outcome.
+    for (int taken = 0; taken < 2 && !run.empty() && !prefetcher.IsFull(); ++taken) {
+      prefetcher.Add(entry.slot, TakeRecord(run)->key);
+    }
   }
 }
 

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <array>
+#include <atomic>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -28,12 +31,21 @@ class Replica {
   bool IsOwner() const { return members_.front() == context_.self; }
   const PendingLog& log() const { return log_; }
   Promises& promises() { return promises_; }
+  const Promises& promises() const { return promises_; }
   // Counted since the last latency report.
   TabletTraffic& traffic() { return traffic_; }
+  TabletTraffic TakeTraffic();
+  // For any thread. Other threads may use only this and the promises.
+  void CountSharedRead(uint16_t thread, bool skips_filling) {
+    SharedReads& reads = shared_reads_[thread % shared_reads_.size()];
+    (skips_filling ? reads.skipping : reads.exposed).fetch_add(1, std::memory_order_relaxed);
+  }
 
   // Nothing until the epoch starts, when all the inherited entries commit together.
   Version commit() const { return commit_; }
   bool HasStarted() const { return commit_ != Version{}; }
+  // The inherited entries have left the log, and are not all in their slots yet.
+  bool IsApplyingInherited() const { return is_applying_inherited_; }
   // Of the newest entry of this epoch, or the epoch's start.
   Version last() const { return last_; }
 
@@ -41,6 +53,9 @@ class Replica {
   void Foresee(Prefetcher& prefetcher) { Foresee(CommitDue(), prefetcher); }
   // Applies what this turn has shown to be committed, and sends what it has gathered.
   virtual void Flush() = 0;
+  // Someone waits for the entries so far, so their commit must not wait for the links' ticks. The
+  // caller touches the replica.
+  virtual void Hurry() = 0;
   // Repeats what may have been lost.
   virtual void Tick(Instant now) = 0;
 
@@ -60,6 +75,7 @@ class Replica {
   virtual Version CommitDue() const = 0;
 
   void Add(Entry entry);
+  void PrefetchForAdd(Slot slot) const { PrefetchToWrite(&slots_[slot], 1); }
   // Keeps memory set aside for the pending entries, and for as much of the claim as it can grant.
   void Reserve(const RoomClaim& claim);
   const RoomClaim& granted() const { return granted_; }
@@ -69,7 +85,19 @@ class Replica {
  private:
   friend class Replicas;
 
-  void Adopt(const LogTail& tail, Epoch first_epoch, const LastWrites& last_writes);
+  // Each has a cache line to itself.
+  struct alignas(kCacheLineBytes) SharedReads {
+    std::atomic<uint32_t> skipping = 0;
+    std::atomic<uint32_t> exposed = 0;
+  };
+
+  // See SharedSlot::entries_in_doubt.
+  bool IsInDoubt(const Entry& entry) const {
+    return !IsOwner() || entry.version < StartOf(ref_.epoch);
+  }
+  void Push(Entry entry);
+  void Adopt(const LogTail& tail, const Install& install, const std::map<Slot, Voids>& voids);
+  void ApplyInherited();
   void Foresee(Version commit, Prefetcher& prefetcher);
 
   SlotTable& slots_;
@@ -77,6 +105,7 @@ class Replica {
   Nodes members_;
   PendingLog log_;
   Promises promises_;
+  std::array<SharedReads, 8> shared_reads_;
   TabletTraffic traffic_;
   Reservation reservation_;
   RoomClaim granted_;
@@ -87,6 +116,7 @@ class Replica {
   size_t foreseen_ = 0;
   // It is in the list of those that Replicas flushes at the end of this turn.
   bool touched_ = false;
+  bool is_applying_inherited_ = false;
 };
 
 }  // namespace gimbal

@@ -9,20 +9,24 @@
 namespace gimbal {
 
 Version Copy::Reach() const {
-  if (!lacks_tail) return EndOf(installed);
+  if (!lacks_tail) return std::min(EndOf(installed), ceiling);
   // The pending entries on a disk have no holes, and include all that the epoch inherited.
-  return pending.empty() ? through : std::max(StartOf(installed), pending.back().version);
+  const Version end = pending.empty() ? through : pending.back().version;
+  return std::min(std::max(StartOf(installed), end), ceiling);
 }
 
-Version Copy::LogEnd() const {
-  if (lacks_tail) return EndOf(installed);
-  // Entries that the epoch inherited commit at its start.
-  return std::max(
-      {StartOf(installed), through, pending.empty() ? through : pending.back().version});
-}
-
-Version Copy::SinceForALaterRecovery() const {
-  return MayLackKeys() ? std::max(since, began) : since;
+void Copy::LimitTo(const Void& given_up, TabletEvents& events) {
+  const Version cut = given_up.cut;
+  if (cut >= ceiling || Planted("loss.trusts_void_copies")) return;
+  const bool lacks_the_cut = given_up.is_pending && through < cut &&
+                             !std::ranges::binary_search(pending, cut, {}, &Entry::version) &&
+                             !Planted("loss.takes_a_pending_cut_for_committed");
+  ceiling = lacks_the_cut ? Previous(cut) : cut;
+  if (IsVoid()) Mark("copy.is_void");
+  // A void that has shrunk does not say which entries were given up, so a salvage takes them all.
+  if (ceiling == Version{} && IsVoid()) return;
+  pending.erase(std::ranges::upper_bound(pending, ceiling, {}, &Entry::version), pending.end());
+  CatchUp(cut, events);
 }
 
 void Copy::RememberDeletions() {
@@ -36,19 +40,13 @@ void Copy::ForgetDeletions() {
 }
 
 void Copy::Extend(Version new_since) {
-  if (new_since < since) is_young = false;
   since = std::min(since, new_since);
   if (!IsComplete()) return;
   records->KeepTombstones(false);
   if (watcher != nullptr) watcher->OnCompleted(*this, /*by_pulling=*/true);
 }
 
-void Copy::RestOn(Version chosen) {
-  rests_on = chosen;
-  if (watcher != nullptr) watcher->OnRestsOn(*this);
-}
-
-void Copy::Apply(const Entry& entry, TabletEvents& events) {
+void Copy::Store(const Entry& entry) {
   CHECK(records->Apply(entry.records));
   last_write = std::max(last_write, entry.version);
   if (horizon != Version{} && records->AreTombstonesABurden()) {
@@ -60,11 +58,26 @@ void Copy::Apply(const Entry& entry, TabletEvents& events) {
     }
   }
   if (watcher != nullptr) watcher->OnApplied(*this, entry);
+}
+
+void Copy::Apply(const Entry& entry, TabletEvents& events) {
+  Store(entry);
   events.OnCommitted(entry.slot, entry.version);
 }
 
+void Copy::ApplyInherited(std::span<const Entry> entries, Epoch epoch, TabletEvents& events) {
+  if (entries.empty()) return;
+  Entry all{.slot = slot, .version = StartOf(epoch)};
+  if (Planted("copy.last_write_is_no_commit_point")) all.version = entries.back().version;
+  for (const Entry& entry : entries) all.records += entry.records;
+  Store(all);
+  for (const Entry& entry : entries) events.OnCommitted(slot, entry.version);
+}
+
 bool Copy::CatchUp(Version commit, TabletEvents& events) {
+  if (IsVoid()) return false;
   if (commit <= through) return true;
+  if (commit > ceiling || (frozen && !Planted("loss.frozen_copies_go_on"))) return false;
   if (lacks_tail && commit > Reach() && !Planted("disk.passes_for_up_to_date")) return false;
   // Every log installed in an epoch that served, or after it, agrees up to its commit points.
   if (installed < EpochOf(commit) && !Planted("copy.applies_abandoned_entries")) {
@@ -72,7 +85,9 @@ bool Copy::CatchUp(Version commit, TabletEvents& events) {
     return false;
   }
   const auto end = std::ranges::upper_bound(pending, commit, {}, &Entry::version);
-  for (auto entry = pending.begin(); entry != end; ++entry) Apply(*entry, events);
+  const auto own = std::ranges::upper_bound(pending, StartOf(EpochOf(commit)), {}, &Entry::version);
+  ApplyInherited({pending.begin(), own}, EpochOf(commit), events);
+  for (auto entry = own; entry != end; ++entry) Apply(*entry, events);
   pending.erase(pending.begin(), end);
   through = commit;
   NoteAdvance();

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/ids.h"
@@ -37,20 +38,17 @@ class CopyWatcher {
   virtual void OnCompleted(const Copy& copy, bool by_pulling) = 0;
   // It has left the table.
   virtual void OnDropped(const Copy& copy) = 0;
-  // `rests_on` has changed.
-  virtual void OnRestsOn(const Copy& copy) = 0;
-  // The slot has entered or left SlotTable::torn() or SlotTable::suspects().
-  virtual void OnTorn(Slot slot) = 0;
 };
 
-// What a shard has of one slot: the outcome of every write after `since`, up to `through`. It is
-// exact as of `through` but for keys that a later committed write has changed. Of those it may have
-// a newer committed record or, until a sweep has ended, none. So it answers for a key only together
-// with its pending entries, and while it holds its promises.
+// What a shard has of one slot, which is one span of its log: the outcome of every write after
+// `since`, up to `through`, and of none later. It may also have some older records. It answers for
+// a key only together with its pending entries, and while it holds its promises.
 //
 // While the shard is a member, a Replica holds the log and keeps `through`. Once sealed the copy
 // stands alone with its part of that log, to be taken into a later epoch or to serve as a donor.
-struct Copy {
+struct alignas(kCacheLineBytes) Copy {
+  static constexpr Version kNoCeiling{~uint64_t{0}};
+
   // Unique in the shard, and never 0.
   uint64_t id = 0;
   Epoch installed{};
@@ -60,25 +58,21 @@ struct Copy {
   // If set, the copy is complete and yet has the tombstone of every deletion after this commit
   // point, so it can tell a member that was away all that has changed since.
   Version horizon{};
-  // The slot has had no write after this one, as far as the copy goes.
+  // The commit point at which the slot had its last write, as far as the copy goes.
   Version last_write{};
-  // The slot's last write before the copy began; see RestsOn(). For the decider of a recovery it is
-  // the point that it has chosen to go on from, and 0 until then. It is `began` if one point cannot
-  // say what it chose.
-  Version rests_on = kUnknownWrite;
-  // `rests_on` is known, and the copy began so lately that a sound disk may not have that write
-  // yet.
-  bool is_young = false;
-
-  // Its `since` when it first went into a recovery, and 0 before.
-  Version began{};
 
   // Null without a disk.
   CopyWatcher* watcher = nullptr;
+  // Whether the disks have the writes up to `saved.since`; see disk/bases.h.
+  enum class Base : uint8_t { kSynced, kAwaited, kOverdue };
   // The watcher's note of its latest image on disk.
   struct Saved {
     uint64_t run = 0;
     uint64_t image_at = 0;
+    Version since{};
+    Base base = Base::kSynced;
+    // The stream has the copy as far as `last_write` before this position.
+    mutable uint64_t last_write_ends_at = 0;
   } saved;
   Slot slot = 0;
   // It came from disk, and has not been taken into an epoch since.
@@ -89,6 +83,18 @@ struct Copy {
   // None of the slot's pending entries can have committed without this shard's knowing: only owners
   // commit, and it has been the owner ever since they were ordered.
   bool sole_owner = false;
+
+  // Every write uses the fields so far, which fill two cache lines, and none of the rest.
+
+  // The slot's voids as of `installed`, without their slots. They are kept for a map that has to be
+  // made anew from the disks.
+  Voids voids;
+  // Every write that was acknowledged before then is at or below `through`.
+  WallMs as_of = 0;
+  // A recovery has given up what came after this in the copy's log; see LimitTo().
+  Version ceiling = kNoCeiling;
+  // It must stay as it is, since a cut may be chosen from what it is now.
+  bool frozen = false;
 
   // Only while sealed.
   std::vector<Entry> pending;
@@ -106,11 +112,8 @@ struct Copy {
   LogCursor dropped_through{};
 
   bool IsComplete() const { return since == Version{}; }
-  // An older copy that ends here or later has every write that this one lacks.
-  Version RestsOn() const { return std::min(rests_on, since); }
-  // `since`, for a later recovery. That may choose other writes below `began`, so what an
-  // unfinished copy has pulled from there does not count.
-  Version SinceForALaterRecovery() const;
+  // It has writes that were given up, so it is no donor and is never carried on.
+  bool IsVoid() const { return through > ceiling; }
   // A key that it does not find may yet be at a donor.
   bool MayLackKeys() const { return !IsComplete() && absorbed == nullptr; }
   std::optional<Record> Find(const Key& key) const {
@@ -121,19 +124,18 @@ struct Copy {
     return records->NeededBytes() + (absorbed == nullptr ? 0 : absorbed->NeededBytes());
   }
 
-  // The complete copy that comes next, but for those that interrupted fills have left in between.
+  // The next copy that is complete and not void. Interrupted fills may have left others in between.
   Copy* CompleteOlder() const {
     Copy* copy = older.get();
-    while (copy != nullptr && copy->MayLackKeys() && !copy->loaded) copy = copy->older.get();
+    while (copy != nullptr && (copy->MayLackKeys() || copy->IsVoid())) copy = copy->older.get();
     return copy != nullptr && copy->IsComplete() ? copy : nullptr;
   }
 
   // The latest commit point that CatchUp() can take a sealed copy to.
   Version Reach() const;
 
-  // Where a sealed copy's log ends, with its pending entries. No later write of its epoch has been
-  // acknowledged. If it lacks its tail, that is known only of the end of the epoch.
-  Version LogEnd() const;
+  // For a sealed copy from before that recovery: takes it to the cut if it can, and never beyond.
+  void LimitTo(const Void& given_up, TabletEvents& events);
 
   // Sets the horizon, if the copy is complete and has none.
   void RememberDeletions();
@@ -142,9 +144,6 @@ struct Copy {
   // Takes `new_since` once everything after it has been merged.
   void Extend(Version new_since);
 
-  // For the decider of a recovery; see `rests_on`.
-  void RestOn(Version chosen);
-
   // After `installed` or `through` has changed.
   void NoteAdvance() const {
     if (watcher != nullptr) watcher->OnAdvanced(*this);
@@ -152,10 +151,17 @@ struct Copy {
 
   // Stores a committed entry.
   void Apply(const Entry& entry, TabletEvents& events);
+  // Stores the slot's entries that committed together at the start of an epoch, as one write. Their
+  // own versions are no commit points: a member of their epoch may lack them.
+  void ApplyInherited(std::span<const Entry> entries, Epoch epoch, TabletEvents& events);
 
   // For a sealed copy: applies its pending entries up to a commit point. False if it missed the
-  // epoch of that point, in which case it may lack entries, and hold abandoned ones.
+  // epoch of that point, in which case it may lack entries, and hold abandoned ones; or if it is
+  // void, or frozen before that point.
   bool CatchUp(Version commit, TabletEvents& events);
+
+  // Apply(), but it tells no waiting request.
+  void Store(const Entry& entry);
 };
 
 }  // namespace gimbal

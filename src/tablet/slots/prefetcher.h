@@ -17,17 +17,11 @@ class Prefetcher {
       : slots_(slots), purpose_(purpose) {}
 
   bool IsFull() const { return size_ == kKeysMax; }
-  size_t size() const { return size_; }
   // It must not be full.
   void Add(Slot slot, const Key& key);
 
   // Fetches for the keys added since the last call.
-  void Fetch() {
-    FetchFrom(slots_);
-    size_ = 0;
-  }
-  // The same from another shard's table, and the keys stay.
-  void FetchFrom(const SlotTable& slots) const;
+  void Fetch();
 
  private:
   // Enough to keep the memory busy, and what they fetch fits in the nearest cache.

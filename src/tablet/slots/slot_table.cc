@@ -39,23 +39,6 @@ bool SameStory(const Copy* a, const Copy* b) {
   return a->installed == b->installed && a->through == b->through && a->promises == b->promises;
 }
 
-// A pull from `older` would leave out its records from after `newer.since`, which may be of writes
-// that a recovery gave up. If `newer` replaces each of them, a fold gives just what that pull
-// would.
-bool ReplacesWhatOverlaps(const Copy& newer, const Copy& older) {
-  std::string bytes;
-  LogCursor cursor{};
-  for (bool ended = false; !ended; bytes.clear()) {
-    ended = older.records->Export(cursor, kFoldedBytesMax, {.after = newer.since}, bytes);
-    std::string_view run = bytes;
-    while (const std::optional<Record> record = TakeRecord(run)) {
-      const std::optional<Record> later = newer.records->Find(record->key);
-      if (!later || later->version < record->version) return false;
-    }
-  }
-  return true;
-}
-
 }  // namespace
 
 Version SlotState::CommitOf(const Copy& of) const {
@@ -63,18 +46,25 @@ Version SlotState::CommitOf(const Copy& of) const {
   return is_members ? std::max(of.through, replica->commit()) : of.through;
 }
 
-Copy& SlotTable::StartCopy(Slot slot, Version commit, Version last_write) {
+bool SlotState::Reaches(Copy& of, Version commit, TabletEvents& events) const {
+  if (replica == nullptr || &of != copy.get()) return of.CatchUp(commit, events);
+  if (!replica->IsOwner()) replica->CommitThrough(commit);
+  return CommitOf(of) >= commit;
+}
+
+Copy& SlotTable::StartCopy(Slot slot, Version commit, Version last_write, WallMs as_of) {
   auto copy = std::make_unique<Copy>();
   copy->id = ++copies_made_;
   copy->slot = slot;
   copy->watcher = watcher_;
-  copy->since = copy->through = commit;
-  copy->rests_on = last_write;
-  copy->last_write = copy->RestsOn();
-  copy->is_young = !copy->IsComplete() && last_write != kUnknownWrite;
+  copy->through = commit;
+  // On a disk, 0 stands for the time of the last block.
+  copy->as_of = std::max<WallMs>(as_of, 1);
+  // A slot that was never written is filled like any other.
+  copy->since = copy->last_write = std::min(std::max(last_write, Version{1}), commit);
   // The install follows, but a loss of power may leave only this state on the disk.
   copy->installed = EpochOf(commit);
-  copy->records = context_.store.Create();
+  copy->records = context_.store.Create(slot);
   copy->records->KeepTombstones(!copy->IsComplete() && !Planted("fill.drops_tombstones"));
   copy->older = std::move(slots_[slot].copy);
   slots_[slot].copy = std::move(copy);
@@ -82,55 +72,57 @@ Copy& SlotTable::StartCopy(Slot slot, Version commit, Version last_write) {
   return *slots_[slot].copy;
 }
 
+void SlotTable::ApplyVoids(const Voids& voids) {
+  const Instant now = context_.clock.Now();
+  for (const Void& given_up : voids) {
+    for (const Slot slot : given_up.slots.Each()) {
+      SlotState& state = slots_[slot];
+      CHECK(state.replica == nullptr || state.copy->installed >= given_up.epoch);
+      if (given_up.epoch > state.recovered) recovered_at_ = now;
+      state.recovered = std::max(state.recovered, given_up.epoch);
+      for (Copy* copy = state.copy.get(); copy != nullptr; copy = copy->older.get()) {
+        if (copy->installed < given_up.epoch) copy->LimitTo(given_up, context_.events);
+      }
+    }
+  }
+}
+
+void SlotTable::SetFrozen(SlotRange slots, bool frozen) {
+  for (const Slot slot : slots.Each()) {
+    for (Copy* copy = slots_[slot].copy.get(); copy != nullptr; copy = copy->older.get()) {
+      copy->frozen = frozen;
+    }
+  }
+}
+
 void SlotTable::NoteAdopted(Copy& copy) {
   if (std::exchange(copy.loaded, false)) {
     Mark("disk.copy_adopted");
     --loaded_count_;
   }
+  CHECK(copy.installed >= slots_[copy.slot].recovered);
+  copy.ceiling = Copy::kNoCeiling;
   copy.lacks_tail = false;
   copy.NoteAdvance();
 }
 
-bool SlotTable::FoldIntoOlder(Slot slot, bool after_loss, bool is_the_only_way) {
+bool SlotTable::FoldIntoOlder(Slot slot, bool is_the_only_way) {
   Copy& newer = *slots_[slot].copy;
-  // A recovery that a loss of power interrupted leaves unfinished copies above the complete one,
-  // or a complete one that overlaps the unfinished ones of others. Pulling is simpler, if it fits.
-  const bool is_tight =
-      after_loss && !FitsBesideLoadedCopies(slot) && !Planted("loss.decider_needs_a_slot_twice");
-  std::unique_ptr<Copy>* link = &newer.older;
-  while (is_tight && *link != nullptr && (*link)->loaded && !(*link)->IsComplete()) {
-    link = &(*link)->older;
-  }
-  Copy* found = after_loss ? link->get() : newer.CompleteOlder();
-  if (found == nullptr || !found->IsComplete()) return false;
-  Copy& older = *found;
-  // A map that a coordinator of format 3 has rebuilt has another order of keys.
-  if (!older.records->HashesLike(*newer.records)) return false;
-  const size_t bytes_max = after_loss || is_the_only_way ? kFoldedInNeedBytesMax : kFoldedBytesMax;
-  if (newer.records->MemoryBytes() > (is_tight ? kFoldedWithoutRoomBytesMax : bytes_max))
-    return false;
+  Copy& older = *newer.CompleteOlder();
+  const size_t in_need = older.loaded ? kFoldedWithoutRoomBytesMax : kFoldedInNeedBytesMax;
+  if (newer.records->MemoryBytes() > (is_the_only_way ? in_need : kFoldedBytesMax)) return false;
   // A member's `through` stands still from its install. A donor leaves out the records that are
   // later than what its copy claims, so a disk that was told too little would lose those keys.
   const Version commit = slots_[slot].CommitOf(newer);
-  if (after_loss && older.through > newer.since &&
-      !(is_tight && older.through <= commit && ReplacesWhatOverlaps(newer, older))) {
-    return false;
-  }
-  if (!older.CatchUp(newer.since, context_.events)) return false;
+  if (older.through > commit || !older.CatchUp(newer.since, context_.events)) return false;
   Mark("copy.folded_into_an_older_one");
-  // The unfinished copies stay below it until it has been saved anew, since the disk may have their
-  // writes nowhere else.
-  if (link != &newer.older) {
-    std::unique_ptr<Copy> lifted = std::exchange(*link, std::move(older.older));
-    lifted->older = std::move(newer.older);
-    newer.older = std::move(lifted);
-  }
   // As one entry, so that the disk has all of it or none.
   Entry changes{.slot = slot, .version = commit};
   LogCursor cursor{};
   newer.records->Export(cursor, std::numeric_limits<size_t>::max(), {}, changes.records);
-  older.Apply(changes, context_.events);
+  older.Store(changes);
   older.installed = newer.installed;
+  older.voids = newer.voids;
   older.through = commit;
   older.last_write = newer.last_write;
   older.sole_owner = newer.sole_owner;
@@ -184,22 +176,21 @@ bool SlotTable::FitsBesideLoadedCopies(Slot slot) const {
   return loaded_bytes <= copy.records->NeededBytes() + context_.pool.RoomForCopies();
 }
 
+bool SlotTable::MayGiveUpLoadedCopies(const Tablet& tablet) const {
+  return !tablet.IsRecovering() || tablet.saved_twice || Planted("disk.all_make_way_at_once");
+}
+
 void SlotTable::FreeLoadedCopiesThatAreBehind(Slot slot) {
   Copy& copy = *slots_[slot].copy;
   Mark("disk.made_way_for_a_better_copy");
-  // In a recovery only the decider can use a copy from before it, however far that goes.
-  const Tablet* tablet = context_.map.FindTablet(slot);
-  const Epoch first = tablet == nullptr ? Epoch{} : tablet->FirstEpochToPull(context_.self);
   FreeIf(copy.older, [&](const Copy& older) {
-    const bool is_barred = older.installed < first && first <= copy.installed;
-    return older.loaded && (is_barred || std::max(older.through, older.Reach()) < copy.since);
+    return older.loaded && (older.IsVoid() || std::max(older.through, older.Reach()) < copy.since);
   });
 }
 
 void SlotTable::AddLoaded(std::unique_ptr<Copy> copy) {
   copies_made_ = std::max(copies_made_, copy->id);
   copy->loaded = true;
-  copy->last_write = copy->through;
   ++loaded_count_;
   std::unique_ptr<Copy>* link = &slots_[copy->slot].copy;
   while (*link != nullptr && (*link)->id > copy->id) link = &(*link)->older;
@@ -213,24 +204,6 @@ void SlotTable::SetWatcher(CopyWatcher* watcher) {
     for (Copy* copy = state.copy.get(); copy != nullptr; copy = copy->older.get()) {
       copy->watcher = watcher;
     }
-  }
-}
-
-void SlotTable::Suspect(Slot slot, Suspicion suspicion) {
-  if (suspects_.emplace(slot, suspicion).second && watcher_ != nullptr) watcher_->OnTorn(slot);
-}
-
-void SlotTable::ClearSuspect(Slot slot) {
-  if (suspects_.erase(slot) > 0 && watcher_ != nullptr) watcher_->OnTorn(slot);
-}
-
-void SlotTable::NoteTorn(Slot slot) {
-  if (torn_.insert(slot).second && watcher_ != nullptr) watcher_->OnTorn(slot);
-}
-
-void SlotTable::ForgetTorn() {
-  for (const Slot slot : std::exchange(torn_, {})) {
-    if (watcher_ != nullptr) watcher_->OnTorn(slot);
   }
 }
 
@@ -286,6 +259,7 @@ void SlotTable::FreeSome() {
   const SlotRange slice{range.first, static_cast<Slot>(range.first + count - 1)};
   if (slice.last < range.last) to_free_.insert({static_cast<Slot>(slice.last + 1), range.last});
   for (const Tablet& tablet : context_.map.Overlapping(slice)) {
+    if (tablet.frozen) continue;
     const bool early = Planted("donor.frees_before_lineage_ends") && tablet.started;
     const Epoch settled = early ? tablet.epoch : tablet.settled;
     const bool may_free_loaded = MayFreeLoaded(tablet);
@@ -293,8 +267,10 @@ void SlotTable::FreeSome() {
     for (const Slot slot : slice.Intersect(tablet.slots).Each()) {
       SlotState& state = slots_[slot];
       CHECK(state.replica == nullptr || state.copy->installed >= settled);
-      // Whoever was away frees its copy now too.
-      if (state.copy != nullptr && state.copy->installed <= settled) state.copy->ForgetDeletions();
+      // Whoever was away frees its copy now too. A disk keeps a horizon for its own reasons.
+      if (!HasADisk() && state.copy != nullptr && state.copy->installed <= settled) {
+        state.copy->ForgetDeletions();
+      }
       FreeIf(state.copy, [&](const Copy& copy) {
         const bool is_old = copy.installed < settled;
         return copy.loaded ? in_the_way || (is_old && may_free_loaded) : is_old;
@@ -313,7 +289,7 @@ bool SlotTable::MayFreeLoaded(const Tablet& tablet) const {
 
 bool SlotTable::AreOldCopiesInTheWay(const Tablet& tablet) const {
   const MemoryPool& pool = context_.pool;
-  return tablet.started && context_.map.CountCompleteCopies(tablet) >= 2 &&
+  return (tablet.saved_twice || tablet.IsSettled()) &&
          (pool.Room() < pool.Budget() / 2 || pool.Awaited() > 0);
 }
 
@@ -342,6 +318,8 @@ void SlotTable::FreeIf(std::unique_ptr<Copy>& first,
     const std::unique_ptr<Copy> copy = std::exchange(*link, std::move((*link)->older));
     if (copy->loaded) --loaded_count_;
     if (watcher_ != nullptr) watcher_->OnDropped(*copy);
+    SharedSlot& shared = slots_[copy->slot].shared;
+    if (shared.records == copy->records.get()) shared.Withdraw();
     context_.store.Discard(std::move(copy->records));
     context_.store.Discard(std::move(copy->absorbed));
   }

@@ -3,7 +3,6 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <set>
 #include <vector>
@@ -14,24 +13,31 @@
 #include "tablet/slots/copy.h"
 #include "tablet/slots/deletion_counts.h"
 #include "tablet/slots/glimpses.h"
+#include "tablet/slots/shared_slot.h"
 
 namespace gimbal {
 
 class Replica;
 
-struct SlotState {
+struct alignas(kCacheLineBytes) SlotState {
   // Set while the shard is an installed and unsealed member; `copy` is then that member's.
   Replica* replica = nullptr;
   // The newest copy, and through it any older ones.
   std::unique_ptr<Copy> copy;
   // No epoch before this one may be installed or served here.
   Epoch fence{};
-  // Requests since the last load report.
-  uint32_t reads = 0;
+  // The last recovery that the shard has heard of. Its copies are limited by all up to that one.
+  Epoch recovered{};
+  // Since the last load report.
   uint32_t writes = 0;
+  SharedSlot shared;
 
+  // Shows other threads the member's copy as it is now.
+  void Publish() { shared.Publish(replica, copy->records.get(), copy->IsComplete()); }
   // How far one of this slot's copies goes at present.
   Version CommitOf(const Copy& of) const;
+  // Takes one of them as far as a version that has committed, if it can.
+  bool Reaches(Copy& of, Version commit, TabletEvents& events) const;
 };
 
 // Everything that a shard holds, by slot. Splits and merges are simple because nothing lasting
@@ -39,7 +45,9 @@ struct SlotState {
 class SlotTable {
  public:
   explicit SlotTable(Context& context)
-      : context_(context), slots_(kSlotCount), absent_keys_(context.store) {}
+      : context_(context), slots_(kSlotCount), absent_keys_(context.store) {
+    context.store.SetLatches([this](Slot slot) -> SlotLatch& { return slots_[slot].shared.latch; });
+  }
 
   SlotState& operator[](Slot slot) { return slots_[slot]; }
   const SlotState& operator[](Slot slot) const { return slots_[slot]; }
@@ -50,17 +58,23 @@ class SlotTable {
   const AbsentKeys& absent_keys() const { return absent_keys_; }
   DeletionCounts& deletions() { return deletions_; }
 
-  // An empty copy that follows the log from `commit`; any present one becomes its `older`.
-  Copy& StartCopy(Slot slot, Version commit, Version last_write = kUnknownWrite);
+  // An empty copy that follows the log from `commit`, and so has every write after the last one
+  // before that. Any present one becomes its `older`.
+  Copy& StartCopy(Slot slot, Version commit, Version last_write = kUnknownWrite, WallMs as_of = 0);
+
+  // Every copy from before them must be sealed.
+  void ApplyVoids(const Voids& voids);
+  // When the shard last heard of a recovery that was new to it.
+  Instant recovered_at() const { return recovered_at_; }
+  void SetFrozen(SlotRange slots, bool frozen);
 
   // The copy has been installed in a new epoch.
   void NoteAdopted(Copy& copy);
 
   // Completes a member's copy without copying the old records: what it has goes into its complete
   // `older`, which takes its place. False if that does not reach its `since`, or would take long;
-  // it may take longer after a loss, or if it `is_the_only_way`, since the memory for a second copy
-  // may be lacking.
-  bool FoldIntoOlder(Slot slot, bool after_loss, bool is_the_only_way = false);
+  // it may take longer if it `is_the_only_way`, since the memory for a second copy is lacking.
+  bool FoldIntoOlder(Slot slot, bool is_the_only_way);
 
   // The other way round, for changes of any size: the older copy leaves the table, and its records
   // move into the member's copy in slices, each freeing what it takes. False if the older copy does
@@ -73,6 +87,9 @@ class SlotTable {
 
   // Whether a new copy of the slot can be completed while the copies from the disk are kept.
   bool FitsBesideLoadedCopies(Slot slot) const;
+  // A recovery may have no other whole copies than loaded ones, so two members must have saved
+  // theirs.
+  bool MayGiveUpLoadedCopies(const Tablet& tablet) const;
   // Frees those, unless one could complete the new copy. Call it only when another shard has shown
   // a complete copy that can: that one goes further, so the best copy of a slot is never freed.
   void FreeLoadedCopiesThatAreBehind(Slot slot);
@@ -81,23 +98,6 @@ class SlotTable {
   void AddLoaded(std::unique_ptr<Copy> copy);
   size_t loaded_count() const { return loaded_count_; }
   void SetWatcher(CopyWatcher* watcher);
-
-  // The slots in which a recovery has kept writes above a gap. The disk has this list too.
-  const std::set<Slot>& torn() const { return torn_; }
-  void NoteTorn(Slot slot);
-  void ForgetTorn();
-
-  // A suspect is not named yet. The disk keeps it as it keeps a torn slot.
-  struct Suspicion {
-    // It is named if it goes into a recovery after this epoch.
-    Epoch after{};
-    // It is also named if its copy is carried on, as after a shutdown.
-    bool if_carried_on = false;
-  };
-  const std::map<Slot, Suspicion>& suspects() const { return suspects_; }
-  void Suspect(Slot slot, Suspicion suspicion);
-  void ClearSuspect(Slot slot);
-  bool IsTornOrSuspect(Slot slot) const { return torn_.contains(slot) || suspects_.contains(slot); }
 
   // Whether the shard knows of a later epoch in any of the tablet's slots.
   bool IsSuperseded(const TabletRef& tablet) const;
@@ -123,7 +123,7 @@ class SlotTable {
   // it is a donor like any other.
   bool MayFreeLoaded(const Tablet& tablet) const;
   // Old copies that are kept for the disk's sake may hold the very memory that a repair needs. They
-  // go early if two live members have it all.
+  // go early if two members have saved it all.
   bool AreOldCopiesInTheWay(const Tablet& tablet) const;
   void FreeIf(std::unique_ptr<Copy>& first, absl::FunctionRef<bool(const Copy&)> unwanted);
 
@@ -132,14 +132,13 @@ class SlotTable {
   DeletionCounts deletions_;
   Glimpses glimpses_;
   AbsentKeys absent_keys_;
+  Instant recovered_at_;
   uint64_t copies_made_ = 0;
   size_t loaded_count_ = 0;
   CopyWatcher* watcher_ = nullptr;
   // Holds no range twice, and drains far faster than maps change.
   std::set<SlotRange> to_free_;
   std::set<Slot> absorbing_;
-  std::set<Slot> torn_;
-  std::map<Slot, Suspicion> suspects_;
 };
 
 }  // namespace gimbal

@@ -1,4 +1,4 @@
-// When the decider of a recovery may fold its new copy into one that it has loaded.
+// When a member may fold its new copy into one that it has loaded.
 
 #include "tablet/slots/slot_table.h"
 
@@ -23,11 +23,13 @@ class OverlappingCopies : public testing::Test, Clock, Outbox, TabletEvents {
     }
     loaded->records->Merge({{"k"}, "loaded", loaded->through});
     slots_.AddLoaded(std::move(loaded));
-    slots_.StartCopy(0, Version{20000}).Extend(kSince);
+    slots_.StartCopy(0, Version{20000}, kSince).installed = Epoch{1};
   }
 
   SlotStore& records() { return *slots_[0].copy->records; }
-  bool Fold() { return slots_.FoldIntoOlder(0, /*after_loss=*/true); }
+  bool Fold() { return slots_.FoldIntoOlder(0, /*is_the_only_way=*/true); }
+  void GiveUpAllAfter(Version cut) { slots_.ApplyVoids({{{0, 0}, cut, false, Epoch{1}}}); }
+  const Copy& newest() { return *slots_[0].copy; }
 
  private:
   Instant Now() const override { return Instant{1h}; }
@@ -64,10 +66,10 @@ TEST_F(OverlappingCopies, AreFoldedAfterManyWrites) {
 }
 
 TEST_F(OverlappingCopies, StayApartIfThatWriteWasGivenUp) {
-  EXPECT_FALSE(Fold());
-  records().Merge({{"k"}, "earlier", Version{10001}});
-  EXPECT_FALSE(Fold());
-  EXPECT_EQ(records().Find({"k"})->value, "earlier");
+  GiveUpAllAfter(Version{10002});
+  EXPECT_EQ(newest().CompleteOlder(), newest().older.get());
+  GiveUpAllAfter(Version{10001});
+  EXPECT_EQ(newest().CompleteOlder(), nullptr);
 }
 
 }  // namespace

@@ -3,13 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
-#include <random>
-#include <thread>
 
-#include "client/resp_writer.h"
+#include "base/once.h"
 #include "command/command.h"
-#include "io/system_clock.h"
 
 namespace gimbal::transfer {
 namespace {
@@ -18,23 +16,13 @@ namespace {
 constexpr size_t kBatchCost = 64 * 1024;
 // So that a batch of tiny commands takes no longer.
 constexpr size_t kJobCostMin = 512;
+// The other shards do not wait longer than this for one that is slow, or rest longer.
+constexpr Duration kRoundMax = 100ms;
 
-constexpr Duration kRetryInterval = 50ms;
-constexpr Duration kRestMax = 100ms;
-// It gives up when both have passed without progress. The rounds count too, because each that asks
-// a silent server for the map takes seconds.
-constexpr Duration kPatience = 15s;
-constexpr int kFruitlessRoundsMax = 8;
-// Servers remember an outcome for 60 s and a margin, and a repeat has some seconds to arrive.
-constexpr Duration kDoubtMax = 50s;
-
-std::string NewClientName() {
-  std::random_device entropy;
-  return std::to_string(std::uniform_int_distribution<uint64_t>()(entropy));
-}
-
-bool WasNotRun(std::string_view error) {
-  return error.starts_with("MOVED") || error.starts_with("TRYAGAIN");
+client::Options ClientOptionsFor(const CourierOptions& options) {
+  client::Options client{.login = options.login, .timeout = once::kTimeoutOfATool};
+  for (const Endpoint& seed : options.seeds) client.seeds.push_back(seed.ToString());
+  return client;
 }
 
 // 0 if INFO lacks it.
@@ -49,233 +37,172 @@ uint64_t FigureOf(std::string_view info, std::string_view label) {
 }  // namespace
 
 Courier::Courier(CourierOptions options, OnReply on_reply)
-    : options_(std::move(options)), on_reply_(std::move(on_reply)), client_(NewClientName()) {}
+    : options_(std::move(options)),
+      on_reply_(std::move(on_reply)),
+      environment_(options_.environment != nullptr ? *options_.environment : reactor_.emplace()),
+      router_(environment_, ClientOptionsFor(options_), client::MakeBulkPolicy(environment_)) {}
 
 void Courier::Add(Slot slot, Job job) {
   job.cost = std::max(job.cost, job.command.size());
   const auto [queue, is_first] = jobs_.try_emplace(slot);
   queue->second.push_back(std::move(job));
-  if (is_first && !owners_.empty()) waiting_[owner_of_[slot]].push_back(slot);
+  if (is_first) lanes_[OwnerOf(slot)].waiting.push_back(slot);
+}
+
+uint32_t Courier::OwnerOf(Slot slot) const {
+  const auto route = router_.routes().Of(slot);
+  return route.empty() ? UINT32_MAX : route.front().remote->id();
 }
 
 absl::Status Courier::Deliver() {
-  const SystemClock clock;
-  int fruitless_rounds = 0;
-  for (Instant progressed_at = clock.Now(); !jobs_.empty();) {
-    const Instant began = round_began_at_ = clock.Now();
-    done_bytes_ = 0;
-    awaits_servers_ = false;
-    setback_ = owners_.empty() ? LearnOwners() : absl::OkStatus();
-    if (absl::IsPermissionDenied(setback_)) return setback_;
-    if (absl::Status ran = setback_.ok() ? RunRound() : absl::OkStatus(); !ran.ok()) return ran;
-
-    const Instant now = clock.Now();
-    const bool progresses = done_bytes_ > 0 || awaits_servers_;
-    fruitless_rounds = progresses ? 0 : fruitless_rounds + 1;
-    if (fruitless_rounds > kFruitlessRoundsMax && now - progressed_at > kPatience) return setback_;
-    Duration rest = setback_.ok() ? std::min(now - began, kRestMax) : kRetryInterval;
-    if (options_.rate_max > 0) {
-      rest =
-          std::max<Duration>(rest, Duration(1s) * done_bytes_ / options_.rate_max - (now - began));
-    }
-    if (!setback_.ok()) owners_.clear();
-    std::this_thread::sleep_for(rest);
-    // After the rest, which a low rate can make longer than the patience.
-    if (progresses) progressed_at = clock.Now();
-  }
-  return absl::OkStatus();
+  if (jobs_.empty()) return failure_;
+  if (absl::Status ready = AwaitMap(); !ready.ok()) return ready;
+  progressed_at_ = environment_.now();
+  while (!jobs_.empty() && failure_.ok()) RunRound();
+  // Other writes may still be on their way.
+  PollUntil(Instant::max(), [this] { return router_.unfinished() == 0; });
+  return failure_;
 }
 
-Courier::Batches Courier::PickBatches() {
-  Batches batches;
-  for (size_t owner = 0; owner < owners_.size(); ++owner) {
-    std::deque<Slot>& slots = waiting_[owner];
-    for (size_t cost = 0; cost < kBatchCost && !slots.empty(); slots.pop_front()) {
-      cost += std::max(jobs_[slots.front()].front().cost, kJobCostMin);
-      batches[owners_[owner]].push_back(slots.front());
-    }
-  }
-  return batches;
+absl::Status Courier::AwaitMap() {
+  const std::string& trouble = router_.last_trouble();
+  const auto is_denied = [&] {
+    return trouble.starts_with("NOAUTH") || trouble.starts_with("WRONGPASS");
+  };
+  PollUntil(environment_.now() + once::kTimeoutOfATool,
+            [&] { return router_.ready() || is_denied(); });
+  if (router_.ready()) return absl::OkStatus();
+  if (is_denied()) return absl::PermissionDeniedError(trouble);
+  return absl::UnavailableError(
+      trouble.empty() ? options_.seeds.front().ToString() + " does not answer" : trouble);
 }
 
-void Courier::AppendAttempt(Job& job, std::string& out) {
-  // One that may have been applied keeps its name, whatever has happened since.
-  if (!job.in_doubt_since) {
-    const bool is_named = job.wants_name && !met_oom_ && !outcomes_.IsSpent(round_began_at_) &&
-                          !(servers_lack_once_ && job.repeatable);
-    job.sequence = is_named ? ++sequence_ : 0;
+void Courier::PollUntil(Instant end, const std::function<bool()>& is_done) {
+  for (Instant now = environment_.now(); now < end && !is_done(); now = environment_.now()) {
+    environment_.Poll(std::min(end - now, kRoundMax));
   }
-  std::string_view rest = job.command;
-  if (job.sequence != 0) {
-    const std::string sequence = std::to_string(job.sequence);
-    const std::initializer_list<std::string_view> name = {"ONCE", client_, sequence, "0"};
-    size_t words = 0;
-    std::from_chars(rest.begin() + 1, rest.end(), words);
-    AppendCommandHeader(name.size() + words, out);
-    for (const std::string_view word : name) AppendArgument(word, out);
-    rest.remove_prefix(rest.find('\n') + 1);
-  }
-  out += rest;
 }
 
-bool Courier::Outlasts(std::string_view error, Job& job) {
-  const bool is_named = job.sequence != 0;
-  if (error.starts_with("OOM")) {
-    met_oom_ = true;
-    const bool may_find_room = is_named || round_began_at_ < outcomes_gone_at_;
-    awaits_servers_ |= may_find_room;
-    return may_find_room;
+void Courier::FollowMap() {
+  const int64_t version = router_.routes().version();
+  if (std::exchange(lanes_version_, version) == version) return;
+  for (auto& [owner, lane] : lanes_) {
+    for (const Slot slot : std::exchange(lane.waiting, {})) {
+      lanes_[OwnerOf(slot)].waiting.push_back(slot);
+    }
   }
-  if (!error.starts_with("UNCERTAIN")) return WasNotRun(error);
-  if (!is_named) return job.repeatable && (!job.wants_name || servers_lack_once_);
-  if (!job.in_doubt_since) job.in_doubt_since = round_began_at_;
-  return true;
 }
 
-absl::Status Courier::RunRound() {
-  Batches batches = PickBatches();
-  std::map<Endpoint, absl::Status> sent;
-  for (const auto& [to, slots] : batches) {
-    const bool writes = jobs_[slots.front()].front().writes;
-    absl::StatusOr<Link*> link = LinkTo(to);
-    if (absl::Status read = link.ok() && writes ? PrepareForWrites(to, **link) : absl::OkStatus();
-        !read.ok()) {
-      links_.erase(to);
-      link = read;
-    }
-    if (!link.ok()) {
-      // Its server's other shards would each take as long to fail.
-      setback_ = link.status();
-      break;
-    }
-    std::string commands;
-    for (const Slot slot : slots) {
-      Job& job = jobs_[slot].front();
-      if (job.in_doubt_since && SystemClock().Now() - *job.in_doubt_since > kDoubtMax) {
-        // So that what this round has sent to others cannot arrive after the tool has ended.
-        for (const auto& [other, status] : sent) links_.at(other).WaitUntilSettled();
-        return absl::UnavailableError(
-            fmt::format("slot {}: UNCERTAIN it is too late to repeat a write safely", slot));
-      }
-      AppendAttempt(job, commands);
-    }
-    sent[to] = writes ? (*link)->SendWrites(commands) : (*link)->Send(commands);
+void Courier::RunRound() {
+  FollowMap();
+  const Instant began = environment_.now();
+  std::vector<const Lane*> started;
+  for (auto& [owner, lane] : lanes_) {
+    if (lane.in_flight > 0 || lane.waiting.empty()) continue;
+    const bool names = jobs_[lane.waiting.front()].front().writes && !met_oom_;
+    names&& outcomes_.WantsMemoryOf(owner, began) ? AskForMemory(owner, lane) : SendBatch(lane);
+    started.push_back(&lane);
   }
-  for (const auto& [to, status] : sent) {
-    if (absl::Status ended = Collect(to, batches[to], status); !ended.ok()) {
-      // The rest of this round's writes may still be on their way.
-      for (const auto& [endpoint, link] : links_) link.WaitUntilSettled();
-      return ended;
-    }
+  const size_t unfinished = router_.unfinished();
+  PollUntil(began + kRoundMax, [&] {
+    return router_.unfinished() < unfinished && std::ranges::none_of(started, &Lane::in_flight);
+  });
+
+  const Duration took = environment_.now() - began;
+  Duration length = took + std::min(took, kRoundMax);
+  if (const size_t bytes = std::exchange(done_bytes_, 0); options_.rate_max > 0) {
+    length = std::max<Duration>(length, Duration(1s) * bytes / options_.rate_max);
   }
-  return absl::OkStatus();
+  PollUntil(began + length, [this] { return !failure_.ok(); });
 }
 
-// A job that meets a setback stays in its queue, and LearnOwners() finds it there.
-absl::Status Courier::Collect(const Endpoint& from, const std::vector<Slot>& slots,
-                              absl::Status sent) {
-  for (const Slot slot : slots) {
-    const auto reply = sent.ok() ? links_.at(from).Receive() : sent;
-    sent = reply.status();
-    if (!sent.ok()) links_.at(from).WaitUntilSettled();
-    std::deque<Job>& queue = jobs_[slot];
-    if (!reply.ok() || (*reply)->type == RespValue::Type::kError) {
-      const std::string error =
-          reply.ok() ? std::string((*reply)->text) : "UNCERTAIN " + std::string(sent.message());
-      setback_ = absl::UnavailableError(fmt::format("slot {}: {}", slot, error));
-      awaits_servers_ |= error.find(kSlotIsFilling) != std::string::npos;
-      if (!Outlasts(error, queue.front())) return setback_;
-      continue;
+void Courier::AskForMemory(uint32_t owner, Lane& lane) {
+  constexpr std::array<std::string_view, 2> kInfo{"INFO", "memory"};
+  const auto done = [this, owner, &lane](const client::Result& result) {
+    --lane.in_flight;
+    if (result.outcome == client::Outcome::kTimedOut) {
+      if (!Outlasts(result, client::Repeats::kHarmlessly))
+        failure_.Update(absl::UnavailableError(std::string(result.error)));
+      return;
     }
-    if (queue.front().sequence != 0) {
-      outcomes_gone_at_ = round_began_at_ + OutcomeBudget::kTakesRoomFor;
-      outcomes_.NoteOutcome((*reply)->text.size(), round_began_at_);
+    outcomes_.NoteMemory(owner, FigureOf(result.value, "\nused_memory:"),
+                         FigureOf(result.value, "\nmaxmemory:"), environment_.now());
+    if (failure_.ok()) SendBatch(lane);
+  };
+  lane.in_flight += router_.Submit(
+      {.verb = client::Verb::kAskServer, .key = ShortKeyOf(lane.waiting.front()), .words = kInfo},
+      done);
+}
+
+void Courier::SendBatch(Lane& lane) {
+  for (size_t cost = 0; cost < kBatchCost && !lane.waiting.empty(); lane.waiting.pop_front()) {
+    cost += std::max(jobs_[lane.waiting.front()].front().cost, kJobCostMin);
+    Send(lane.waiting.front(), lane);
+  }
+}
+
+void Courier::Send(Slot slot, Lane& lane) {
+  using client::Repeats;
+  const Job& job = jobs_[slot].front();
+  const bool lacks_room = met_oom_ || outcomes_.IsSpent(environment_.now());
+  const Repeats repeats =
+      job.repeats == Repeats::kByName && lacks_room ? Repeats::kNever : job.repeats;
+  RespValue command;
+  ReadResp(job.command, command);
+  std::vector<std::string_view> words(command.elements.size());
+  std::ranges::transform(command.elements, words.begin(), &RespValue::text);
+  // The router has room for a request of every slot.
+  lane.in_flight += router_.Submit(
+      {.verb = job.writes ? client::Verb::kWrite : client::Verb::kRead,
+       .key = ShortKeyOf(slot),
+       .timeout = once::kTimeoutOfATool + std::ssize(job.command) * once::kTimePerByte,
+       .words = words,
+       .repeats = repeats},
+      [this, slot, &lane, repeats](const client::Result& result) {
+        --lane.in_flight;
+        OnResult(slot, repeats, result);
+      });
+}
+
+void Courier::OnResult(Slot slot, client::Repeats repeats, const client::Result& result) {
+  met_oom_ |= result.error.starts_with("OOM") || router_.last_trouble().starts_with("OOM");
+  std::deque<Job>& queue = jobs_[slot];
+  if (result.outcome == client::Outcome::kOk || result.outcome == client::Outcome::kNotFound) {
+    progressed_at_ = environment_.now();
+    if (repeats == client::Repeats::kByName) {
+      outcomes_gone_at_ = progressed_at_ + once::kTakesRoomFor;
+      outcomes_.NoteOutcome(result.value.size(), progressed_at_);
     }
-    if (absl::Status taken = on_reply_(slot, **reply); !taken.ok()) return taken;
+    failure_.Update(on_reply_(slot, *result.reply));
     done_bytes_ += queue.front().command.size();
-    for (const RespValue& part : (*reply)->elements) done_bytes_ += part.text.size();
+    for (const RespValue& part : result.reply->elements) done_bytes_ += part.text.size();
     queue.pop_front();
-    if (queue.empty()) {
-      jobs_.erase(slot);
-    } else {
-      waiting_[owner_of_[slot]].push_back(slot);
-    }
+  } else if (!Outlasts(result, repeats)) {
+    const bool is_unmarked =
+        result.outcome == client::Outcome::kUncertain && !result.error.starts_with("UNCERTAIN");
+    failure_.Update(absl::UnavailableError(
+        fmt::format("slot {}: {}{}", slot, is_unmarked ? "UNCERTAIN " : "", result.error)));
   }
-  if (!sent.ok()) links_.erase(from);
-  return absl::OkStatus();
-}
-
-absl::Status Courier::LearnOwners() {
-  std::ranges::rotate(options_.seeds, options_.seeds.begin() + 1);
-  const Endpoint seed = options_.seeds.front();
-  const absl::StatusOr<Link*> link = LinkTo(seed);
-  const auto holders = link.ok() ? (*link)->AskForHolders() : link.status();
-  if (!holders.ok()) {
-    links_.erase(seed);
-    return holders.status();
+  if (queue.empty()) {
+    jobs_.erase(slot);
+  } else {
+    // A slot that is begun is finished first, so that a backup has few snapshots open.
+    lanes_[OwnerOf(slot)].waiting.push_front(slot);
   }
-  if (holders->empty()) return absl::UnavailableError(seed.ToString() + " knows of no tablets");
+}
 
-  owner_of_.assign(kSlotCount, 0);
-  for (const auto& [slots, nodes] : *holders) {
-    const size_t index = std::ranges::find(owners_, nodes.front()) - owners_.begin();
-    if (index == owners_.size()) owners_.push_back(nodes.front());
-    for (const Slot slot : slots.Each()) owner_of_[slot] = index;
-    for (const Endpoint& node : nodes) AddSeed(node);
+bool Courier::Outlasts(const client::Result& result, client::Repeats repeats) {
+  const Instant now = environment_.now();
+  if (result.outcome == client::Outcome::kRefused && result.error.starts_with("OOM")) {
+    progressed_at_ = now;
+    return repeats == client::Repeats::kByName || now < outcomes_gone_at_;
   }
-  waiting_.assign(owners_.size(), {});
-  for (const auto& [slot, queue] : jobs_) waiting_[owner_of_[slot]].push_back(slot);
-  return absl::OkStatus();
-}
-
-// Anywhere among the others, so that the shards of one silent server are not asked in a row.
-void Courier::AddSeed(const Endpoint& endpoint) {
-  std::vector<Endpoint>& seeds = options_.seeds;
-  if (std::ranges::find(seeds, endpoint) != seeds.end()) return;
-  std::random_device random;
-  const auto place = std::uniform_int_distribution<ptrdiff_t>(1, std::ssize(seeds))(random);
-  seeds.insert(seeds.begin() + place, endpoint);
-}
-
-// The address of a server that has left may have passed to another cluster.
-absl::Status Courier::CheckCluster(const Endpoint& endpoint, Link& link) {
-  const auto reply = link.Call({"GIMBAL", "CLUSTER"});
-  // A server of an older release cannot say.
-  if (!reply.ok() || (*reply)->type != RespValue::Type::kInteger) return reply.status();
-  const int64_t tag = (*reply)->integer;
-  if (tag == 0) return absl::UnavailableError(endpoint.ToString() + " knows of no tablets");
-  if (cluster_ == 0) cluster_ = tag;
-  if (cluster_ == tag) return absl::OkStatus();
-  return absl::UnavailableError(endpoint.ToString() + " belongs to another cluster");
-}
-
-// Servers of format 2 may lack the command. One that has it refuses it without arguments.
-absl::Status Courier::CheckForOnce(Link& link) {
-  const auto reply = link.Call({"ONCE"});
-  if (!reply.ok()) return reply.status();
-  servers_lack_once_ |= (*reply)->type != RespValue::Type::kError ||
-                        (*reply)->text.starts_with("ERR unknown command");
-  return absl::OkStatus();
-}
-
-absl::Status Courier::PrepareForWrites(const Endpoint& endpoint, Link& link) {
-  if (outcomes_.WantsMemoryOf(endpoint, round_began_at_)) {
-    const auto reply = link.Call({"INFO", "memory"});
-    if (!reply.ok()) return reply.status();
-    const std::string_view info = (*reply)->text;
-    outcomes_.NoteMemory(endpoint, FigureOf(info, "\nused_memory:"), FigureOf(info, "\nmaxmemory:"),
-                         round_began_at_);
-  }
-  return link.ReadClock();
-}
-
-absl::StatusOr<Link*> Courier::LinkTo(const Endpoint& endpoint) {
-  if (const auto found = links_.find(endpoint); found != links_.end()) return &found->second;
-  auto link = Link::Open(endpoint, options_.login);
-  if (!link.ok()) return link.status();
-  if (absl::Status ours = CheckCluster(endpoint, *link); !ours.ok()) return ours;
-  if (absl::Status asked = CheckForOnce(*link); !asked.ok()) return asked;
-  return &links_.emplace(endpoint, *std::move(link)).first->second;
+  // It can take long for a slot to reach its owner.
+  if (result.error.find(kSlotIsFilling) != std::string_view::npos) progressed_at_ = now;
+  const bool may_repeat =
+      result.outcome == client::Outcome::kTimedOut ||
+      (result.outcome == client::Outcome::kUncertain && repeats == client::Repeats::kHarmlessly);
+  return may_repeat && now - progressed_at_ < once::kTimeoutOfATool;
 }
 
 }  // namespace gimbal::transfer

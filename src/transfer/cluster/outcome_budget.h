@@ -6,8 +6,8 @@
 #include <deque>
 #include <map>
 
+#include "base/once.h"
 #include "base/time.h"
-#include "io/net/address.h"
 
 namespace gimbal::transfer {
 
@@ -15,23 +15,20 @@ namespace gimbal::transfer {
 // slot, so together they get a small share of what the fullest server has free.
 class OutcomeBudget {
  public:
-  // An outcome expires after 75 s, and then has to be erased and its memory reclaimed.
-  static constexpr Duration kTakesRoomFor = 120s;
-
-  bool WantsMemoryOf(const Endpoint& server, Instant now) const {
+  bool WantsMemoryOf(uint32_t server, Instant now) const {
     const auto found = servers_.find(server);
     return found == servers_.end() || now - found->second.asked_at >= kStep;
   }
   // A server that does not tell has a `limit` of 0, and sets no bound.
-  void NoteMemory(const Endpoint& server, uint64_t used, uint64_t limit, Instant now) {
+  void NoteMemory(uint32_t server, uint64_t used, uint64_t limit, Instant now) {
     // What it uses includes garbage, so it is taken to have a little room in any case.
     const uint64_t room = std::max(limit - std::min(limit, used), limit / 64);
     servers_[server] = {limit == 0 ? UINT64_MAX : room / kRoomShare, now};
     // One that has not been written to for so long may have left.
     std::erase_if(servers_,
-                  [&](const auto& one) { return now - one.second.asked_at > kTakesRoomFor; });
+                  [&](const auto& one) { return now - one.second.asked_at > once::kTakesRoomFor; });
     bytes_max_ = UINT64_MAX;
-    for (const auto& [endpoint, one] : servers_) bytes_max_ = std::min(bytes_max_, one.bytes_max);
+    for (const auto& [id, one] : servers_) bytes_max_ = std::min(bytes_max_, one.bytes_max);
   }
 
   void NoteOutcome(size_t reply_bytes, Instant now) {
@@ -41,7 +38,8 @@ class OutcomeBudget {
   }
 
   bool IsSpent(Instant now) {
-    for (; !steps_.empty() && now - steps_.front().began_at > kTakesRoomFor; steps_.pop_front()) {
+    for (; !steps_.empty() && now - steps_.front().began_at > once::kTakesRoomFor;
+         steps_.pop_front()) {
       bytes_ -= steps_.front().bytes;
     }
     return bytes_ >= bytes_max_;
@@ -62,7 +60,7 @@ class OutcomeBudget {
     uint64_t bytes = 0;
   };
 
-  std::map<Endpoint, Server> servers_;
+  std::map<uint32_t, Server> servers_;
   std::deque<Step> steps_;
   uint64_t bytes_ = 0;
   uint64_t bytes_max_ = UINT64_MAX;

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 
 #include "store/record/record.h"
@@ -15,7 +18,11 @@ inline constexpr size_t kReadAheadBytes = 8 * 1024 * 1024;
 class RecordSink {
  public:
   explicit RecordSink(const Options& options);
+  // Has the cluster drop the collections of which it has only some parts, if it can be reached.
+  // They are hidden, and would keep their memory for minutes.
+  ~RecordSink();
 
+  // The parts of a collection must come in their order.
   absl::Status Add(const Record& record);
   // Returns when all that was added is stored.
   absl::Status Flush();
@@ -23,11 +30,24 @@ class RecordSink {
   Tally& tally() { return tally_; }
 
  private:
-  void Queue(Slot slot, std::string& run);
+  struct Part {
+    std::string key;
+    bool is_last = false;
+  };
 
+  void Queue(Slot slot, std::string& run, std::optional<Part> part = std::nullopt);
+  absl::Status OnStored(Slot slot);
+
+  const CourierOptions cluster_;
   const Keep keep_;
+  // Tells the parts of collections that this sends from those of any other load.
+  const uint64_t load_id_;
   Courier courier_;
   std::map<Slot, std::string> runs_;
+  // For each of the courier's jobs, in its order, the part that it carries.
+  std::map<Slot, std::deque<std::optional<Part>>> queued_;
+  // The keys of the collections that have begun to arrive, and have not ended.
+  std::set<std::string> unfinished_;
   size_t unflushed_bytes_ = 0;
   Tally tally_;
 };

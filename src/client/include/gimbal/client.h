@@ -41,7 +41,7 @@ struct Options {
   Login login;
   Policy policy = Policy::kGimbal;
   // For a request with all its retries. At most 50 s, as servers remember a write for 60; and
-  // at most 8 s for a command with a ONCE of the caller's own, which may be a repeat already.
+  // at most 8 s for a command with an undated ONCE of the caller's, which may be a repeat already.
   std::chrono::nanoseconds timeout = std::chrono::seconds(3);
   // To each server, or with Policy::kStock to each shard. Requests are pipelined, so one is best
   // unless a single client needs more than one of a server's threads.
@@ -58,8 +58,11 @@ struct Options {
   // that it is large. Only with Gimbal's policy.
   // It is off because a single caller seldom gains from that; turn it on when one client carries
   // the requests of many, as the proxy does. Beside a hundred readers of 1 MiB, the slowest short
-  // request took 0.12 s (journal/bug-a-crowd-shut-a-client-out-of-the-proxy.md).
+  // request took 0.12 s (journal/bugs/bug-a-crowd-shut-a-client-out-of-the-proxy.md).
   bool large_apart = false;
+  // The client's zone, as servers name theirs with --zone. A read then goes to a copy in that zone,
+  // unless that is slow, missing or still being filled. Only with Gimbal's policy.
+  std::string zone;
 };
 
 enum class Outcome : uint8_t {
@@ -69,6 +72,18 @@ enum class Outcome : uint8_t {
   kRefused,    // Not applied; `error` says why.
   kTimedOut,   // Not applied.
   kUncertain,  // A write that may have been applied, or may yet be.
+};
+
+// Where a write went, for Writes.
+struct WritePlace {
+  uint16_t slot = 0;
+  // The slot's tablet and its epoch, and a version that the write came after.
+  uint16_t tablet_first = 0;
+  uint16_t tablet_last = 0;
+  uint32_t epoch = 0;
+  uint64_t after = 0;
+  // On the library's own clock.
+  std::chrono::nanoseconds sent_at{};
 };
 
 // Its views last until the callback returns.
@@ -84,6 +99,25 @@ struct Result {
   // From Call() and Execute(): the server's whole reply. It is set unless the outcome is kRefused,
   // kTimedOut or kUncertain.
   const Reply* reply = nullptr;
+  std::span<const WritePlace> written;
+};
+
+// The writes that a WAITAOF is about. A client keeps those of all its requests; a caller that
+// serves several users through one client can keep these for each, and call Client::WaitAof().
+class Writes {
+ public:
+  Writes();
+  ~Writes();
+
+  // Give it every result. Those of reads change nothing.
+  void Add(const Result& result);
+  size_t MemoryBytes() const;
+
+ private:
+  friend class Client;
+
+  struct Slots;
+  std::unique_ptr<Slots> slots_;
 };
 
 // A command's name, then its arguments.
@@ -151,6 +185,9 @@ class Client {
 
   // Throws std::invalid_argument if there is no seed, or one is not "host:port".
   explicit Client(Options options);
+  // For Gimbal's simulator, which supplies the time, the randomness and the connections.
+  template <typename Simulated>
+  Client(Options options, Simulated& environment);
   ~Client();
 
   [[nodiscard]] bool Get(std::string_view key, Callback done);
@@ -192,6 +229,12 @@ class Client {
   using TimeLeft = std::function<std::chrono::nanoseconds()>;
   [[nodiscard]] bool Flush(TimeLeft time_left, Callback done);
 
+  // `command` is WAITAOF with its arguments. As with Call(), it waits until writes whose callbacks
+  // have run are on that many disks, or for its own timeout. Result::integer is the number of
+  // disks, and the outcome is kUncertain if a recovery may have lost some. But this is only about
+  // `writes`, which must last until `done` is called, and it also ends when there is no time left.
+  [[nodiscard]] bool WaitAof(Writes& writes, Words command, TimeLeft time_left, Callback done);
+
   // Result::value is the key's stamp, for Transaction::Watch(). Take it before reading the key.
   [[nodiscard]] bool Stamp(std::string_view key, Callback done);
   // Result::reply has an element for each command; kConflict if a watched key has changed. It is
@@ -213,6 +256,11 @@ class Client {
   const std::string& last_trouble() const;
   size_t unfinished() const;
   const Counters& counters() const;
+  // The servers' Unix time in milliseconds, within about a second, for dating a ONCE of one's own.
+  // It is this machine's until the client is ready.
+  int64_t ClusterTime() const;
+  // How much time the machine's monotonic clock seems to have missed, by the servers' clocks.
+  std::chrono::nanoseconds time_missed() const;
 
  private:
   struct Parts;

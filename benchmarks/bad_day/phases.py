@@ -1,0 +1,165 @@
+"""The steps of a run. Every machine runs each, and does the part that is its own."""
+
+import contextlib
+import dataclasses
+import json
+import shutil
+import signal
+import subprocess
+import threading
+import time
+
+from harness import SLOTS
+
+from ..rig.generator import GENERATOR
+from .events import EVENTS, Interval, extra_ranges, timetable
+from .machine import Machine, holds_by, sleep_until
+from .plan import SERVER_PORTS
+from .system import System
+from .traffic import Traffic, window_seconds
+
+CHECK_RATE = 300
+CLOCK_SKEW_SECONDS = 0.1
+LOAD_TRIES = 3
+
+
+def start(machine: Machine, system: System, at: float) -> None:
+    """Starts an empty cluster."""
+    if any(map(machine.pid, ("server", "coordinator"))):
+        raise SystemExit("an earlier cluster is still running: stop it first")
+    shutil.rmtree(machine.scratch / "data", ignore_errors=True)
+    system.form()
+
+
+def stream(machine: Machine, system: System, at: float) -> None:
+    """Times one bare TCP stream from the first server's machine to the spare's."""
+    plan = machine.plan
+    port = plan.server_port + SERVER_PORTS + 20
+    if machine.server == plan.spare:
+        machine.launch("iperf3", "iperf3", "--server", "--one-off", "--port", port)
+
+    def measure() -> bool:
+        command = ["iperf3", "--client", plan.spare.host, f"--port={port}", "--time=1", "--json"]
+        received = json.loads(_run(*command).stdout)["end"].get("sum_received")
+        if received:
+            machine.save("stream", {"bytes_per_second": received["bits_per_second"] / 8})
+        return bool(received)
+
+    if machine.server == plan.members[0] and not holds_by(time.time() + 10, measure):
+        raise SystemExit("iperf3 did not reach the spare's machine")
+
+
+def _run(*words: object) -> subprocess.CompletedProcess:
+    return subprocess.run(list(map(str, words)), capture_output=True, text=True)
+
+
+def _sweep(machine: Machine, *flags: object) -> subprocess.CompletedProcess:
+    """Runs `gimbal bench` over this server's machine's part of the slots."""
+    plan = machine.plan
+    assert machine.server
+    first, end = ((machine.server.number + step) * SLOTS // len(plan.servers) for step in (0, 1))
+    ranges = (word for text in extra_ranges(plan) for word in ("--range", text))
+    return _run(GENERATOR, "bench", "--servers", plan.seeds, *plan.record_flags, *ranges, *flags,
+                "--only", f"{first}-{end - 1}", "--threads", plan.threads, "--timeout", 30)
+
+
+def load(machine: Machine, system: System, at: float) -> None:
+    """Writes every record."""
+    for tries_left in reversed(range(LOAD_TRIES if machine.server else 0)):
+        done = _sweep(machine, "--load", "--duration", 0)
+        if done.returncode == 0:
+            return
+        if not tries_left:
+            raise SystemExit(done.stderr)
+        print(f"loading again, after: {done.stderr.strip()}")
+
+
+def verify(machine: Machine, system: System, at: float) -> None:
+    """Reads every record."""
+    if machine.server:
+        done = _sweep(machine, "--verify", "--json")
+        unread = {"keys": 0, "faults": 1, "examples": [done.stderr]}
+        machine.save("verify", json.loads(done.stdout) if done.stdout else unread)
+
+
+class Witness:
+    """On the control machine: follows the cluster's condition, and runs `gimbal check`."""
+
+    def __init__(self, machine: Machine, system: System, day: list[Interval]) -> None:
+        self._machine, self._system, self._day = machine, system, day
+        self._conditions: list[tuple] = []
+        self._watcher = threading.Thread(target=self._watch, daemon=True)
+        self._watcher.start()
+        self._history, self._check = machine.scratch / "check.history", None
+        self._history.unlink(missing_ok=True)
+        if system.check_flags is not None:
+            self._check = machine.launch(
+                "check", GENERATOR, "check", "--cluster", machine.plan.seeds, *system.check_flags,
+                "--rate", CHECK_RATE, "--seconds", 1e6, "--record", self._history, "--no-judge",
+                "--wall-clock")
+
+    def _watch(self) -> None:
+        while time.time() < self._day[-1].end:
+            try:
+                self._conditions.append((time.time(), *self._system.condition()))
+            except OSError:
+                self._conditions.append((time.time(), False, []))
+            time.sleep(window_seconds(self._machine.plan))
+
+    def _judge(self, check: subprocess.Popen) -> str:
+        """The report has the outages, so their length is not judged."""
+        check.send_signal(signal.SIGINT)
+        check.wait()
+        outages = self._machine.scratch / "outages.json"
+        outages.write_text(json.dumps([
+            {"host": server.host, "from_ns": round((when.start - CLOCK_SKEW_SECONDS) * 1e9),
+             "to_ns": round((when.end + CLOCK_SKEW_SECONDS) * 1e9)}
+            for when in self._day for server in EVENTS[when.name].victims(self._system)]))
+        judged = _run(GENERATOR, "check", self._history, "--outages", outages, "--allow-outages",
+                      "--json")
+        broken = json.loads(judged.stdout or "{}").get("violations", {judged.stderr: 1})
+        return "passed" if judged.returncode == 0 else "FAILED: " + ", ".join(
+            f"{name} {count}" for name, count in broken.items() if count)
+
+    def finish(self) -> dict:
+        self._watcher.join()
+        return {"plan": dataclasses.asdict(self._machine.plan), "conditions": self._conditions,
+                "check": self._judge(self._check) if self._check else "not run"}
+
+
+def play(machine: Machine, system: System, at: float) -> None:
+    """Sends traffic through the events, from the Unix time --at."""
+    if not machine.plan.rate or not at:
+        raise SystemExit("play needs a --rate and an --at")
+    day = timetable(machine.plan, at)
+    traffic = Traffic(machine, day) if machine.is_client else None
+    witness = Witness(machine, system, day) if machine.is_control else None
+    notes = []
+    for when in day:
+        sleep_until(when.start)
+        try:
+            if traffic:
+                traffic.set_rate(EVENTS[when.name].rate_share)
+            if witness:
+                system.begin_event()
+            EVENTS[when.name].play(machine, system, when)
+        except OSError as error:
+            machine.note(f"NOT PLAYED: {error}")
+        notes.append(machine.take_notes())
+    # The last window must be whole.
+    sleep_until(day[-1].end + window_seconds(machine.plan))
+    result = {"traffic": traffic and traffic.finish(), "witness": witness and witness.finish()}
+    notes[-1] += machine.take_notes()
+    machine.save(f"play-{at:.0f}", {"at": at, "notes": notes, **result})
+
+
+def stop(machine: Machine, system: System, at: float) -> None:
+    """Ends the processes, and deletes their data."""
+    machine.kill_all()
+    with contextlib.suppress(OSError):
+        machine.drop_packets([], 0)
+    holds_by(time.time() + 10, lambda: not machine.pid("server") and not machine.pid("etcd"))
+    shutil.rmtree(machine.scratch / "data", ignore_errors=True)
+
+
+PHASES = {phase.__name__: phase for phase in (start, stream, load, play, verify, stop)}

@@ -1,0 +1,168 @@
+// The real client applies a write once, and tells the truth about it, whatever it loses on the way.
+
+#include "base/once.h"
+#include "client/resp_writer.h"
+#include "sim/clients/library.h"
+#include "sim/stories/stories.h"
+#include "transfer/cluster/courier.h"
+
+namespace gimbal::sim {
+namespace {
+
+// A program whose connections are open, and that makes one call at a time.
+class Caller {
+ public:
+  Caller(Story& s, Duration timeout)
+      : s_(s), library_(s.world, s.cluster, s.world.network.AddHost(), {.timeout = timeout}) {
+    s.RunFor(100ms);
+  }
+
+  ClientProcess& process() { return library_.process; }
+
+  void Begin(std::string_view line) {
+    const Command command = Story::Parse(line);
+    const std::vector<std::string_view> words(command.begin(), command.end());
+    outcome_.reset();
+    Expect(library_.client.Call(
+               words, [this](const client::Result& result) { outcome_ = result.outcome; }),
+           "the client has no room");
+    library_.process.Wake();
+  }
+
+  // The owner applies it, and then crashes before the client has heard of that.
+  void BeginAndLoseTheReply(std::string_view line) {
+    const NodeId owner = s_.tablet().Owner();
+    s_.world.network.Cut(NumberOf(owner), process().host());
+    Begin(line);
+    s_.RunFor(10ms);
+    s_.See("GET k", "1");
+    s_.Crash(owner);
+  }
+
+  void FindTheConnectionReset() {
+    Expect(library_.client.Delete(KeyIn(Story::kSlot, "other"), [](const client::Result&) {}),
+           "the client has no room");
+    library_.process.Wake();
+  }
+
+  void See(client::Outcome expected) {
+    Expect(s_.RunUntil([&] { return outcome_.has_value(); }, kRecoveryBound),
+           "the call has not ended");
+    Expect(outcome_ == expected, "the outcome is {}", static_cast<int>(*outcome_));
+  }
+
+ private:
+  Story& s_;
+  Library library_;
+  std::optional<client::Outcome> outcome_;
+};
+
+// Such as `gimbal import`, with its connections open.
+class Tool {
+ public:
+  explicit Tool(Story& s)
+      : process_(s.world, s.world.network.AddHost(), DialerOf(s.cluster)),
+        courier_(
+            {.seeds = {*Endpoint::Parse(SeedsOf(s.cluster).front())}, .environment = &process_},
+            [](Slot, const RespValue&) { return absl::OkStatus(); }) {
+    Expect(Run("SET other 1", client::Repeats::kByName).ok(), "the tool does not work");
+  }
+
+  Host host() const { return process_.host(); }
+
+  absl::Status Run(std::string_view line, client::Repeats repeats) {
+    transfer::Courier::Job job{.repeats = repeats};
+    AppendWords(Story::Parse(line), job.command);
+    courier_.Add(Story::kSlot, std::move(job));
+    return courier_.Deliver();
+  }
+
+ private:
+  ClientProcess process_;
+  transfer::Courier courier_;
+};
+
+void TheClientRepeatsAWriteUnderItsName(Story& s) {
+  Caller caller(s, 3s);
+  caller.BeginAndLoseTheReply("INCR k");
+  caller.See(client::Outcome::kOk);
+  s.See("GET k", "1");
+}
+
+void AClientThatHasLostAnAttemptIsUncertain(Story& s) {
+  Caller caller(s, 100ms);
+  const Tablet before = s.tablet();
+  // No other server can tell it the outcome.
+  for (ServerNumber other = 0; other < s.cluster.shape().servers; ++other) {
+    if (other != NumberOf(before.Owner())) s.world.network.Cut(caller.process().host(), other);
+  }
+  caller.BeginAndLoseTheReply("INCR k");
+  s.cluster.StartServer(NumberOf(before.Owner()));
+  caller.FindTheConnectionReset();
+  s.RunFor(1ms);
+  s.Crash(before.Owner());
+  caller.See(client::Outcome::kUncertain);
+  s.AwaitEpochAfter(before.epoch);
+  s.See("GET k", "1");
+}
+
+void AFrozenClientsRepeatKeepsItsDate(Story& s) {
+  s.traffic.Hush();
+  Caller caller(s, 3s);
+  caller.BeginAndLoseTheReply("INCR k");
+  caller.process().Freeze(Process::Counter::kStandsStill);
+  s.RunFor(once::kLifetime + 20s);
+  caller.process().Resume();
+  s.RunFor(3s);
+  s.See("GET k", "1");
+  caller.See(client::Outcome::kUncertain);
+}
+
+void AWriteThatTheClientHasGivenUpExpires(Story& s) {
+  Caller caller(s, 100ms);
+  s.world.network.Slow(caller.process().host(), NumberOf(s.tablet().Owner()),
+                       once::kLatenessMax + 200ms);
+  caller.Begin("SET k late");
+  caller.See(client::Outcome::kUncertain);
+  s.RunFor(once::kLatenessMax);
+  s.See("SET k next", "+OK");
+  s.RunFor(1s);
+  s.See("GET k", "next");
+}
+
+void AToolRepeatsNoWriteWithoutAName(Story& s) {
+  Tool tool(s);
+  const NodeId owner = s.tablet().Owner();
+  s.world.network.Cut(NumberOf(owner), tool.host());
+  s.world.scheduler.After(10ms, [&s, owner] { s.Crash(owner); });
+  Expect(!tool.Run("INCR k", client::Repeats::kNever).ok(), "the tool has gone on");
+  s.RunFor(kRecoveryBound);
+  s.See("GET k", "1");
+}
+
+// The slot leaves while the first attempt is on its way, and comes back.
+void AToolsLateAttemptUndoesNothing(Story& s) {
+  Tool tool(s);
+  const ServerNumber home = NumberOf(s.tablet().Owner());
+  s.world.network.Slow(tool.host(), home, 4s);
+  s.OrderMove({.slots = Story::kSlots, .to = NameOf(NumberOf(s.tablet().members[1]))});
+  Expect(tool.Run("DEL k", client::Repeats::kHarmlessly).ok(), "the tool has failed");
+  s.MoveTo(home);
+  s.See("SET k later", "+OK");
+  s.RunFor(4s);
+  s.See("GET k", "later");
+}
+
+}  // namespace
+
+std::vector<Script> ClientStories() {
+  return {
+      {"the-client-repeats-a-write-under-its-name", TheClientRepeatsAWriteUnderItsName},
+      {"a-client-that-has-lost-an-attempt-is-uncertain", AClientThatHasLostAnAttemptIsUncertain},
+      {"a-frozen-clients-repeat-keeps-its-date", AFrozenClientsRepeatKeepsItsDate},
+      {"a-write-that-the-client-has-given-up-expires", AWriteThatTheClientHasGivenUpExpires},
+      {"a-tool-repeats-no-write-without-a-name", AToolRepeatsNoWriteWithoutAName},
+      {"a-tools-late-attempt-undoes-nothing", AToolsLateAttemptUndoesNothing}};
+}
+
+}  // namespace gimbal::sim

@@ -1,0 +1,128 @@
+// A connection's requests for the slots of its server's other threads.
+
+#include "sim/stories/stories.h"
+#include "sim/world/describe.h"
+
+namespace gimbal::sim {
+namespace {
+
+// A pipeline at the thread next to the slot's owner.
+class SiblingsClient {
+ public:
+  explicit SiblingsClient(Story& s) : s_(s), client_(s.world, s.cluster), at_(s.tablet().Owner()) {
+    at_.shard ^= 1;
+  }
+
+  void Send(std::string_view line, std::string expected) {
+    replies_.emplace_back(Story::SendOn(client_, at_, Story::Parse(line)), std::move(expected));
+  }
+  void SeeReplies() {
+    for (const auto& [reply, expected] : std::exchange(replies_, {})) s_.See(reply, expected);
+  }
+
+ private:
+  Story& s_;
+  Client client_;
+  NodeId at_;
+  std::vector<std::pair<Awaited, std::string>> replies_;
+};
+
+void AReadFollowsItsConnectionsWrite(Story& s) {
+  SiblingsClient client(s);
+  for (int i = 0; i < 10; ++i) {
+    client.Send(fmt::format("SET k {}", i), "+OK");
+    client.Send("GET k", fmt::format("$1\r\n{}", i));
+    client.SeeReplies();
+  }
+  s.Saw("request.forwarded_to_a_sibling");
+}
+
+void AWatchWorksFromAnotherThread(Story& s) {
+  SiblingsClient client(s);
+  for (const bool is_changed : {true, false}) {
+    client.Send("WATCH k", "+OK");
+    client.SeeReplies();
+    if (is_changed) s.See("SET k 7", "+OK");
+    client.Send("MULTI", "+OK");
+    client.Send("INCR k", "+QUEUED");
+    client.Send("EXEC", is_changed ? "*-1" : "*1\r\n:8");
+    client.SeeReplies();
+  }
+}
+
+// A write to so large a value is costly, and goes back to its connection from far down a pipeline.
+void NoRequestOvertakesOneSentBack(Story& s) {
+  SiblingsClient client(s);
+  for (int i = 0; i < 20; ++i) client.Send("SET k a", "+OK");
+  client.Send("SETRANGE k 299999 b", ":300000");
+  client.Send("SET k c", "+OK");
+  client.Send("STRLEN k", ":1\r\n");
+  client.SeeReplies();
+  s.See("STRLEN k", ":1\r\n");
+  s.Saw("request.sent_back");
+}
+
+void AReplicaRelaysAReadOfASlotThatItLacks(Story& s) {
+  s.See("SET k v", "+OK");
+  s.MoveTo(s.Outsider());
+  s.AwaitSettled();
+  const Topology topology(s.cluster.map(), s.cluster.server(0).info());
+  const auto& replicas = topology.GroupOf(Story::kSlot).replicas;
+  auto lost = s.Lose<RelayedReply>();
+  std::vector<Awaited> reads;
+  size_t outsiders = 0;
+  for (const ClientNode& replica : replicas) {
+    const Address address = Address::Of(replica.address);
+    outsiders += std::ranges::count(s.tablet().members, address.server, NumberOf) == 0;
+    reads.push_back(s.console.Send(address, Story::Parse("GET k"), /*read_only=*/true));
+  }
+  s.RunFor(50ms);
+  Expect(lost.hits() >= outsiders, "a read was not relayed");
+  lost.Lift();
+  for (const Awaited& read : reads) s.See(read, "v");
+}
+
+// The backup leaves the tablet between two reads, while the owner still reads past its write.
+void ARelayedReadFollowsAReadOfAPendingEntry(Story& s) {
+  s.See("SET k old", "+OK");
+  const Nodes members = s.tablet().members;
+  const Topology topology(s.cluster.map(), s.cluster.server(0).info());
+  const Address replica = Address::Of(topology.GroupOf(Story::kSlot).replicas.front().address);
+  const NodeId backup = *std::ranges::find(members, replica.server, NumberOf);
+  auto acks = s.Lose<Ack>(To(members[0]));
+  const Awaited write = s.Begin("SET k new");
+  s.RunFor(10ms);
+
+  Client reader(s.world, s.cluster);
+  std::string replies;
+  const auto read = [&] {
+    reader.Call(replica, /*read_only=*/true, Story::Parse("GET k"),
+                [&](auto got) { replies += got.value_or(""); });
+    s.RunFor(100ms);
+  };
+  read();
+  s.Move({.slots = Story::kSlots, .to = NameOf(NumberOf(members[0])), .new_backups = true});
+  s.Await("the backup to leave", [&] { return !Includes(s.tablet().members, backup); });
+  s.RunFor(100ms);
+  read();
+  acks.Lift();
+  s.See(write, "+OK");
+  s.RunFor(Connection::kPatience);
+  Expect(replies == "$3\r\nnew\r\n$3\r\nnew\r\n", "the reads gave {}", Describe(replies));
+  s.Saw("relay.awaited_an_earlier_read");
+}
+
+}  // namespace
+
+std::vector<Script> ThreadStories() {
+  const Shape two_threads{.shards = 2};
+  return {
+      {"a-read-follows-its-connections-write", AReadFollowsItsConnectionsWrite, two_threads},
+      {"a-watch-works-from-another-thread", AWatchWorksFromAnotherThread, two_threads},
+      {"a-replica-relays-a-read-of-a-slot-that-it-lacks", AReplicaRelaysAReadOfASlotThatItLacks,
+       two_threads},
+      {"a-relayed-read-follows-a-read-of-a-pending-entry", ARelayedReadFollowsAReadOfAPendingEntry},
+      {"no-request-overtakes-one-sent-back", NoRequestOvertakesOneSentBack, two_threads}};
+}
+
+}  // namespace gimbal::sim

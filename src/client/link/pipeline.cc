@@ -1,0 +1,319 @@
+#include "client/link/pipeline.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/marks.h"
+#include "base/once.h"
+#include "client/buffers.h"
+#include "client/link/remote.h"
+#include "client/resp_writer.h"
+
+namespace gimbal::client {
+namespace {
+
+constexpr std::string_view kPing = "*1\r\n$4\r\nPING\r\n";
+constexpr std::string_view kMultiplex = "*2\r\n$6\r\nGIMBAL\r\n$9\r\nMULTIPLEX\r\n";
+
+// Writes whose deadlines lie this close together share the earliest, and those that come this soon
+// after a question for the clock share its answer.
+constexpr Duration kDeadlineStep = 500ms;
+constexpr std::string_view kLargeApart =
+    "*3\r\n$6\r\nCLIENT\r\n$4\r\nCAPA\r\n$11\r\nLARGE-APART\r\n";
+
+// A server that stands still for longer than these two together is told so before its next request.
+// It takes several times as long to replace one.
+constexpr Duration kClockQuestionInterval = 100ms;
+constexpr Duration kClockLagTolerated = 50ms;
+
+constexpr size_t kCloggedBytes = size_t{4} << 20;
+
+}  // namespace
+
+Pipeline::Pipeline(Environment& environment, Remote& remote, Takes takes)
+    : environment_(environment),
+      remote_(remote),
+      settings_(remote.all().settings()),
+      takes_(takes),
+      stream_(environment.NewStream(*this)),
+      window_opens_(environment, [this] { FlushSoon(); }) {}
+
+void Pipeline::Open() {
+  if (std::exchange(opened_, true)) return;
+  stream_->Open(remote_.Target());
+  const Instant now = environment_.now();
+  if (!settings_.login.empty()) Queue(nullptr, Kind::kLogin, settings_.login, now);
+  for (const std::string& command : settings_.greeting) SendAside(command, now);
+  if (settings_.cluster != 0 && !remote_.IsSeed()) {
+    std::string demand;
+    AppendCommand({"GIMBAL", "CLUSTER", std::to_string(settings_.cluster)}, demand);
+    Queue(nullptr, Kind::kCluster, demand, now);
+  }
+  if (takes_ == Takes::kSmall) SendAside(kLargeApart, now);
+  if (takes_ != Takes::kAllInOrder) Queue(nullptr, Kind::kMultiplex, kMultiplex, now);
+  if (settings_.sets_deadlines) AskForClock(now);
+  FlushSoon();
+}
+
+void Pipeline::CloseIfIdle() {
+  if (unanswered_ == 0) Reset();
+}
+
+void Pipeline::Abandon() {
+  if (opened_) Fail();
+}
+
+bool Pipeline::IsClogged() const {
+  const size_t unsent = gathered_.size() + stream_->unsent();
+  if (unsent < kCloggedBytes || awaited_.empty()) return false;
+  const Request* oldest = awaited_.front().request;
+  return oldest == nullptr || oldest->progress.finished;
+}
+
+void Pipeline::Send(Request& request, Instant now) {
+  Open();
+  if (settings_.sets_deadlines && now >= next_clock_question_at_) AskForClock(now);
+  // A server holds all that only an owner can answer to the connection's deadline, as it does a
+  // write.
+  const bool has_deadline = request.IsWrite() || request.verb == Verb::kAskOwner;
+  if (!has_deadline || !settings_.sets_deadlines) {
+    const bool is_timed = request.IsRead() && takes_ != Takes::kLarge;
+    if (is_timed) remote_.speed().NoteReadSent(now);
+    return Queue(&request, is_timed ? Kind::kRead : Kind::kOther, request.encoded, now);
+  }
+  if (clock_.IsFresh(now)) return QueueWrite(request, now);
+  if (!clock_asked_ || now - *clock_asked_ > kDeadlineStep) AskForClock(now);
+  held_.push_back({&request, *clock_asked_});
+}
+
+void Pipeline::AskForClock(Instant now) {
+  clock_asked_ = now;
+  next_clock_question_at_ = now + kClockQuestionInterval;
+  const Duration expected =
+      clock_ahead_ ? now.time_since_epoch() + *clock_ahead_ - kClockLagTolerated : Duration{};
+  std::string command;
+  AppendCommand({"GIMBAL", "CLOCK", std::to_string(std::max<int64_t>(expected / 1ms, 0))}, command);
+  Queue(nullptr, Kind::kClock, command, now);
+}
+
+// For the reply to GIMBAL CLOCK, or to GIMBAL DEADLINE, which lacks the cluster's time.
+void Pipeline::OnClock(Instant asked, Instant now) {
+  remote_.speed().NoteLinkIsWithin(now - asked);
+  const bool has_time = reply_.elements.size() == 2;
+  const RespValue& shown = has_time ? reply_.elements[0] : reply_;
+  if (shown.type == RespValue::Type::kInteger && clock_.Note(shown.integer, asked, now)) {
+    // Only the answer to a question may lower it, since the server has then heard of its lag.
+    if (has_time) clock_ahead_ = shown.integer * 1ms - now.time_since_epoch();
+  }
+  // A seed's address may have passed to another cluster.
+  ClusterTime& time = remote_.all().time();
+  if (has_time && (!remote_.IsSeed() || !time.is_read())) {
+    time.Note(reply_.elements[1].integer, asked, now);
+  }
+  if (clock_asked_ && *clock_asked_ <= asked) clock_asked_.reset();
+  for (const HeldWrite& held : std::exchange(held_, {})) {
+    Request& request = *held.request;
+    if (held.asked > asked) {
+      held_.push_back(held);
+    } else if (request.progress.finished || now >= request.deadline) {
+      request.owner.OnBroken(request, remote_, /*sent=*/false);
+    } else if (clock_.known()) {
+      QueueWrite(request, now);
+    } else {
+      // No write leaves without a deadline. The likely error, NOAUTH, would be its own too.
+      const RespValue misfit{.type = RespValue::Type::kError,
+                             .text = "ERR the server tells no time"};
+      const bool has_error = reply_.type == RespValue::Type::kError;
+      request.owner.OnReply(request, remote_, has_error ? reply_ : misfit, now - asked);
+    }
+  }
+}
+
+void Pipeline::QueueWrite(Request& request, Instant now) {
+  const Instant expiry = request.NoteAttempt(now, gathered_.size() + stream_->unsent());
+  const int64_t latest = clock_.ReachedBy(expiry) - 1;
+  const bool deadline_fits =
+      deadline_ms_ && *deadline_ms_ <= latest && *deadline_ms_ >= latest - kDeadlineStep / 1ms;
+  if (!deadline_fits) {
+    // A little early, so that a better reading of the clock need not change it.
+    deadline_ms_ = std::max<int64_t>(latest - kDeadlineStep / 10ms, 0);
+    std::string command;
+    AppendCommand({"GIMBAL", "DEADLINE", std::to_string(*deadline_ms_)}, command);
+    Queue(nullptr, Kind::kClock, command, now);
+  }
+  Queue(&request, Kind::kOther, request.encoded, now);
+}
+
+void Pipeline::SendAside(std::string_view encoded, Instant now) {
+  Queue(nullptr, Kind::kOther, encoded, now);
+}
+
+void Pipeline::SendPing(Instant now) { Queue(nullptr, Kind::kPing, kPing, now); }
+
+void Pipeline::Queue(Request* request, Kind kind, std::string_view encoded, Instant now) {
+  Open();
+  gathered_ += encoded;
+  ++gathered_count_;
+  ++unanswered_;
+  reads_queued_ += kind == Kind::kRead;
+  awaited_.push_back({request, kind, now, reads_queued_});
+  FlushSoon();
+}
+
+void Pipeline::FlushSoon() {
+  if (!std::exchange(flush_due_, true)) environment_.FlushSoon(*this);
+}
+
+void Pipeline::Flush() {
+  flush_due_ = false;
+  if (!opened_) return;
+  if (gathered_count_ > 0 && !MayRelease()) return;
+  gathered_count_ = 0;
+  if (!stream_->Send(gathered_)) Fail();
+  ReleaseIfLarge(gathered_);
+}
+
+bool Pipeline::MayRelease() {
+  if (!settings_.gathers) return true;
+  const Instant now = environment_.now();
+  const Instant until = window_.ClosedUntil(reads_released_ - reads_passed_, gathered_.size());
+  if (now < until) {
+    window_opens_.SetNoLaterThan(until);
+    return false;
+  }
+  window_opens_.Cancel();
+  if (std::exchange(reads_released_, reads_queued_) < reads_queued_) {
+    window_.NoteSent(now);
+    std::ranges::find(awaited_.rbegin(), awaited_.rend(), Kind::kRead, &Attempt::kind)->left = now;
+  }
+  return true;
+}
+
+bool Pipeline::OnBytes(std::string_view input, Duration age) {
+  // These answers may open the window.
+  if (gathered_count_ > 0) FlushSoon();
+  if (partial_reply_.empty()) {
+    if (!Deliver(input, age)) return false;
+    partial_reply_ = input;
+    return true;
+  }
+  partial_reply_ += input;
+  input = partial_reply_;
+  if (!scanner_.HasWhole(first_number_ ? 2 : 1, input)) return true;
+  scanner_ = {};
+  if (!Deliver(input, age)) return false;
+  partial_reply_.erase(0, partial_reply_.size() - input.size());
+  ReleaseIfLarge(partial_reply_);
+  if (reply_.elements.capacity() * sizeof(RespValue) > kConnectionBufferBytesMax) reply_ = {};
+  return true;
+}
+
+bool Pipeline::Deliver(std::string_view& input, Duration age) {
+  const Instant now = environment_.now();
+  // Reads that left together and return together are one measurement.
+  std::optional<Instant> timed_sent;
+  while (!input.empty()) {
+    size_t index = 0;
+    const RespRead::Status status = ReadReply(input, index);
+    if (status == RespRead::Status::kMalformed) return false;
+    if (status == RespRead::Status::kIncomplete) break;
+    const Attempt& attempt = awaited_[index];
+    if (attempt.kind == Kind::kCluster && reply_.text.starts_with("WRONGCLUSTER")) {
+      refusal_ = reply_.text;
+      return false;
+    }
+    if (reply_.type == RespValue::Type::kError) {
+      if (attempt.kind == Kind::kLogin) login_error_ = reply_.text;
+      if (!login_error_.empty() && reply_.text.starts_with("NOAUTH")) reply_.text = login_error_;
+    }
+    if (index >= overtaken_ && attempt.IsTimed() && !timed_sent) timed_sent = attempt.sent;
+    OnAnswered(index, now);
+  }
+  if (timed_sent) remote_.speed().NoteRoundTrip(std::max(now - age - *timed_sent, 0ns), now);
+  if (takes_ != Takes::kLarge) remote_.speed().NoteWaitingSince(WaitingSince());
+  return true;
+}
+
+RespRead::Status Pipeline::ReadReply(std::string_view& input, size_t& index) {
+  size_t number_bytes = 0;
+  if (first_number_) {
+    const RespRead read = ReadResp(input, reply_);
+    if (read.status != RespRead::Status::kComplete) return read.status;
+    if (reply_.type != RespValue::Type::kInteger) return RespRead::Status::kMalformed;
+    index = static_cast<uint64_t>(reply_.integer) - *first_number_;
+    number_bytes = read.size;
+  }
+  const RespRead read = ReadResp(input.substr(number_bytes), reply_);
+  if (read.status != RespRead::Status::kComplete) return read.status;
+  if (index >= awaited_.size() - gathered_count_ || awaited_[index].kind == Kind::kAnswered) {
+    return RespRead::Status::kMalformed;
+  }
+  input.remove_prefix(number_bytes + read.size);
+  return RespRead::Status::kComplete;
+}
+
+void Pipeline::OnAnswered(size_t index, Instant now) {
+  const Attempt attempt = awaited_[index];
+  awaited_[index].kind = Kind::kAnswered;
+  --unanswered_;
+  if (index >= overtaken_) {
+    overtaken_ = index + 1;
+    reads_passed_ = attempt.reads;
+    if (attempt.left) window_.NoteAnswered(now - *attempt.left);
+  }
+  for (; !awaited_.empty() && awaited_.front().kind == Kind::kAnswered; --overtaken_) {
+    awaited_.pop_front();
+    if (first_number_) ++*first_number_;
+  }
+  if (attempt.kind == Kind::kPing) remote_.speed().NoteProbeAnswered();
+  if (attempt.kind == Kind::kRead) remote_.speed().NoteReadEnded();
+  if (attempt.kind == Kind::kMultiplex && reply_.type == RespValue::Type::kStatus)
+    first_number_ = 0;
+  if (attempt.kind == Kind::kClock) OnClock(attempt.sent, now);
+  if (attempt.request != nullptr) {
+    attempt.request->owner.OnReply(*attempt.request, remote_, reply_, now - attempt.sent);
+  }
+}
+
+// Writes wait for their backups, so only reads and pings are expected back at once.
+Instant Pipeline::WaitingSince() const {
+  const auto first = std::find_if(awaited_.begin() + static_cast<ptrdiff_t>(overtaken_),
+                                  awaited_.end(), [](const Attempt& one) { return one.IsTimed(); });
+  return first == awaited_.end() ? Instant::max() : first->sent;
+}
+
+void Pipeline::Reset() {
+  stream_->Close();
+  opened_ = false;
+  login_error_.clear();
+  window_ = {};
+  clock_ = {};
+  clock_asked_.reset();
+  deadline_ms_.reset();
+  gathered_.clear();
+  partial_reply_.clear();
+  scanner_ = {};
+  reply_ = {};
+  first_number_.reset();
+  gathered_count_ = unanswered_ = overtaken_ = 0;
+  reads_queued_ = reads_released_ = reads_passed_ = 0;
+}
+
+void Pipeline::Fail() {
+  // A server that refuses the connection runs nothing that was sent on it.
+  const bool sent = stream_->has_sent() && refusal_.empty();
+  if (refusal_.empty()) refusal_ = stream_->error();
+  remote_.NoteBroken(std::exchange(refusal_, {}));
+  Reset();
+  for (const HeldWrite& held : std::exchange(held_, {})) {
+    held.request->owner.OnBroken(*held.request, remote_, /*sent=*/false);
+  }
+  for (const Attempt& attempt : std::exchange(awaited_, {})) {
+    if (attempt.kind == Kind::kRead) remote_.speed().NoteReadEnded();
+    if (attempt.request != nullptr && attempt.kind != Kind::kAnswered) {
+      attempt.request->owner.OnBroken(*attempt.request, remote_, sent);
+    }
+  }
+}
+
+}  // namespace gimbal::client

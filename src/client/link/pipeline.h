@@ -1,0 +1,148 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "client/environment.h"
+#include "client/link/send_window.h"
+#include "client/link/server_clock.h"
+#include "client/request.h"
+
+namespace gimbal::client {
+
+struct RemoteSettings;
+
+// One connection, with its unanswered requests. It connects when it first has something to send,
+// and again after a failure. It never calls a request's owner from inside Send(), only from
+// Environment::Poll().
+//
+// Replies come in order, unless the connection is multiplexed.
+// Then each comes after the number of its request. A read that a later request has overtaken is
+// waiting for something other than the server, such as a failover, so it says nothing of the
+// server's speed.
+//
+// A write that has left cannot be called back, and may wait in a buffer until long after its caller
+// has given it up. So unless the policy is stock it follows a deadline on the server's clock, and
+// waits here if that clock must be read first. Each question for the clock says what it should
+// show, so a server whose clock has stood still learns that its leases may have ended.
+class Pipeline final : Stream::Listener, Environment::Flushable {
+ public:
+  // All but the first are multiplexed. See Options::large_apart. Large requests say nothing of the
+  // server's speed either.
+  enum class Takes : uint8_t { kAllInOrder, kAll, kSmall, kLarge };
+
+  Pipeline(Environment& environment, Remote& remote, Takes takes);
+  Pipeline(const Pipeline&) = delete;
+
+  // Connects ahead of need.
+  void Open();
+  void CloseIfIdle();
+  // As if it had broken, if it is open.
+  void Abandon();
+  void Send(Request& request, Instant now);
+  // A command whose reply is of no interest.
+  void SendAside(std::string_view encoded, Instant now);
+  void SendPing(Instant now);
+
+  // Whether megabytes are unsent behind a command that nobody waits for any more. The bytes of such
+  // commands cannot be taken back, so on a slow link they would pile up without end.
+  bool IsClogged() const;
+  size_t depth() const { return unanswered_ + held_.size(); }
+  // When the oldest unanswered command was sent; the end of time if there is none.
+  Instant busy_since() const { return awaited_.empty() ? Instant::max() : awaited_.front().sent; }
+
+ private:
+  enum class Kind : uint8_t {
+    kRead,
+    kPing,
+    kLogin,
+    kCluster,
+    kMultiplex,
+    kClock,
+    kOther,
+    kAnswered
+  };
+
+  struct Attempt {
+    Request* request;  // Null for an aside.
+    Kind kind;
+    Instant sent;
+    // How many reads the connection had been given, including this one.
+    uint64_t reads;
+    // When it went to the socket; only for the last read of those that went together.
+    std::optional<Instant> left;
+
+    bool IsTimed() const { return kind == Kind::kRead || kind == Kind::kPing; }
+  };
+
+  struct HeldWrite {
+    Request* request;
+    // When the question was sent whose answer it waits for.
+    Instant asked;
+  };
+
+  bool OnBytes(std::string_view input, Duration age) override;
+  void OnEnded() override { Fail(); }
+  void Flush() override;
+  void FlushSoon();
+
+  void Queue(Request* request, Kind kind, std::string_view encoded, Instant now);
+  void AskForClock(Instant now);
+  void OnClock(Instant asked, Instant now);
+  void QueueWrite(Request& request, Instant now);
+  bool MayRelease();
+  bool Deliver(std::string_view& input, Duration age);
+  // Takes the next reply off the input into `reply_`, with its request's place in `awaited_`.
+  RespRead::Status ReadReply(std::string_view& input, size_t& index);
+  void OnAnswered(size_t index, Instant now);
+  Instant WaitingSince() const;
+  void Reset();
+  void Fail();
+
+  Environment& environment_;
+  Remote& remote_;
+  const RemoteSettings& settings_;
+  const Takes takes_;
+  const std::unique_ptr<Stream> stream_;
+  bool opened_ = false;
+  bool flush_due_ = false;
+  SendWindow window_;
+  Environment::Alarm window_opens_;
+  ServerClock clock_;
+  // When the latest question for the clock was sent, while that is unanswered.
+  std::optional<Instant> clock_asked_;
+  Instant next_clock_question_at_ = Instant::min();
+  // How far the server's clock was ahead of the client's at its last answer, on any connection.
+  std::optional<Duration> clock_ahead_;
+  // The deadline that the server was given last, on its clock.
+  std::optional<int64_t> deadline_ms_;
+  std::vector<HeldWrite> held_;
+  // The last `gathered_count_` of `awaited_`, which the stream has not been given.
+  std::string gathered_;
+  size_t gathered_count_ = 0;
+  std::string partial_reply_;
+  // What the server said if it is not of the client's cluster.
+  std::string refusal_;
+  // And if it has refused the password. A server that needs none still serves the connection.
+  std::string login_error_;
+  RespScanner scanner_;
+  RespValue reply_;
+  // From the oldest that is unanswered, in the order sent.
+  std::deque<Attempt> awaited_;
+  size_t unanswered_ = 0;
+  // The number of the first of them, once replies are numbered.
+  std::optional<uint64_t> first_number_;
+  // How many of them were sent no later than the latest one that has been answered.
+  size_t overtaken_ = 0;
+  // Running counts of reads: queued, given to the socket, and answered or overtaken.
+  uint64_t reads_queued_ = 0;
+  uint64_t reads_released_ = 0;
+  uint64_t reads_passed_ = 0;
+};
+
+}  // namespace gimbal::client

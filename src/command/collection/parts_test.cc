@@ -1,0 +1,107 @@
+// Collections as a backup or an import carries them.
+
+#include <utility>
+
+#include "command/collection/collection_testing.h"
+
+namespace gimbal::collection_testing {
+namespace {
+
+TEST_F(CollectionTest, ALoadShowsNothingUntilItsLastPartAndBearsRepeats) {
+  Fill("zadd", "z", 3000);
+  Say("expire z 1000");
+  const Words parts = Dump("z");
+  ASSERT_GT(parts.size(), 5);
+  Say("set z old");
+  for (const char* mode : {"nx", "replace"}) {
+    for (const std::string& part : parts) {
+      ASSERT_EQ(Say("get z"), "old");
+      for (int repeat = 0; repeat < 2; ++repeat) Run({"slotload", "z", mode, part});
+    }
+  }
+  EXPECT_EQ(Say("zrank z e2999"), "2999");
+  EXPECT_EQ(Say("ttl z"), "1000");
+
+  Run({"slotload", "z", "replace", parts[0]});
+  node_.now += 700'000;
+  EXPECT_THAT(Run({"slotload", "z", "replace", parts[1]})[0], HasSubstr("have expired"));
+  Say("del z");
+  EXPECT_EQ(CountPagesLeft(), 0);
+}
+
+TEST_F(CollectionTest, ALoadThatKeepsNewerKeysGoesByTheCollectionsVersion) {
+  Fill("zadd", "z", 3000);
+  const Words older = Dump("z");
+  Say("zadd z 1 later");
+  const Words newer = Dump("z");
+  Load("newer", older);
+  EXPECT_EQ(Say("zcard z"), "3001");
+
+  // As if the key had gone back to an old disk's state.
+  const int commits = std::exchange(node_.commits, 0);
+  Say("set z stale");
+  node_.commits = commits;
+  Load("newer", newer);
+  EXPECT_EQ(Say("zcard z"), "3001");
+
+  Say("del z");
+  Load("newer", {newer.front()});
+  Say("set z written-meanwhile");
+  Load("newer", {newer.begin() + 1, newer.end()});
+  EXPECT_EQ(Say("get z"), "written-meanwhile");
+  node_.now += 700'000;
+  EXPECT_EQ(CountPagesLeft(), 0);
+}
+
+TEST_F(CollectionTest, ALoadOfACollectionThatHasExpiredDeletesTheKeyOnce) {
+  Fill("zadd", "z", 3000);
+  Say("expire z 10");
+  const Words parts = Dump("z");
+  Say("set z old");
+  Load("replace", {parts.front()});
+  node_.now += 20'000;
+  Load("replace", {parts[1]});
+  EXPECT_EQ(Say("get z"), "nil");
+  Say("set z later");
+  Load("replace", {parts.begin() + 2, parts.end()});
+  EXPECT_EQ(Say("get z"), "later");
+}
+
+TEST_F(CollectionTest, ALoadOfAHashWhoseFieldsHaveAllExpiredDeletesTheKey) {
+  Fill("hset", "z", 1000);
+  for (int i = 0; i < 1000; ++i) Say(fmt::format("hexpire z 10 fields 1 e{}", i));
+  const Words parts = Dump("z");
+  Say("set z old");
+  node_.now += 20'000;
+  Load("replace", parts);
+  EXPECT_EQ(Say("exists z"), "0");
+}
+
+TEST_F(CollectionTest, ACollectionThatLacksAPageOfItsNamesHasNoParts) {
+  Fill("sadd", "z", 3000);
+  node_.LosePage(node_.PageKeys().back());
+  EXPECT_THAT(Dump("z"), IsEmpty());
+}
+
+TEST_F(CollectionTest, NoClientCanForgeAHeadOrAPage) {
+  Fill("sadd", "s", 3000);
+  EXPECT_THAT(Say("slotdump s 0"), HasSubstr("only SLOTSNAPSHOT"));
+  std::string head;
+  AppendRecord(*node_.FindStored({"s"}), head);
+  std::string page;
+  AppendRecord({{"s", KeySpace::kPage}, "x", Version{1}}, page);
+  std::string not_a_number;
+  AppendRecord({{"s"},
+                std::string("\2\0\1m\10", 5) + std::string(8, '\xff'),
+                Version{1},
+                ValueType::kCollection},
+               not_a_number);
+  std::string repeated_name;
+  AppendRecord({{"s"}, "\1f\1x\1g\1y\1f\1z", Version{1}, ValueType::kHash}, repeated_name);
+  for (const std::string& forged : {head, page, not_a_number, repeated_name}) {
+    EXPECT_THAT(Run({"slotload", "s", "replace", forged})[0], HasSubstr("malformed"));
+  }
+}
+
+}  // namespace
+}  // namespace gimbal::collection_testing

@@ -1,0 +1,295 @@
+// SCAN, which lists the slots of one address, and the scans whose cursor goes from node to node.
+
+#include "command/node/scans.h"
+
+#include <algorithm>
+#include <functional>
+#include <optional>
+#include <utility>
+
+#include "base/marks.h"
+#include "command/arguments.h"
+#include "command/data/values.h"
+#include "command/glob.h"
+#include "command/node/cluster_cursor.h"
+#include "command/node/handlers.h"
+#include "command/node/node_sweep.h"
+#include "command/scan_options.h"
+
+namespace gimbal {
+namespace {
+
+// One request replies after so many slots, or once it has so many bytes of keys.
+constexpr size_t kScanSlotsMax = 512;
+constexpr size_t kScanReplyBytes = size_t{1024} * 1024;
+
+// An owner that has not answered by then may never have got the request.
+constexpr Duration kScanRepeatInterval = 100ms;
+
+void ReplyScan(std::string_view cursor, const std::vector<std::string>& keys, Reply& reply) {
+  reply.Array(2);
+  reply.Bulk(cursor);
+  reply.Array(keys.size());
+  for (const std::string& key : keys) reply.Bulk(key);
+}
+
+// The cursor is one more than the place, since 0 must mean the end even when nothing has been
+// visited.
+std::string NumericCursor(ScanPlace place) {
+  return std::to_string(place < kEndOfScan ? place + 1 : 0);
+}
+
+// What one request has found so far.
+class ScanPage {
+ public:
+  ScanPage(ScanPlace place, ScanOptions options) : options_(std::move(options)), place_(place) {}
+
+  ScanPlace place() const { return place_; }
+  size_t slot() const { return SlotAt(place_); }
+  const std::vector<std::string>& keys() const { return keys_; }
+  bool IsFull() const {
+    return key_bytes_ >= kScanReplyBytes || visited_ >= options_.count || slots_ >= kScanSlotsMax;
+  }
+
+  void SkipTo(size_t slot) { place_ = std::max(place_, StartOfSlot(slot)); }
+
+  // What a step finds counts only once its round has ended well.
+  void RunStep(Transaction& transaction) {
+    step_ = {};
+    const std::optional<uint32_t> next = transaction.Scan(
+        static_cast<uint32_t>(place_), options_.count - visited_, [&](const Record& record) {
+          ++step_.visited;
+          if (Wants(record, transaction.meter())) step_.keys.emplace_back(record.key.bytes);
+        });
+    step_.next_place = next ? StartOfSlot(slot()) + *next : StartOfSlot(slot() + 1);
+  }
+  void AcceptStep() { Add(std::exchange(step_, {})); }
+
+  // The same by a peer, up to that slot at most.
+  SweepRequest RequestThrough(Slot last) const {
+    return {.slots = {static_cast<Slot>(slot()), last},
+            .hash_from = static_cast<uint32_t>(place_),
+            .count = static_cast<uint32_t>(options_.count - visited_),
+            .pattern = options_.pattern,
+            .type = options_.type};
+  }
+  void Add(SweepReply part) {
+    for (std::string& key : part.keys) key_bytes_ += keys_.emplace_back(std::move(key)).size();
+    visited_ += part.visited;
+    slots_ += std::max<size_t>(SlotAt(part.next_place) - slot(), 1);
+    place_ = part.next_place;
+  }
+  SweepReply TakeAsReply() {
+    return {
+        .next_place = place_, .visited = static_cast<uint32_t>(visited_), .keys = std::move(keys_)};
+  }
+
+  size_t MemoryBytes() const {
+    size_t bytes = options_.pattern.capacity() + (options_.type ? options_.type->capacity() : 0) +
+                   key_bytes_ + (keys_.capacity() + step_.keys.capacity()) * sizeof(std::string);
+    for (const std::string& key : step_.keys) bytes += key.size();
+    return bytes;
+  }
+
+ private:
+  bool Wants(const Record& record, WorkMeter& meter) const {
+    return (!options_.type || IsWord(*options_.type, TypeName(record))) &&
+           GlobMatches(options_.pattern, record.key.bytes, meter);
+  }
+
+  const ScanOptions options_;
+  ScanPlace place_;
+  std::vector<std::string> keys_;
+  size_t key_bytes_ = 0;
+  size_t visited_ = 0;
+  size_t slots_ = 0;
+  SweepReply step_;
+};
+
+// After a wait or a refusal, what has been found goes back, and the client asks again.
+bool EndsThePage(const Procedure::RoundOutcome& last) {
+  return last.waited || last.late || !last.error.empty();
+}
+
+// Goes from its first slot, which may get MOVED, through those that the server owns without a gap.
+class ScanOwnedSlots final : public Procedure {
+ public:
+  using Finish = std::function<void(ScanPage& page, Reply& reply)>;
+  // What becomes of a request that has timed out waiting for its first slot to be copied.
+  enum class WhileFilling : uint8_t { kTryAgain, kEmptyPage };
+
+  ScanOwnedSlots(const NodeView& node, ScanPage page, Slot last, WhileFilling while_filling,
+                 Finish finish)
+      : node_(node),
+        page_(std::move(page)),
+        last_(last),
+        while_filling_(while_filling),
+        finish_(std::move(finish)) {}
+
+  std::vector<Slot> NextRound(const RoundOutcome& last, Reply& reply) override {
+    if (RefuseWithoutAMap(node_, reply)) return {};
+    if (!last.error.empty() && (!IsTransient(last.error) || IsStuck(last.error))) {
+      reply.Raw(last.error);
+      return {};
+    }
+    if (steps_ > 0 && last.error.empty()) page_.AcceptStep();
+    const auto slot = static_cast<Slot>(page_.slot());
+    if (slot <= last_ && !EndsThePage(last) && !page_.IsFull() &&
+        (steps_ == 0 || node_.Map().FindTablet(slot)->Owner().server == node_.Self().server)) {
+      ++steps_;
+      return {slot};
+    }
+    finish_(page_, reply);
+    return {};
+  }
+
+  void RunStep(Slot /*slot*/, Transaction& transaction) override { page_.RunStep(transaction); }
+  size_t MemoryBytes() const override { return page_.MemoryBytes(); }
+
+ private:
+  bool IsStuck(std::string_view error) const {
+    return steps_ == 1 && (while_filling_ == WhileFilling::kTryAgain ||
+                           error.find(kSlotIsFilling) == std::string_view::npos);
+  }
+
+  const NodeView& node_;
+  ScanPage page_;
+  const Slot last_;
+  const WhileFilling while_filling_;
+  const Finish finish_;
+  size_t steps_ = 0;
+};
+
+// Goes through the slots that the address owns or covers, by the map of each moment.
+class ScanAddress final : public NodeSweep {
+ public:
+  ScanAddress(const NodeCall& call, ScanPage page, bool is_first)
+      : NodeSweep(call, Sweep::kScan, is_first), page_(std::move(page)) {}
+
+  void RunStep(Slot /*slot*/, Transaction& transaction) override { page_.RunStep(transaction); }
+  size_t MemoryBytes() const override { return page_.MemoryBytes(); }
+
+ private:
+  struct Asked {
+    NodeId owner;
+    Instant at;
+  };
+
+  std::vector<Slot> Continue(const RoundOutcome& last, Reply& reply) override {
+    const std::string error = TakeResult(last);
+    if (!error.empty() && !IsTransient(error)) {
+      reply.Raw(error);
+      return {};
+    }
+    const std::optional<SlotRange> run = slots().swept.scan.RunFrom(page_.slot());
+    const size_t next = run ? run->first : kSlotCount;
+    if (next != page_.slot()) asked_.reset();
+    page_.SkipTo(next);
+    if (!run || EndsThePage(last) || page_.IsFull()) {
+      ReplyScan(NumericCursor(page_.place()), page_.keys(), reply);
+      return {};
+    }
+    const Tablet& tablet = *node_.Map().FindTablet(run->first);
+    if (MustAskTheOwner(tablet)) {
+      Ask(tablet.Owner(), std::min(run->last, tablet.slots.last));
+      return {};
+    }
+    asked_.reset();
+    has_step_ = true;
+    return {run->first};
+  }
+
+  void GiveUp(Reply& reply) const override {
+    is_first_ ? NodeSweep::GiveUp(reply) : ReplyScan(NumericCursor(page_.place()), {}, reply);
+  }
+
+  // Of the step or the request that is under way. Returns its error.
+  std::string TakeResult(const RoundOutcome& last) {
+    if (std::exchange(has_step_, false) && last.error.empty()) page_.AcceptStep();
+    std::optional<SweepReply> part = channel_.TakeReply();
+    if (!part || !asked_) return last.error;
+    if (!part->error.empty()) return part->error;
+    Mark("scan.listed_a_covered_slot");
+    page_.Add(*std::move(part));
+    asked_.reset();
+    return {};
+  }
+
+  void Ask(NodeId owner, Slot last) {
+    const Instant now = node_.MonotonicNow();
+    if (!asked_) {
+      channel_.Send(owner, page_.RequestThrough(last));
+    } else if (asked_->owner != owner || now >= asked_->at + kScanRepeatInterval) {
+      channel_.Repeat(owner, page_.RequestThrough(last));
+    } else {
+      return;
+    }
+    asked_ = {owner, now};
+  }
+
+  ScanPage page_;
+  bool has_step_ = false;
+  // For the page's present place.
+  std::optional<Asked> asked_;
+};
+
+// `args` are a numeric cursor and the options. Returns nothing, having written the error, if they
+// are wrong.
+std::optional<ScanPage> ParseScan(Args args, Reply& reply) {
+  const std::optional<uint64_t> cursor = ParseInteger<uint64_t>(args[0]);
+  ScanOptions options;
+  std::string_view error =
+      !cursor || *cursor > kEndOfScan ? kInvalidCursor : ParseScanOptions(args.subspan(1), options);
+  if (error.empty() && options.no_values) error = kNoValuesIsForHashes;
+  if (error.empty()) return ScanPage(*cursor == 0 ? 0 : *cursor - 1, std::move(options));
+  reply.Error(error);
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::unique_ptr<Procedure> ScanForAPeer(const NodeView& node, const SweepRequest& request,
+                                        SweepReply& result) {
+  ScanPage page(StartOfSlot(request.slots.first) + request.hash_from,
+                {.pattern = request.pattern, .type = request.type, .count = request.count});
+  return std::make_unique<ScanOwnedSlots>(node, std::move(page), request.slots.last,
+                                          ScanOwnedSlots::WhileFilling::kTryAgain,
+                                          [&result](ScanPage& found, Reply& reply) {
+                                            result = found.TakeAsReply();
+                                            reply.Ok();
+                                          });
+}
+
+namespace handlers {
+
+void Scan(NodeCall& call) {
+  std::optional<ScanPage> page = ParseScan(call.args.subspan(1), call.reply);
+  if (!page || RefuseToStandIn(call)) return;
+  const bool is_first = ParseInteger<uint64_t>(call.args[1]) == 0;
+  call.client.procedure = std::make_unique<ScanAddress>(call, *std::move(page), is_first);
+}
+
+void GimbalScan(NodeCall& call) {
+  std::optional<ScanPage> page = ParseScan(call.args.subspan(2), call.reply);
+  if (!page) return;
+  call.client.procedure = std::make_unique<ScanOwnedSlots>(
+      call.node, *std::move(page), kAllSlots.last, ScanOwnedSlots::WhileFilling::kTryAgain,
+      [](ScanPage& found, Reply& reply) {
+        ReplyScan(NumericCursor(found.place()), found.keys(), reply);
+      });
+}
+
+void ClusterScan(NodeCall& call) {
+  std::optional<ClusterScanArguments> scan = ClusterScanArguments::Of(call.args, call.reply);
+  if (!scan) return;
+  if (scan->jump_to) return ReplyScan(ClusterCursor(*scan->jump_to), {}, call.reply);
+  call.client.procedure = std::make_unique<ScanOwnedSlots>(
+      call.node, ScanPage(scan->place, std::move(scan->options)), scan->last,
+      ScanOwnedSlots::WhileFilling::kEmptyPage, [last = scan->last](ScanPage& found, Reply& reply) {
+        ReplyScan(ClusterCursor(found.slot() > last ? kEndOfScan : found.place()), found.keys(),
+                  reply);
+      });
+}
+
+}  // namespace handlers
+}  // namespace gimbal

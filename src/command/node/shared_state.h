@@ -1,0 +1,42 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "base/time.h"
+#include "command/node/map_replies.h"
+#include "command/node/slow_log.h"
+#include "command/script/script_cache.h"
+
+namespace gimbal {
+
+// A value that any thread may raise.
+template <typename T>
+class SharedMaximum {
+ public:
+  explicit SharedMaximum(T least) : value_(least) {}
+
+  T Get() const { return value_; }
+  void RaiseTo(T value) {
+    for (T seen = value_; seen < value && !value_.compare_exchange_weak(seen, value);) {
+    }
+  }
+
+ private:
+  std::atomic<T> value_;
+};
+
+// What the threads of a server or a proxy share, so that clients see one node. What changes with
+// every request stays with each thread, and is gathered by a survey.
+struct SharedNodeState {
+  ScriptCache scripts;
+  SlowLog slow_log;
+  LatestMapReplies map_replies;
+  std::atomic<uint64_t> last_client_id = 0;
+  // The newest map by which any thread has swept.
+  SharedMaximum<MapVersion> swept_by_map{0};
+  // When a client's FLUSHALL last began.
+  SharedMaximum<Instant> flushed_at{Instant::min()};
+};
+
+}  // namespace gimbal

@@ -1,0 +1,116 @@
+#include "coordinator/decide/commit_notes.h"
+
+#include <algorithm>
+
+#include "base/marks.h"
+
+namespace gimbal::coordination {
+namespace {
+
+const std::string kCommitsNote = "commits";
+
+// Two reports later. A disk that is further behind than this has raised its alarm.
+constexpr Duration kDueAfter = 2 * kLoadInterval - kLoadInterval / 5;
+// The note takes 20 bytes for each tablet.
+constexpr Duration kNoteInterval = 2s;
+
+struct StoredCommit {
+  SlotRange slots;
+  Version due{};
+  WallMs noted_at = 0;
+  GIMBAL_FIXED_FIELDS(slots, due, noted_at)
+};
+
+// Any other report is late, and may be of writes that a recovery has given up.
+bool IsOfALiveLog(const Tablet& tablet, Version commit) {
+  if (Planted("loss.notes_only_the_latest_epoch")) return EpochOf(commit) == tablet.epoch;
+  return EpochOf(commit) == tablet.epoch ||
+         std::ranges::count(tablet.history, EpochOf(commit), &Membership::epoch) > 0;
+}
+
+}  // namespace
+
+CommitNotes::CommitNotes(const Context& context, const Notes& notes)
+    : context_(context), slots_(kSlotCount) {
+  const auto note = notes.find(kCommitsNote);
+  if (note == notes.end() || Planted("loss.forgets_commit_notes")) return;
+  const auto stored = FromStored<std::vector<StoredCommit>>(note->second);
+  for (const StoredCommit& one : stored.value_or(std::vector<StoredCommit>())) {
+    for (const Slot slot : one.slots.Each()) slots_[slot] = {one.due, one.noted_at};
+  }
+}
+
+void CommitNotes::Take(NodeId from, const LoadReport& report) {
+  const Instant now = context_.clock.Now();
+  for (const auto& [slots, commit] : report.commits) {
+    // A proposal may have split the tablet whose log this is.
+    for (const Tablet& tablet : context_.map().Overlapping(slots)) {
+      if (!IsOfALiveLog(tablet, commit)) continue;
+      if (from != tablet.Owner() && Planted("loss.notes_only_owners")) continue;
+      // Rounded, so that a tablet takes few ranges, though it is reported in parts. An earlier
+      // epoch does not know whether the next has begun to write.
+      const WallMs at = EpochOf(commit) == tablet.epoch ? report.commits_at / 1000 * 1000 : 0;
+      for (const Slot slot : slots.Intersect(tablet.slots).Each()) {
+        Add({commit, at, now}, slots_[slot]);
+      }
+    }
+  }
+}
+
+void CommitNotes::Add(const Sample& latest, SlotNote& note) {
+  for (const Sample& sample : note.recent) {
+    if (latest.heard_at - sample.heard_at < kDueAfter || sample.commit < note.due) continue;
+    note.due = sample.commit;
+    if (sample.at != 0) note.noted_at = sample.at;
+    has_news_ = true;
+  }
+  if (latest.heard_at - note.recent.back().heard_at < kDueAfter / note.recent.size()) return;
+  std::shift_left(note.recent.begin(), note.recent.end(), 1);
+  note.recent.back() = latest;
+}
+
+void CommitNotes::Review() {
+  if (has_news_ && context_.clock.Now() >= next_write_at_) Write();
+}
+
+void CommitNotes::Write() {
+  has_news_ = false;
+  next_write_at_ = context_.clock.Now() + kNoteInterval;
+  std::vector<StoredCommit> stored;
+  for (const Slot slot : kAllSlots.Each()) {
+    const SlotNote& note = slots_[slot];
+    if (stored.empty() || stored.back().due != note.due ||
+        stored.back().noted_at != note.noted_at) {
+      stored.push_back({{slot, slot}, note.due, note.noted_at});
+    }
+    stored.back().slots.last = slot;
+  }
+  context_.draft.PutNote(kCommitsNote, ToStored(stored));
+}
+
+void CommitNotes::LowerTo(std::span<const Cut> cuts) {
+  if (Planted("loss.expects_what_it_gave_up")) return;
+  for (const Cut& cut : cuts) {
+    for (const Slot slot : cut.slots.Each()) {
+      SlotNote& note = slots_[slot];
+      note.due = std::min(note.due, cut.version);
+      note.recent = {};
+    }
+  }
+  Write();
+}
+
+void CommitNotes::Measure(Cut& cut) const {
+  cut.noted_at = slots_[cut.slots.first].noted_at;
+  // A backup hears of an epoch's start only with its first write.
+  const Version reached = std::max(cut.version, StartOf(cut.installed));
+  for (const Slot slot : cut.slots.Each()) {
+    cut.is_behind |= reached < slots_[slot].due;
+    cut.noted_at = std::min(cut.noted_at, slots_[slot].noted_at);
+  }
+  // A disk is not written while its tablets are idle, so the note may be later.
+  const bool reaches_the_note = cut.has_copy && !cut.is_behind;
+  cut.whole_as_of = std::max(cut.saved_at, reaches_the_note ? cut.noted_at : 0);
+}
+
+}  // namespace gimbal::coordination

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "coordinator/admin.h"
+#include "coordinator/decide/context.h"
+#include "coordinator/ledger/schema.h"
+#include "wire/report_messages.h"
+
+namespace gimbal::coordination {
+
+// Keeps in etcd, for each slot, a commit point that any sound disk has: one that a member reported
+// and then outlived by about two seconds. A recovery whose cut is below that loses more than the
+// last moments before a crash. The point is 2 to 5 s behind the log, and stops when the log does.
+class CommitNotes {
+ public:
+  CommitNotes(const Context& context, const Notes& notes);
+
+  void Take(NodeId from, const LoadReport& report);
+  // Records what has changed, now and then.
+  void Review();
+  // What these cuts give up is no longer expected of any disk.
+  void LowerTo(std::span<const Cut> cuts);
+
+  // Sets the cut's `is_behind`, `noted_at` and `whole_as_of`.
+  void Measure(Cut& cut) const;
+
+ private:
+  struct Sample {
+    Version commit{};
+    WallMs at = 0;
+    Instant heard_at;
+  };
+  struct SlotNote {
+    Version due{};
+    // When that was the commit point, rounded down.
+    WallMs noted_at = 0;
+    // Too recent to be due, oldest first.
+    std::array<Sample, 4> recent;
+  };
+
+  void Add(const Sample& latest, SlotNote& note);
+  void Write();
+
+  const Context& context_;
+  // By slot.
+  std::vector<SlotNote> slots_;
+  bool has_news_ = false;
+  Instant next_write_at_;
+};
+
+}  // namespace gimbal::coordination

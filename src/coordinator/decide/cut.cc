@@ -1,0 +1,167 @@
+#include "coordinator/decide/cut.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <ranges>
+
+#include "base/check.h"
+#include "base/marks.h"
+
+namespace gimbal::coordination {
+namespace {
+
+using Spans = std::vector<const HeldSpan*>;
+
+// By offset in `slots`.
+std::vector<Epoch> LastRecoveries(const Voids& voids, SlotRange slots) {
+  std::vector<Epoch> last(slots.Size());
+  for (const Void& given_up : voids) {
+    for (const Slot slot : given_up.slots.Each()) {
+      last[slot - slots.first] = std::max(last[slot - slots.first], given_up.epoch);
+    }
+  }
+  return last;
+}
+
+// Adds a Cut or a Void to the last one, if only their slots differ.
+template <typename T>
+void Append(T next, std::vector<T>& list) {
+  if (!list.empty() && list.back().slots.last + 1 == next.slots.first) {
+    const SlotRange own = std::exchange(next.slots, list.back().slots);
+    if (next == list.back()) {
+      list.back().slots.last = own.last;
+      return;
+    }
+    next.slots = own;
+  }
+  list.push_back(std::move(next));
+}
+
+// The pending entries of a chain that count. Those of an earlier epoch than its newest were
+// inherited by that, or abandoned. If every log is whole, the shortest has all that was
+// acknowledged, and most copies can reach it. Otherwise an epoch that is on no disk may have
+// inherited the longest.
+Version EndOfLog(const Spans& chain, Epoch newest) {
+  std::optional<Version> shortest;
+  Version longest{};
+  bool all_are_whole = true;
+  for (const HeldSpan* held : chain) {
+    const Span& span = held->span;
+    if (span.installed < newest && !Planted("loss.revives_abandoned_entries")) continue;
+    longest = std::max(longest, span.log_end);
+    if (span.has_whole_log) shortest = std::min(shortest.value_or(longest), span.log_end);
+    all_are_whole &= span.has_whole_log || Planted("loss.trusts_any_whole_log");
+  }
+  if (Planted("loss.drops_pending_entries")) return {};
+  return all_are_whole ? shortest.value_or(longest) : longest;
+}
+
+void AddOnce(NodeId node, Nodes& nodes) {
+  if (!Includes(nodes, node)) nodes.push_back(node);
+}
+
+// `spans` are those of one slot, in the order of their `since`.
+Cut ChooseCut(Slot slot, const Spans& spans, Epoch recovered) {
+  Cut cut{.slots = {slot, slot}};
+  Spans chain;
+  Spans rest;
+  Version reach{};
+  for (const HeldSpan* held : spans) {
+    const Span& span = held->span;
+    const bool joins = span.since <= reach || Planted("loss.joins_copies_across_a_gap");
+    if (!joins || span.is_void) {
+      rest.push_back(held);
+      continue;
+    }
+    chain.push_back(held);
+    reach = std::max(reach, span.reach);
+    cut.version = std::max(cut.version, span.through);
+    cut.installed = std::max(cut.installed, span.installed);
+  }
+  const Version end_of_log = EndOfLog(chain, cut.installed);
+  cut.is_pending = end_of_log > cut.version;
+  cut.version = std::max(cut.version, end_of_log);
+  cut.has_copy = !chain.empty();
+
+  std::ranges::stable_sort(chain, std::greater(), [](const HeldSpan* held) {
+    return std::pair(held->span.through, held->span.saved_at);
+  });
+  if (cut.has_copy && chain.front()->span.saved_at != 0) {
+    for (const HeldSpan* held : chain) cut.saved_at = std::max(cut.saved_at, held->span.saved_at);
+  }
+  cut.was_closed = std::ranges::all_of(chain, [&](const HeldSpan* held) {
+    const Span& span = held->span;
+    return span.installed < cut.installed || (span.has_whole_log && span.saved_at != 0);
+  });
+  for (const HeldSpan* held : chain) AddOnce(held->node, cut.sources);
+
+  for (const HeldSpan* held : rest) {
+    const Span& span = held->span;
+    // The chain has all that the last recovery kept.
+    if (span.is_void && cut.installed >= recovered) continue;
+    cut.has_gap |= !span.is_void;
+    if (span.last_write <= cut.version || Planted("loss.hides_fragments")) continue;
+    AddOnce(held->node, cut.fragments);
+    cut.last_write = std::max(cut.last_write, span.last_write);
+  }
+  return cut;
+}
+
+}  // namespace
+
+std::vector<Cut> ChooseCuts(const Tablet& tablet, std::span<const HeldSpan> spans) {
+  const Slot first = tablet.slots.first;
+  std::vector<Spans> by_slot(tablet.slots.Size());
+  for (const HeldSpan& held : spans) {
+    CHECK(tablet.slots.Contains(held.span.slots));
+    for (const Slot slot : held.span.slots.Each()) by_slot[slot - first].push_back(&held);
+  }
+  const std::vector<Epoch> recovered = LastRecoveries(tablet.voids, tablet.slots);
+  std::vector<Cut> cuts;
+  for (const Slot slot : tablet.slots.Each()) {
+    Spans& own = by_slot[slot - first];
+    std::ranges::stable_sort(own, {}, [](const HeldSpan* held) { return held->span.since; });
+    Append(ChooseCut(slot, own, recovered[slot - first]), cuts);
+  }
+  return cuts;
+}
+
+Voids VoidsOf(std::span<const Cut> cuts, Epoch epoch) {
+  Voids voids;
+  for (const Cut& cut : cuts) {
+    CHECK(cut.version < StartOf(epoch));
+    Append(Void{cut.slots, cut.version, cut.is_pending, epoch}, voids);
+  }
+  return voids;
+}
+
+Voids ForgottenVoids(std::span<const HeldSpan> spans) {
+  // A void that has not shrunk lets more copies count.
+  std::map<std::pair<Epoch, Slot>, Void> best;
+  for (const HeldSpan& held : spans) {
+    for (Void given_up : held.span.unknown_voids) {
+      for (const Slot slot : held.span.slots.Each()) {
+        given_up.slots = {slot, slot};
+        Void& known = best.try_emplace({given_up.epoch, slot}, given_up).first->second;
+        if (known.cut < given_up.cut) known = given_up;
+      }
+    }
+  }
+  Voids voids;
+  for (const Void& given_up : best | std::views::values) Append(given_up, voids);
+  return voids;
+}
+
+Voids Shrunk(const Voids& voids, SlotRange slots) {
+  if (voids.empty() || Planted("loss.voids_end_with_the_recovery")) return {};
+  const std::vector<Epoch> recovered = LastRecoveries(voids, slots);
+  Voids shrunk;
+  for (const Slot slot : slots.Each()) {
+    const Epoch epoch = recovered[slot - slots.first];
+    if (epoch != Epoch{}) Append(Void{.slots = {slot, slot}, .epoch = epoch}, shrunk);
+  }
+  return shrunk;
+}
+
+}  // namespace gimbal::coordination

@@ -1,0 +1,162 @@
+#include "coordinator/decide/recovery_checks.h"
+
+#include <algorithm>
+
+#include "base/marks.h"
+#include "coordinator/decide/commit_notes.h"
+#include "coordinator/decide/refusal.h"
+#include "coordinator/decide/roster.h"
+#include "coordinator/decide/survey.h"
+
+namespace gimbal::coordination {
+namespace {
+
+// The last epoch that is known to have started.
+Membership LastStarted(const Tablet& tablet) {
+  return tablet.history.empty() ? Membership{tablet.slots, tablet.epoch, tablet.members}
+                                : tablet.history.back();
+}
+
+// Those whose disks may have the newest state. The donors are among them until the cuts are of the
+// last epoch that is known to have started.
+Nodes LastHolders(const Tablet& tablet, std::span<const Cut> cuts) {
+  Nodes last = tablet.members;
+  for (const Membership& earlier : tablet.history) {
+    last.insert(last.end(), earlier.members.begin(), earlier.members.end());
+  }
+  const auto is_older = [&](const Cut& cut) {
+    return cut.installed < LastStarted(tablet).epoch || !cut.fragments.empty();
+  };
+  if (std::ranges::any_of(cuts, is_older) && !Planted("recover.awaits_no_donors")) {
+    last.insert(last.end(), tablet.donors.begin(), tablet.donors.end());
+  }
+  return last;
+}
+
+// Those that may have served, since the last that is known to have.
+std::vector<Membership> RecentEpochs(const Tablet& tablet) {
+  std::vector<Membership> epochs = tablet.history;
+  if (!tablet.frozen) epochs.push_back({tablet.slots, tablet.epoch, tablet.members});
+  return epochs;
+}
+
+// If the epoch has served, such a member still has its writes.
+bool HasARunningMember(const Context& context, const Membership& epoch) {
+  return std::ranges::any_of(epoch.members, [&](NodeId member) {
+    return context.map().IsLive(member.server) && context.reports.Hears(member.server);
+  });
+}
+
+// A server that has restarted has another id, so only its name tells that it is the same.
+ServerId Successor(const Context& context, NodeId node) {
+  return context.FindByName(context.Server(node.server).name)->id;
+}
+
+bool IsAway(const Context& context, NodeId node) {
+  return !context.reports.Hears(Successor(context, node));
+}
+
+// The server is away, or is back without its files.
+bool BringsNothing(const Context& context, NodeId node) {
+  if (IsAway(context, node)) return true;
+  const ServerId now = Successor(context, node);
+  return std::ranges::none_of(context.reports.Find(now)->shards, [&](const Reports::Shard& shard) {
+    return shard.report.disk.cluster == context.map().cluster();
+  });
+}
+
+// An epoch after the cut may have served for hours while no coordinator took notes. The disks that
+// are here prove nothing, since they may have hung. Most proposals that a power cut leaves never
+// served, so one of those counts only if a member is away, or none has its files.
+bool MayLackAnEpoch(const Context& context, const Tablet& tablet, const Cut& cut) {
+  const auto brings_nothing = [&](NodeId member) { return BringsNothing(context, member); };
+  return std::ranges::any_of(RecentEpochs(tablet), [&](const Membership& later) {
+    if (later.epoch <= cut.installed || !later.slots.Overlaps(cut.slots) ||
+        HasARunningMember(context, later)) {
+      return false;
+    }
+    const bool has_started =
+        tablet.recovery != RecoveryStage::kAtCut && later.epoch <= LastStarted(tablet).epoch;
+    const auto is_away = [&](NodeId member) { return IsAway(context, member); };
+    if (std::ranges::any_of(later.members, is_away)) return true;
+    return has_started ? std::ranges::any_of(later.members, brings_nothing)
+                       : std::ranges::all_of(later.members, brings_nothing);
+  });
+}
+
+// Empty if the cut loses no more than the last moments.
+std::string_view WhyInsufficient(const Context& context, const Tablet& tablet, const Cut& cut) {
+  if (!cut.has_copy) return "only old or partial copies of {}, or none";
+  if (cut.is_behind && !Planted("recover.takes_stale_disks")) {
+    Mark("coordinator.found_disks_behind");
+    return "only old copies of {}, which lack more than the last few seconds of writes";
+  }
+  if (cut.was_closed && cut.installed < tablet.settled) {
+    return "only old copies of {}, from a clean stop after which they were served again";
+  }
+  if ((cut.has_gap || !cut.fragments.empty()) && !Planted("recover.drops_fragments")) {
+    return "only old or partial copies of {}: some writes are missing, and later ones are not";
+  }
+  if (MayLackAnEpoch(context, tablet, cut) && !Planted("recover.forgets_an_epoch")) {
+    return "only old copies of {}, from before its last members, whose disks are not all here";
+  }
+  return "";
+}
+
+}  // namespace
+
+std::vector<Cut> MeasuredCutsOf(const Context& context, const Tablet& tablet) {
+  std::vector<Cut> cuts = ChooseCuts(tablet, context.survey->SpansOf(tablet));
+  const std::vector<Membership> epochs = RecentEpochs(tablet);
+  for (Cut& cut : cuts) {
+    context.commit_notes->Measure(cut);
+    const auto is_lost = [&](const Membership& later) {
+      return later.epoch > cut.installed && later.slots.Overlaps(cut.slots) &&
+             (later.epoch <= LastStarted(tablet).epoch || !HasARunningMember(context, later));
+    };
+    cut.is_intact =
+        cut.has_copy && cut.saved_at == 0 && !cut.has_gap && std::ranges::none_of(epochs, is_lost);
+  }
+  return cuts;
+}
+
+absl::Status CheckDisksSuffice(const Context& context, const Tablet& tablet,
+                               std::span<const Cut> cuts) {
+  for (const Cut& cut : cuts) {
+    const std::string_view why = WhyInsufficient(context, tablet, cut);
+    if (why.empty()) continue;
+    return Refusal(
+        "the disks have {}. Bring better ones, or see what there is by `gimbal accept-loss 0-16383 "
+        "--dry-run`",
+        fmt::format(fmt::runtime(why), Describe(cut.slots)));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckHoldersAreBack(const Context& context, const Tablet& tablet,
+                                 std::span<const Cut> cuts) {
+  for (const NodeId node : LastHolders(tablet, cuts)) {
+    if (!IsAway(context, node)) continue;
+    return Refusal(
+        "{} is not back, and its disk may have the newest state of {}. Start it, or go on without "
+        "it by `gimbal accept-loss`",
+        context.Server(node.server).name, Describe(tablet.slots));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckNobodyIsInDoubt(const Context& context) {
+  for (const auto& [id, server] : context.map().servers()) {
+    if (server.state == ServerState::kDown || context.reports.Hears(id)) continue;
+    const bool is_missing = server.state != ServerState::kStopping &&
+                            context.detector.VerdictOn(id) == ServerVerdict::kMissing &&
+                            context.reports.Unheard(id) >= kMissingAreGivenUpAfter;
+    return Refusal("{} is not back, nor known to be down yet{}", server.name,
+                   is_missing ? ". If half of the servers or more stay away, go on without them by "
+                                "`gimbal accept-loss`"
+                              : "");
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace gimbal::coordination

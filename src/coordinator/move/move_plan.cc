@@ -1,0 +1,198 @@
+#include "coordinator/move/move_plan.h"
+
+#include <algorithm>
+
+#include "coordinator/decide/placement.h"
+#include "coordinator/decide/proposal.h"
+#include "coordinator/decide/refusal.h"
+#include "coordinator/move/waves.h"
+
+namespace gimbal::coordination {
+namespace {
+
+size_t DivideUp(size_t a, size_t b) { return (a + b - 1) / b; }
+
+absl::Status CheckTarget(const Context& context, const MoveRequest& request) {
+  if (!request.slots.Valid()) return absl::InvalidArgumentError("slots run from 0 to 16383");
+  if (request.waves && (*request.waves == 0 || *request.waves > kWavesMax)) {
+    return absl::InvalidArgumentError(fmt::format("a move has from 1 to {} waves", kWavesMax));
+  }
+  if (context.map().tablets().empty()) return Refusal("there are no tablets before `gimbal init`");
+  const ServerInfo* target = context.FindByName(request.to);
+  if (target == nullptr) return Refusal("unknown server {}", request.to);
+  if (target->state != ServerState::kUp) {
+    return Refusal("{} is {}", request.to, NameOf(target->state));
+  }
+  if (context.detector.IsLimping(target->id)) return Refusal("{} is limping", request.to);
+  if (context.detector.IsUnreachable(target->id)) {
+    return Refusal("{} cannot be reached at its address", request.to);
+  }
+  if (!context.reports.Hears(target->id)) {
+    return absl::UnavailableError(request.to + " is not answering");
+  }
+  if (const size_t up = context.Willing().size(); request.new_backups && up < 2 * kCopies) {
+    return Refusal("--new-backups needs six servers, and {} are up", up);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckTablet(const Context& context, const Tablet& tablet) {
+  const std::string slots = Describe(tablet.slots);
+  if (context.IsUnavailable(tablet)) return Refusal("{} are unavailable", slots);
+  if (!HasEpochsToSpare(tablet)) {
+    return Refusal("{} have used all their epochs but those that are kept for repairs", slots);
+  }
+  if (!context.IsSound(tablet)) return absl::UnavailableError(slots + " are not serving");
+  return absl::OkStatus();
+}
+
+// A member that leaves before it is complete becomes a donor, and the map cannot tell it from the
+// complete ones. It must not pass for the third machine of copies that are only on two.
+bool HidesSharing(const ClusterMap& map, const Tablet& old, Tablet piece) {
+  piece.cause = Cause::kOperator;
+  return !piece.filling.empty() && map.SharesAMachine(old) && !map.SharesAMachine(piece);
+}
+
+// Whether enough requests to reach the p99 would wait for pulls at the new owners.
+bool WouldMiss(const Context& context, const std::vector<Leg>& legs) {
+  const Instant since = context.clock.Now() - Latencies::kKeptFor;
+  Sample range;
+  for (const Leg& leg : legs) {
+    const Tablet& tablet = *context.map().FindTablet(leg.slots.first);
+    const NodeId owner = leg.to.front();
+    if (owner == tablet.Owner() || Includes(NotIn(tablet.filling, tablet.members), owner)) continue;
+    range.Add(context.latencies.OfSlots(leg.slots, leg.from, since));
+  }
+  return range.exposed > range.requests / 100;
+}
+
+class Planner {
+ public:
+  Planner(const Context& context, const MoveRequest& request)
+      : context_(context),
+        request_(request),
+        target_(*context.FindByName(request.to)),
+        placement_(context),
+        target_room_(std::max(0.0, placement_.census().memory().Room(target_.id))) {}
+
+  absl::StatusOr<std::vector<Leg>> Plan() {
+    for (const Tablet& old : context_.map().Overlapping(request_.slots)) {
+      if (absl::Status status = CheckTablet(context_, old); !status.ok()) return status;
+      if (old.Owner().server == target_.id && old.IsSettled() && !old.IsQueued() &&
+          !request_.new_backups)
+        continue;
+      if (absl::Status status = PlanTablet(old); !status.ok()) return status;
+    }
+    if (target_bytes_ > target_room_) {
+      return Refusal("{} is too full: it has memory for {:.1f} MB more, and would get {:.1f} MB",
+                     target_.name, target_room_ / 1e6, target_bytes_ / 1e6);
+    }
+    return std::move(legs_);
+  }
+
+ private:
+  absl::Status PlanTablet(const Tablet& old) {
+    const SlotRange slots = old.slots.Intersect(request_.slots);
+    const bool has_shard = NodeOn(old.members, target_.id) || NodeOn(old.donors, target_.id);
+    const size_t slots_per_shard = DivideUp(request_.slots.Size(), target_.shards);
+    const size_t parts = has_shard ? 1 : DivideUp(slots.Size(), slots_per_shard);
+
+    for (size_t i = 0; i < parts; ++i) {
+      absl::StatusOr<Tablet> piece = PlanPiece(old, PartOf(slots, i, parts));
+      if (!piece.ok()) return piece.status();
+      placement_.census().Add(*piece);
+      legs_.push_back({piece->slots, ServingMembers(old), piece->members});
+    }
+    return absl::OkStatus();
+  }
+
+  // As it is to end up.
+  absl::StatusOr<Tablet> PlanPiece(const Tablet& old, SlotRange slots) {
+    const NodeId owner = ChooseOwner(old, slots);
+    const std::optional<Nodes> members =
+        request_.new_backups
+            ? placement_.Complete(old, slots, {owner}, Placement::Need::kOptional, old.members)
+            : placement_.HandOver(old, owner);
+    if (!members) return Refusal("no two other servers can take copies of {}", Describe(slots));
+    if (IsOnFewerMachines(context_, *members, old.members)) {
+      return Refusal("copies of {} would share a machine, on {}", Describe(slots),
+                     context_.List(*members));
+    }
+    if (context_.AnyLimps(NotIn(old.members, *members))) {
+      return Refusal("copies of {} would go to {}, of which one is limping", Describe(slots),
+                     context_.List(*members));
+    }
+    if (!Includes(old.members, owner)) {
+      target_bytes_ += placement_.census().memory().Lacking(target_.id, slots);
+    }
+
+    Tablet piece = Propose(old, slots, *members);
+    if (context_.detector.AnyBroken(piece.members)) {
+      return Refusal("a link is broken among {}", context_.List(piece.members));
+    }
+    if (HidesSharing(context_.map(), old, piece)) {
+      return Refusal("copies of {} share a machine, and are still being parted", Describe(slots));
+    }
+    return piece;
+  }
+
+  // The move is spread over the target's shards, whatever else they have: it may be hot.
+  NodeId ChooseOwner(const Tablet& old, SlotRange slots) {
+    NodeId owner = placement_.OwnerShard(target_.id, old);
+    slots_given_.resize(target_.shards);
+    const auto least = std::ranges::min_element(slots_given_);
+    const bool free = !Includes(old.members, owner) && !Includes(old.donors, owner);
+    if (free && *least < slots_given_[owner.shard]) owner.shard = least - slots_given_.begin();
+    slots_given_[owner.shard] += slots.Size();
+    return owner;
+  }
+
+  const Context& context_;
+  const MoveRequest& request_;
+  const ServerInfo& target_;
+  Placement placement_;
+  const double target_room_;
+  double target_bytes_ = 0;
+  std::vector<size_t> slots_given_;
+  std::vector<Leg> legs_;
+};
+
+}  // namespace
+
+void ChooseWay(const Context& context, Way wanted, uint32_t waves, std::vector<Leg>& legs,
+               Operation& operation) {
+  // A target that cannot reach the source would have to pause the slots until the source's promises
+  // have run out.
+  const auto is_cut_off = [&](const Leg& leg) {
+    return context.detector.IsBroken(leg.from.front().server, leg.to.front().server);
+  };
+  if (wanted != Way::kAuto) {
+    operation.way = wanted;
+    operation.why_this_way = "an operator chose it";
+  } else if (std::ranges::any_of(legs, is_cut_off)) {
+    operation.way = Way::kThroughBackups;
+    operation.why_this_way = "the link between the source and the target is broken";
+  } else if (waves < kWavesForFewMisses && WouldMiss(context, legs)) {
+    operation.way = Way::kCopyFirst;
+    operation.why_this_way = "stock clients read the range, and it is too small for sixteen waves";
+  } else {
+    operation.way = Way::kOwnershipFirst;
+    operation.why_this_way = "it is the default";
+  }
+  const Instant since = context.clock.Now() - Latencies::kKeptFor;
+  for (Leg& leg : legs) {
+    leg.way = operation.way;
+    leg.keeps_backups = wanted == Way::kAuto;
+    if (leg.keeps_backups || NotIn(leg.to, leg.from).size() <= 1) continue;
+    // A named way has no use for them, unless the clients would read from them.
+    const Sample range = context.latencies.OfSlots(leg.slots, leg.from, since);
+    leg.keeps_backups = range.skipping > range.requests / 2;
+  }
+}
+
+absl::StatusOr<std::vector<Leg>> PlanMove(const Context& context, const MoveRequest& request) {
+  if (absl::Status status = CheckTarget(context, request); !status.ok()) return status;
+  return Planner(context, request).Plan();
+}
+
+}  // namespace gimbal::coordination

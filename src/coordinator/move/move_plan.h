@@ -1,0 +1,22 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <string_view>
+#include <vector>
+
+#include "coordinator/admin.h"
+#include "coordinator/decide/context.h"
+#include "coordinator/decide/operation.h"
+
+namespace gimbal::coordination {
+
+// Where each part of an operator's range is to go; empty if the target has it already. Changes
+// nothing. kUnavailable if the tablets are changing hands, which is soon over.
+absl::StatusOr<std::vector<Leg>> PlanMove(const Context& context, const MoveRequest& request);
+
+// Gives the legs their way, which is `wanted` unless that is Way::kAuto, and tells the operation.
+void ChooseWay(const Context& context, Way wanted, uint32_t waves, std::vector<Leg>& legs,
+               Operation& operation);
+
+}  // namespace gimbal::coordination

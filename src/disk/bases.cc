@@ -1,0 +1,115 @@
+#include "disk/bases.h"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "base/marks.h"
+
+namespace gimbal {
+namespace {
+
+// The first query is nearly always answered. The last interval is for shards that have no disks.
+constexpr Duration kQueryIntervalMin = 50ms;
+constexpr Duration kQueryIntervalMax = 1600ms;
+
+// The only holder of the base may be the one that is down. Its disk may well have it, and the
+// writes on top must not be left out for longer than any disk may lag.
+constexpr Duration kWaitBesideALoss = 400ms;
+
+bool HasLostADonor(Slot slot, const ClusterMap& map) {
+  const Tablet* tablet = map.FindTablet(slot);
+  return tablet != nullptr && !Planted("disk.awaits_the_word_of_the_dead") &&
+         std::ranges::any_of(tablet->donors, [&](NodeId one) { return !map.IsLive(one.server); });
+}
+
+}  // namespace
+
+void Bases::Await(const Copy& copy) {
+  next_query_at_ = context_.clock.Now();
+  query_interval_ = kQueryIntervalMin;
+  awaited_.push_back({NameOf(copy), next_query_at_});
+}
+
+Copy* Bases::Waiting(const Awaited& awaited) const {
+  Copy* copy = FindCopy(slots_, awaited.copy);
+  return copy != nullptr && copy->saved.base != Copy::Base::kSynced ? copy : nullptr;
+}
+
+void Bases::Keep(Copy& copy, Copy::Base base, item::Kept& kept) const {
+  if (std::exchange(copy.saved.base, base) == Copy::Base::kAwaited) {
+    kept.copies.push_back(NameOf(copy));
+  }
+}
+
+// Between runs the copies' next images will say it.
+void Bases::Log(item::Kept kept) {
+  if (!kept.copies.empty() && stream_.run() != 0) stream_.Add(std::move(kept));
+}
+
+void Bases::OnReply(const SyncReply& reply) {
+  if (awaited_.empty()) return;
+  item::Kept kept;
+  for (const SyncedPoint& synced : reply.points) {
+    const LogPoint& point = synced.point;
+    for (const Slot slot : point.slots.Each()) {
+      for (Copy* copy = slots_[slot].copy.get(); copy != nullptr; copy = copy->older.get()) {
+        if (copy->saved.since == point.version) Keep(*copy, Copy::Base::kSynced, kept);
+      }
+    }
+  }
+  Log(std::move(kept));
+}
+
+void Bases::Advance(Instant now) {
+  if (now < NextDeadline()) return;
+  std::erase_if(awaited_, [&](const Awaited& awaited) { return Waiting(awaited) == nullptr; });
+  // Writes that may lie above a gap are better than none: a recovery can join or salvage them.
+  item::Kept kept;
+  for (const Awaited& awaited : awaited_) {
+    const Duration waited = now - awaited.since;
+    if (waited < kWaitBesideALoss || Planted("disk.spans_stay_provisional")) break;
+    if (waited < kDiskLagAlarm && !HasLostADonor(awaited.copy.slot, context_.map)) continue;
+    Mark("disk.base_is_overdue");
+    Keep(*Waiting(awaited), Copy::Base::kOverdue, kept);
+  }
+  Log(std::move(kept));
+  Ask();
+  next_query_at_ = now + query_interval_;
+  query_interval_ = std::min(2 * query_interval_, kQueryIntervalMax);
+  const auto first = std::ranges::upper_bound(awaited_, now - kDiskLagAlarm, {}, &Awaited::since);
+  if (first == awaited_.end()) return;
+  next_query_at_ =
+      std::min({next_query_at_, first->since + kDiskLagAlarm, now + kWaitBesideALoss / 2});
+}
+
+// An install may come before its map, whose earlier members are then the ones to ask.
+void Bases::Ask() {
+  std::map<const Tablet*, SyncQuery> queries;
+  for (const Awaited& awaited : awaited_) {
+    const Slot slot = awaited.copy.slot;
+    const Version since = Waiting(awaited)->saved.since;
+    std::vector<LogPoint>& points = queries[context_.map.FindTablet(slot)].points;
+    points.push_back({{slot, slot}, since});
+  }
+  queries.erase(nullptr);
+  for (const auto& [tablet, query] : queries) {
+    for (const Nodes* holders : {&tablet->members, &tablet->donors}) {
+      for (const NodeId holder : *holders) {
+        if (context_.map.IsLive(holder.server)) context_.outbox.Send(holder, query);
+      }
+    }
+  }
+}
+
+bool Bases::AnyOverdue() const {
+  return std::ranges::any_of(awaited_, [&](const Awaited& awaited) {
+    const Copy* copy = Waiting(awaited);
+    const SlotState& state = slots_[awaited.copy.slot];
+    return copy != nullptr && copy->saved.base == Copy::Base::kOverdue &&
+           state.replica != nullptr && state.copy.get() == copy &&
+           context_.clock.Now() - awaited.since >= kDiskLagAlarm;
+  });
+}
+
+}  // namespace gimbal

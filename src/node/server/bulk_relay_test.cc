@@ -1,0 +1,116 @@
+// Real threads and sockets, for ThreadSanitizer.
+
+#include "node/server/bulk_relay.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "node/server/bulk_port.h"
+
+namespace gimbal {
+namespace {
+
+// A server of one shard with one slot, which donates it or fills it. The test's thread is the
+// shard.
+class RelayedShard final : private Mesh::Node {
+ public:
+  RelayedShard(uint64_t id, Socket listener = *Socket::Listen({"127.0.0.1", 0}))
+      : id_{ServerId{id}},
+        address_{"127.0.0.1", listener.LocalPort()},
+        relay_({.id = id_.server, .shards = 1}, std::move(listener), {}, resolver_, true) {}
+  ~RelayedShard() override { relay_.StopThread(); }
+
+  void Meet(RelayedShard& peer) { peer_ = &peer; }
+  SlotStore& slot() { return *slot_; }
+  bool has_all() const { return has_all_; }
+  bool steps_relay() const { return !relay_.has_own_thread(); }
+
+  void StartOver() {
+    store_.Discard(std::exchange(slot_, store_.Create()));
+    has_all_ = false;
+    Pull(peer_->slot().StartOfSweepByHash());
+  }
+
+  void Turn(bool is_crowded) {
+    port_.FollowRelay(is_crowded);
+    loop_.Poll(Instant{});
+    if (port_.HasWork(clock_, false)) port_.Work(*this, store_, clock_);
+    store_.Work();
+  }
+
+ private:
+  void Pull(LogCursor from) {
+    port_.Send(peer_->id_, peer_->address_, SlotPull{.asks = {{.cursor = {.position = from}}}});
+  }
+
+  void OnMessage(NodeId /*from*/, const Message& message) override {
+    if (const auto* pull = std::get_if<SlotPull>(&message)) {
+      ListedChunk listed{{.parts = {{.next = pull->asks.front().cursor}}}, {{}}};
+      SlotPart& part = listed.chunk.parts.front();
+      listed.chunk.last =
+          slot_->Export(part.next.position, port_.ChunkBytes(), {}, listed.records.front());
+      return port_.SendChunk(peer_->id_, peer_->address_, std::move(listed), store_);
+    }
+    const auto& chunk = std::get<SlotChunk>(message);
+    slot_->Expect(peer_->slot().IndexSize());
+    slot_->MergeBulk(*chunk.parts.front().surveyed);
+    has_all_ = chunk.last;
+    if (!has_all_) Pull(chunk.parts.front().next.position);
+  }
+  std::optional<Address> Locate(NodeId /*peer*/) override { return std::nullopt; }
+
+  const NodeId id_;
+  const Endpoint address_;
+  SystemClock clock_;
+  MemoryPool pool_{256 * kMiB, MemoryPool::Backing::kMapped};
+  Store store_{pool_};
+  std::unique_ptr<SlotStore> slot_ = store_.Create();
+  Resolver resolver_;
+  EventLoop loop_;
+  BulkRelay relay_;
+  BulkPort port_{loop_, relay_, 0};
+  RelayedShard* peer_ = nullptr;
+  bool has_all_ = false;
+};
+
+std::string WriteOfVersion(uint64_t version) {
+  // Only one key in ten is written again, so the others must come in bulk.
+  const uint64_t key = version <= 10'000 ? version : version % 1000 * 10;
+  const std::string value(100 + version % 7 * 30, static_cast<char>('a' + version % 26));
+  std::string run;
+  AppendRecord({.key = {fmt::to_string(key)}, .value = value, .version = Version{version}}, run);
+  return run;
+}
+
+// Nothing is asked for twice, so a parcel that is stranded when the work changes hands ends it.
+TEST(BulkRelay, CopiesASlotUnderWritesWhileItsWorkPassesBetweenItsThreadAndTheShards) {
+  RelayedShard donor(1);
+  RelayedShard filler(2);
+  donor.Meet(filler);
+  filler.Meet(donor);
+  uint64_t version = 0;
+  while (version < 10'000) donor.slot().Apply(WriteOfVersion(++version));
+
+  const SystemClock clock;
+  bool is_crowded = false;
+  for (int changes = 0; changes < 12;) {
+    filler.StartOver();
+    for (const Instant deadline = clock.Now() + 60s; !filler.has_all();) {
+      ASSERT_LT(clock.Now(), deadline);
+      const std::string write = WriteOfVersion(++version);
+      for (RelayedShard* shard : {&donor, &filler}) {
+        shard->slot().Apply(write);
+        shard->Turn(is_crowded);
+      }
+      if (version % 64 == 0 && donor.steps_relay() == is_crowded &&
+          filler.steps_relay() == is_crowded) {
+        is_crowded = !is_crowded;
+        ++changes;
+      }
+    }
+    ASSERT_EQ(filler.slot().Digest(), donor.slot().Digest());
+  }
+}
+
+}  // namespace
+}  // namespace gimbal

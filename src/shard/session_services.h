@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "command/command.h"
+#include "shard/lookahead.h"
+#include "shard/meters.h"
+
+namespace gimbal {
+
+class Executor;
+class Forwarder;
+class ReadRelay;
+class RequestRunner;
+class RunQueue;
+class ShardGroup;
+class SharedReader;
+class StandstillWatch;
+class Waitlist;
+
+// The parts of one shard that serve clients.
+struct SessionServices {
+  NodeId self;
+  const Clock& clock;
+  Commands& commands;
+  Executor& executor;
+  Waitlist& waitlist;
+  RunQueue& run_queue;
+  Meters& meters;
+  RequestRunner& runner;
+  Forwarder& forwarder;
+  ReadRelay& read_relay;
+  ShardGroup& group;
+  StandstillWatch& standstills;
+  SharedReader& reader;
+  Lookahead lookahead;
+  size_t sessions = 0;
+  uint64_t sessions_opened = 0;
+  // These two are of its own connections, whichever shards run them.
+  uint64_t requests = 0;
+  size_t requests_in_flight = 0;
+};
+
+}  // namespace gimbal

@@ -1,0 +1,212 @@
+#include "transfer/redis/source_layout.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <optional>
+
+#include "client/cluster_replies.h"
+
+namespace gimbal::transfer {
+namespace {
+
+bool IsError(const RespValue* reply) { return reply->type == RespValue::Type::kError; }
+
+bool Contains(std::string_view text, std::string_view part) {
+  return text.find(part) != std::string_view::npos;
+}
+
+// Unlike CLUSTER and INFO, HELLO is allowed to every user. Empty for a Redis before 6.0.
+absl::StatusOr<std::string> AskHello(Link& link, std::string_view name) {
+  const auto hello = link.Call({"HELLO", "2"});
+  if (!hello.ok()) return hello.status();
+  const std::vector<RespValue>& words = (*hello)->elements;
+  for (size_t i = 0; i + 1 < words.size(); i += 2) {
+    if (words[i].text == name) return std::string(words[i + 1].text);
+  }
+  return "";
+}
+
+absl::StatusOr<bool> IsInACluster(Link& link) {
+  const absl::StatusOr<std::string> mode = AskHello(link, "mode");
+  if (!mode.ok()) return mode.status();
+  if (!mode->empty()) return *mode == "cluster";
+  // Whatever has been renamed, only a node of a cluster refuses keys of two slots.
+  const auto probe = link.Call({"EXISTS", "a", "b"});
+  if (!probe.ok()) return probe.status();
+  if (!IsError(*probe)) return false;
+  const std::string_view error = (*probe)->text;
+  if (error.starts_with("CROSSSLOT") || error.starts_with("CLUSTERDOWN")) return true;
+  return absl::FailedPreconditionError(fmt::format(
+      "the source must allow HELLO or EXISTS, which show whether it is a cluster: {}", error));
+}
+
+// Its own line of CLUSTER NODES, which begins with its id.
+absl::StatusOr<std::string> AskForOwnLine(const Endpoint& at, Link& link) {
+  const auto nodes = link.Call({"CLUSTER", "NODES"});
+  if (!nodes.ok()) return nodes.status();
+  const std::string_view text = (*nodes)->text;
+  const size_t myself = text.find(" myself");
+  if (IsError(*nodes) || myself == std::string_view::npos) {
+    return absl::FailedPreconditionError(fmt::format(
+        "{} must allow CLUSTER NODES, which shows who it is and which slots migrate: {}",
+        at.ToString(), IsError(*nodes) ? text : "it names no node as itself"));
+  }
+  const size_t begin = text.rfind('\n', myself) + 1;
+  return std::string(text.substr(begin, text.find('\n', myself) - begin));
+}
+
+std::string_view IdIn(std::string_view line) { return line.substr(0, line.find(' ')); }
+
+// Empty if the server is not part of a cluster, or will not tell.
+absl::StatusOr<SourceLayout> AskForPrimaries(const Endpoint& seed, Link& link) {
+  const auto reply = link.Call({"CLUSTER", "SLOTS"});
+  if (!reply.ok()) return reply.status();
+  SourceLayout layout;
+  const std::vector<SlotHolders> ranges = ReadClusterSlots(**reply);
+  for (size_t i = 0; i < ranges.size(); ++i) {
+    const auto [host, port] = ranges[i].nodes.front();
+    const Endpoint at{host.empty() ? seed.host : std::string(host), port};
+    // [host, port, id, ...]
+    const std::vector<RespValue>& owner = (*reply)->elements[i].elements[2].elements;
+    const std::string id(owner.size() > 2 ? owner[2].text : "");
+    SourceNode& node = layout.try_emplace(at, SourceNode{id}).first->second;
+    if (id.empty() || id != node.id) {
+      return absl::FailedPreconditionError(
+          fmt::format("the source names no single node at {}", at.ToString()));
+    }
+    for (const Slot slot : ranges[i].slots.Each()) node.slots.set(slot);
+  }
+  return layout;
+}
+
+// For a user who is not allowed INFO.
+absl::StatusOr<uint64_t> CountBySelecting(const Endpoint& at, Link& link) {
+  // Redis has 16 unless it is told otherwise.
+  constexpr int kDatabasesMax = 65536;
+  uint64_t keys = 0;
+  for (int database = 1; database < kDatabasesMax; ++database) {
+    auto reply = link.Call({"SELECT", std::to_string(database)});
+    if (!reply.ok()) return reply.status();
+    if (Contains((*reply)->text, "DB index") || Contains((*reply)->text, "cluster mode")) break;
+    if (!IsError(*reply)) reply = link.Call({"DBSIZE"});
+    if (!reply.ok()) return reply.status();
+    if (IsError(*reply)) {
+      return absl::FailedPreconditionError(
+          fmt::format("{} must allow INFO, or SELECT and DBSIZE, which show other databases: {}",
+                      at.ToString(), (*reply)->text));
+    }
+    keys += (*reply)->integer;
+  }
+  return keys;
+}
+
+uint64_t FigureAfter(std::string_view label, std::string_view line) {
+  uint64_t figure = 0;
+  if (const size_t at = line.find(label); at != std::string_view::npos) {
+    std::from_chars(line.begin() + at + label.size(), line.end(), figure);
+  }
+  return figure;
+}
+
+absl::Status AddKeyspaceFacts(const Endpoint& at, Link& link, SourceFacts& facts) {
+  const auto info = link.Call({"INFO", "keyspace"});
+  if (!info.ok()) return info.status();
+  if (IsError(*info)) {
+    const absl::StatusOr<uint64_t> keys = CountBySelecting(at, link);
+    facts.keys_of_other_databases += keys.value_or(0);
+    return keys.status();
+  }
+  // A line is like "db1:keys=500,expires=0,subexpiry=0".
+  for (std::string_view rest = (*info)->text; !rest.empty();) {
+    const std::string_view line = rest.substr(0, rest.find('\n'));
+    rest.remove_prefix(std::min(rest.size(), line.size() + 1));
+    if (line.starts_with("db0:")) {
+      facts.has_expiring_fields |=
+          FigureAfter("subexpiry=", line) > 0 || FigureAfter("keys_with_volatile_items=", line) > 0;
+    } else {
+      facts.keys_of_other_databases += FigureAfter(":keys=", line);
+    }
+  }
+  return absl::OkStatus();
+}
+
+// Such a replica answers from what it has, which may be old or nothing.
+absl::Status CheckReplication(const Endpoint& at, Link& link) {
+  const absl::StatusOr<std::string> role = AskHello(link, "role");
+  const auto info = role.ok() ? link.Call({"INFO", "replication"}) : role.status();
+  if (!info.ok()) return info.status();
+  const bool is_replica = *role == "replica" || Contains((*info)->text, "role:slave");
+  if (!is_replica || Contains((*info)->text, "master_link_status:up")) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "{} is a replica, and its INFO does not show it in touch with its primary: import from that",
+      at.ToString()));
+}
+
+}  // namespace
+
+absl::StatusOr<SourceLayout> AskForLayout(const Endpoint& seed, const client::Login& login) {
+  auto link = Link::Open(seed, login);
+  absl::StatusOr<SourceLayout> layout = link.ok() ? AskForPrimaries(seed, *link) : link.status();
+  if (!layout.ok()) return layout;
+  if (layout->empty()) {
+    const absl::StatusOr<bool> has_others = IsInACluster(*link);
+    if (!has_others.ok()) return has_others.status();
+    if (!*has_others) return SourceLayout{{seed, {}}};
+    return absl::FailedPreconditionError(
+        fmt::format("{} is one node of a cluster, and names no others: it must allow CLUSTER SLOTS",
+                    seed.ToString()));
+  }
+
+  std::bitset<kSlotCount> served;
+  for (const auto& [at, node] : *layout) served |= node.slots;
+  if (!served.all()) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} knows of no owner for {} slots, so their keys would be missing",
+                    seed.ToString(), kSlotCount - served.count()));
+  }
+  // Behind a tunnel or in a container, a node announces another address than it is reached at.
+  const absl::StatusOr<std::string> line = AskForOwnLine(seed, *link);
+  if (!line.ok()) return line.status();
+  const auto own = std::ranges::find(*layout, IdIn(*line), [](auto& at) { return at.second.id; });
+  if (own != layout->end() && !layout->contains(seed)) {
+    const SourceNode node = layout->extract(own).mapped();
+    layout->emplace(seed, node);
+  }
+  return layout;
+}
+
+absl::StatusOr<Link> OpenSourceNode(const Endpoint& at, const SourceNode& node,
+                                    const client::Login& login) {
+  absl::StatusOr<Link> link = Link::Open(at, login);
+  if (!link.ok() || node.id.empty()) return link;
+  const absl::StatusOr<std::string> line = AskForOwnLine(at, *link);
+  if (!line.ok()) return line.status();
+  if (IdIn(*line) != node.id) {
+    return absl::FailedPreconditionError(
+        fmt::format("the source announces {} for its node {}, but another server answers there: "
+                    "run the import where the source's own addresses lead to it",
+                    at.ToString(), node.id));
+  }
+  // A key that has gone ahead of its slot is on a node whose scan does not list it, or that owns no
+  // slots and is not scanned. Only the two nodes of a migration show it, each on its own line.
+  if (!Contains(*line, "->-") && !Contains(*line, "-<-")) return link;
+  return absl::AbortedError(
+      fmt::format("a slot is migrating at {}, so keys would be missing: finish the resharding, or "
+                  "run `redis-cli --cluster fix`, and import again",
+                  at.ToString()));
+}
+
+absl::StatusOr<SourceFacts> InspectSource(const SourceLayout& layout, const client::Login& login) {
+  SourceFacts facts;
+  for (const auto& [at, node] : layout) {
+    absl::StatusOr<Link> link = OpenSourceNode(at, node, login);
+    absl::Status status = link.ok() ? CheckReplication(at, *link) : link.status();
+    if (status.ok()) status = AddKeyspaceFacts(at, *link, facts);
+    if (!status.ok()) return status;
+  }
+  return facts;
+}
+
+}  // namespace gimbal::transfer

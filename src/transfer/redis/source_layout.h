@@ -1,0 +1,40 @@
+#pragma once
+
+// Which servers hold a Redis's keys, and whether scanning them finds all.
+
+#include <absl/status/statusor.h>
+
+#include <bitset>
+#include <map>
+#include <string>
+
+#include "transfer/cluster/link.h"
+
+namespace gimbal::transfer {
+
+struct SourceNode {
+  // Its id in the cluster; empty for a server that stands alone.
+  std::string id;
+  std::bitset<kSlotCount> slots;
+
+  bool operator==(const SourceNode&) const = default;
+};
+using SourceLayout = std::map<Endpoint, SourceNode>;
+
+// The server at `seed`, or every primary of its cluster.
+absl::StatusOr<SourceLayout> AskForLayout(const Endpoint& seed, const client::Login& login);
+
+// Fails unless it is that node that answers, and none of its slots is migrating.
+absl::StatusOr<Link> OpenSourceNode(const Endpoint& at, const SourceNode& node,
+                                    const client::Login& login);
+
+// What a scan of database 0 does not show.
+struct SourceFacts {
+  uint64_t keys_of_other_databases = 0;
+  // False if it does not tell.
+  bool has_expiring_fields = false;
+};
+// It also fails for a replica that is not following its primary.
+absl::StatusOr<SourceFacts> InspectSource(const SourceLayout& layout, const client::Login& login);
+
+}  // namespace gimbal::transfer

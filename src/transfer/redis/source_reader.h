@@ -1,0 +1,88 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <functional>
+#include <list>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "command/collection/parts.h"
+#include "transfer/cluster/link.h"
+#include "transfer/cluster/record_sink.h"
+
+namespace gimbal::transfer {
+
+// Copies database 0 of one Redis server. No command of it reads more than a page of a collection,
+// so the source is never held up for long.
+class SourceReader {
+ public:
+  // What the target's wall clock said at that moment.
+  using TargetTime = std::function<absl::StatusOr<WallMs>(Instant)>;
+
+  // With `has_expiring_fields`, it fails if the source will not tell when they expire.
+  SourceReader(Link link, RecordSink& sink, TargetTime target_time, bool has_expiring_fields)
+      : link_(std::move(link)),
+        sink_(sink),
+        target_time_(std::move(target_time)),
+        needs_field_expiry_(has_expiring_fields) {}
+
+  absl::StatusOr<int64_t> CountKeys();
+  bool finished() const { return scan_has_ended_ && keys_.empty() && collections_.empty(); }
+  // A batch of keys, or a page of each collection that the last batch had.
+  absl::Status CopySome();
+
+ private:
+  struct OpenCollection {
+    std::string key;
+    collection::Kind kind{};
+    WallMs deadline = 0;
+    // Of its scan. For a list it is the next index, and is likewise 0 at both ends.
+    std::string cursor = "0";
+    // What the last step of its scan gave, and when each of those fields expires.
+    std::vector<std::string> page;
+    std::vector<std::optional<WallMs>> field_deadlines;
+    size_t elements = 0;
+    collection::ElementSorter unsent{kind};
+    std::optional<collection::PartWriter> writer;
+    // Nothing more of it is to be stored.
+    bool has_ended = false;
+  };
+
+  absl::Status Send(std::string_view commands);
+  // Any error but WRONGTYPE is a failure.
+  absl::StatusOr<const RespValue*> Receive();
+  // For a reply to PTTL or HPTTL: 0 for never, and nothing if the key or field is gone.
+  absl::StatusOr<std::optional<WallMs>> DeadlineOf(int64_t lives_for);
+
+  absl::Status ScanKeys();
+  absl::Status CopyKeys();
+  absl::Status CopyKey(const std::string& key);
+  absl::Status ReadPages();
+  static absl::Status TakePage(const RespValue& reply, size_t asked, OpenCollection& open);
+  absl::Status ReadFieldDeadlines();
+  absl::Status StorePage(OpenCollection& open);
+
+  Link link_;
+  RecordSink& sink_;
+  TargetTime target_time_;
+  const bool needs_field_expiry_;
+  bool lacks_field_expiry_ = false;
+  // When the last commands were sent. The source answers at once, but storing one key can delay the
+  // reading of the next for seconds, and no key may live longer for that.
+  Instant asked_at_;
+
+  std::string cursor_ = "0";
+  bool scan_has_ended_ = false;
+  // Listed and not yet read, or to be read again because their type changed meanwhile.
+  std::vector<std::string> keys_;
+  std::list<OpenCollection> collections_;
+  // The writers' output, and its first failure.
+  std::function<void(const Record&)> store_part_ = [this](const Record& part) {
+    if (stored_.ok()) stored_ = sink_.Add(part);
+  };
+  absl::Status stored_;
+};
+
+}  // namespace gimbal::transfer

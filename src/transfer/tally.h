@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "store/record/record.h"
+
+namespace gimbal::transfer {
+
+struct Tally {
+  // Keys; or commands, from a file of those.
+  uint64_t records = 0;
+  uint64_t bytes = 0;
+  // Keys that could not be copied, and the first few of them with the reason.
+  uint64_t left_out = 0;
+  std::vector<std::string> left_out_examples;
+  // Keys of the source that are not in its database 0.
+  uint64_t in_other_databases = 0;
+
+  // The parts of a collection count as one record.
+  void Count(const Record& record);
+  // `what` finishes "the key is ...".
+  void LeaveOut(std::string_view key, std::string_view what);
+};
+
+}  // namespace gimbal::transfer

@@ -1,0 +1,89 @@
+"""The command lines, probes and credentials in packaging/, on hosts whose addresses change."""
+
+import json
+import shlex
+import ssl
+import subprocess
+
+import pytest
+import yaml
+
+from harness import GIMBAL, Load, members, wait_until
+from harness.faults import Faults
+from harness.pods import PACKAGING, Kubernetes, Pods
+
+
+def status_in_a_coordinators_pod(kubernetes):
+    pod = "coordinator-0"
+    container = {**kubernetes.spec(pod)["containers"][0], "args": ["status", "--json"]}
+    words = (word.replace("/etc/gimbal/secrets", str(kubernetes.secrets / "coordinator"))
+             for word in kubernetes.command(pod, container))
+    result = kubernetes.network.hosts[pod].run(*words, check=False)
+    return json.loads(result.stdout) if result.returncode == 0 else {"healthy": False}
+
+
+@pytest.mark.parametrize("clients", [(), ("--library",)], ids=["stock", "library"])
+def test_every_statefulset_rolls_under_load(network, clients):
+    kubernetes = Kubernetes(network)
+    kubernetes.apply()
+    servers = kubernetes.pods_of("server")
+    addresses = {network.hosts[pod].address for pod in servers}
+    kubernetes.pods.place("near")
+    seeds = ",".join(f"{kubernetes.dns_name(pod)}:7000" for pod in servers)
+    load = Load(Faults(network), seeds, ["near"], "--tls-ca", kubernetes.secrets / "ca.pem",
+                "--password-file", kubernetes.secrets / "password", *clients, rate=500)
+
+    for name in ("etcd", "coordinator", "server"):
+        kubernetes.roll(name)
+    kubernetes.crash("server-0")
+
+    wait_until(lambda: status_in_a_coordinators_pod(kubernetes)["healthy"], "a healthy cluster")
+    load.assert_promises_kept()
+    status = status_in_a_coordinators_pod(kubernetes)
+    assert addresses.isdisjoint(network.hosts[pod].address for pod in servers)
+    zones = {one["name"]: one["zone"] for one in status["servers"] if one["state"] == "up"}
+    assert sorted(zones) == servers
+    assert all(len({zones[name] for name in members(tablet)}) == 3 for tablet in status["tablets"])
+
+
+def test_only_a_coordinators_key_opens_etcd(network):
+    kubernetes = Kubernetes(network)
+    kubernetes.apply()
+
+    def is_admitted(identity):
+        tls = ssl.create_default_context(cafile=kubernetes.secrets / "etcd-ca.pem")
+        tls.load_cert_chain(*(kubernetes.secrets / f"{identity}.{end}" for end in ("pem", "key")))
+        try:
+            with tls.wrap_socket(network.connect("etcd-0", 2379),
+                                 server_hostname=kubernetes.dns_name("etcd-0")) as etcd:
+                etcd.sendall(b"GET /version HTTP/1.1\r\nHost: localhost\r\n\r\n")
+                return b" 200 " in etcd.recv(64)
+        except (ssl.SSLError, ConnectionError):
+            return False
+
+    assert is_admitted("coordinator/etcd") and not is_admitted("server/host")
+
+
+def test_a_server_without_its_nodes_zone_does_not_start(network):
+    kubernetes = Kubernetes(network)
+    [first] = kubernetes.spec("server-0")["initContainers"]
+    result = subprocess.run(kubernetes.command("server-0", first, has_a_zone=False),
+                            capture_output=True, text=True)
+    assert result.returncode != 0 and "zone label" in result.stderr
+
+
+def test_the_compose_file_makes_a_cluster(network):
+    pods = Pods(network)
+    services = yaml.safe_load((PACKAGING / "compose.yaml").read_text())["services"]
+    for name in services:
+        pods.place(name)
+    for name, service in services.items():
+        environment = [f"{key}={value}" for key, value in service["environment"].items()]
+        program = service.get("entrypoint", str(GIMBAL))
+        pods.start(name, ["env", *environment, program, *shlex.split(service["command"])])
+    assert network.processes["init"].wait(180) == 0
+    written = network.hosts["init"].run("redis-cli", "-c", "-h", "s1", "-p", 7000, "SET", "a", 1)
+    assert written.stdout.split()[-1] == "OK"
+    with network.connect("c1", 7400) as browser:
+        browser.sendall(b"GET /v1/status HTTP/1.1\r\nHost: 127.0.0.1:7400\r\n\r\n")
+        assert b" 200 " in browser.recv(64)

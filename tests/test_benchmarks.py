@@ -1,0 +1,77 @@
+"""./dev bench, at sizes that only show whether it works and notices what it should."""
+
+import json
+import os
+import subprocess
+import sys
+import time
+import xml.etree.ElementTree
+from pathlib import Path
+
+from harness import GIMBAL, repeating
+
+ROOT = Path(__file__).parents[1]
+SMALL_MOVES = ["--seconds", 1, "--staying-mb", 1, "--connections", 2]
+
+
+def benchmark(folder, name, *words):
+    """Returns the rows of its results."""
+    command = [sys.executable, "-m", "benchmarks", name, *words,
+               "--no-pin", "--generators", 1, "--out", folder]
+    environment = {**os.environ, "PYTHONPATH": str(ROOT / "tests"), "GIMBAL_GENERATOR": str(GIMBAL)}
+    subprocess.run(list(map(str, command)), check=True, cwd=ROOT, env=environment)
+    return json.loads((folder / name / "results.json").read_text())["rows"]
+
+
+def test_the_ruler_charges_a_stall_in_a_move_to_that_move(cluster, tmp_path):
+    stalled = set()
+
+    def stall_each_move():
+        for move in cluster.http("/v1/moves")["moves"]:
+            if move["state"] == "running" and move["id"] not in stalled:
+                stalled.add(move["id"])
+                cluster["s1"].pause()
+                time.sleep(0.1)
+                cluster["s1"].resume()
+
+    with repeating(stall_each_move):
+        row, = benchmark(tmp_path, "move", "short/mb=1/cap=1/rate=4000/maps=2/uniform",
+                         "--at", cluster.at, *SMALL_MOVES)
+    assert row["p99, us: rest / moves"][1] > 20_000
+    assert row["wrong answers / failed requests"] == [0, 0]
+    assert 0.9 < row["rounds / moves / MB each"][2] < 1.3 and row["MB/s"] < 2
+    assert 3000 < row["keys a second"] < 5000
+
+
+def test_the_ruler_rests_between_the_waves_of_a_long_move(cluster, tmp_path):
+    def owners():
+        return [t["owner"] for t in cluster.status()["tablets"]
+                for _ in range(t["slots"][0], t["slots"][1] + 1)]
+
+    at_first = owners()
+    row, = benchmark(tmp_path, "move", "long/mb=1/waves=3/rate=4000/maps=2", "--at", cluster.at,
+                     *SMALL_MOVES)
+    rounds, moves, megabytes = row["rounds / moves / MB each"]
+    assert rounds >= 3 * moves > 0 and 0.9 < megabytes < 1.3
+    assert row["wrong answers / failed requests"] == [0, 0]
+    assert owners() == at_first
+
+
+def test_the_bad_day_shows_two_crashes_and_checks_every_record(namespaces, tmp_path):
+    crashes, _, checks = benchmark(
+        tmp_path, "bad-day", "--servers", 6, "--records", "20K", "--rate", 4000, "--bidders", 2,
+        "--unit", 2, "--events", "crashes")
+    assert crashes["down"] >= 2 and all(late > 0 for late in crashes["late %"])
+    assert "NOT PLAYED" not in crashes["notes"]
+    assert checks["records verified"] > 20_000 and checks["written keys read back"] > 100
+    assert checks["gimbal check"] == "passed"
+    picture = xml.etree.ElementTree.parse(tmp_path / "bad-day/day.svg")
+    assert len(picture.findall("{*}polyline")) == 4
+
+
+def test_the_cost_of_a_write_is_measured_at_the_rate_asked_for(tmp_path):
+    auctions, lone = benchmark(tmp_path, "writes", "auctions/gimbal/3K", "lone/stock",
+                               "--keys", 1000, "--clients", 4, "--rounds", 1, "--seconds", 1)
+    for row in (auctions, lone):
+        assert 700 < row["writes/s"][0] < 1300
+    assert lone["busy us"][0] > 0 and lone["p99 us"][0] >= lone["p50 us"][0] > 0

@@ -1,0 +1,119 @@
+"""etcd as people run it: with authentication, shared, full, and with its default timeouts."""
+
+import base64
+import json
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import assert_holds, load, servers_up, wait_until
+
+
+def b64(text):
+    return base64.b64encode(text.encode()).decode()
+
+
+def call(member, method, **request):
+    """The reply, or the refusal; nothing while etcd is not there."""
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        reply = direct.open(f"http://{member.address}/v3/{method}", json.dumps(request).encode())
+    except urllib.error.HTTPError as refusal:
+        reply = refusal
+    except OSError:
+        return None
+    with reply:
+        return json.load(reply)
+
+
+def must(member, method, **request):
+    def succeeds():
+        reply = call(member, method, **request) or {}
+        return "header" in reply and reply
+    return wait_until(succeeds, method)
+
+
+def only_etcd(new_cluster, *flags, members=1):
+    return new_cluster(servers=0, coordinators=0, init=False, etcd=members, etcd_flags=flags)
+
+
+def grow(cluster, *coordinator_flags):
+    cluster.add_coordinator(*coordinator_flags)
+    for _ in range(4):
+        cluster.add_server()
+    cluster.init()
+
+
+def assert_fails_over(cluster):
+    records = load(cluster.client(), (0, 16383), 200)
+    cluster["s4"].kill()
+    cluster.wait_for(lambda status: "s4" not in servers_up(status) and status["healthy"], "repair")
+    assert_holds(cluster.client(), records)
+
+
+def test_a_user_with_rights_to_one_prefix_is_enough_and_logs_in_again(new_cluster, tmp_path):
+    cluster = only_etcd(new_cluster, "--bcrypt-cost", 4)
+    etcd, password = cluster["etcd1"], tmp_path / "password"
+    for user in ("root", "ads"):
+        must(etcd, "auth/user/add", name=user, password=f"{user}'s")
+        must(etcd, "auth/role/add", name=user)
+        must(etcd, "auth/user/grant", user=user, role=user)
+    must(etcd, "auth/role/grant", name="ads",
+         perm={"permType": "READWRITE", "key": b64("ads/"), "range_end": b64("ads0")})
+    must(etcd, "auth/enable")
+
+    password.write_text("wrong\n")
+    login = ["--etcd-user", "ads", "--etcd-password-file", password, "--etcd-prefix", "ads"]
+    refused = cluster.add_coordinator(*login)
+    wait_until(lambda: "etcd cannot be read: etcdserver: authentication failed"
+               in cluster.gimbal("status").stderr, "etcd's own words")
+    refused.kill()
+
+    password.write_text("ads's\r\n")
+    grow(cluster, *login)
+    etcd.restart()  # It forgets its tokens.
+    assert_fails_over(cluster)
+
+
+def test_two_clusters_share_an_etcd_and_leave_its_history(new_cluster):
+    first, second = only_etcd(new_cluster), only_etcd(new_cluster, members=0)
+    etcd = first["etcd1"]
+    grow(first)
+    second.etcd.append(etcd)
+    grow(second, "--etcd-prefix", "second/")
+    second.etcd.clear()
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda _: must(etcd, "kv/put", key=b64("other")), range(2100)))
+    for cluster in (first, second):
+        wait_until(lambda: "etcd is shared" in cluster["c1"].log(), "it to notice")
+        assert_fails_over(cluster)
+    assert "header" in call(etcd, "kv/range", key=b64("other"), revision=2)
+
+
+def test_a_full_etcd_is_named_and_failover_resumes_when_it_has_room(new_cluster):
+    cluster = only_etcd(new_cluster)
+    etcd = cluster["etcd1"]
+    grow(cluster)
+    member = must(etcd, "maintenance/status")["header"]["member_id"]
+    alarm = {"memberID": member, "alarm": "NOSPACE"}
+    assert call(etcd, "maintenance/alarm", action="ACTIVATE", **alarm)["alarms"]
+    words = "etcd refuses writes, so no failed server is replaced: etcdserver: mvcc: database space"
+    wait_until(lambda: words in cluster.gimbal("status").stderr, "etcd's own words")
+    claims = cluster["c1"].log().count("claims term")
+    assert words in cluster.gimbal("status").stderr
+    assert cluster["c1"].log().count("claims term") == claims
+
+    assert call(etcd, "maintenance/alarm", action="DEACTIVATE", **alarm)["alarms"]
+    assert_fails_over(cluster)
+
+
+def test_a_slow_election_is_reported_with_the_remedy(new_cluster):
+    cluster = only_etcd(new_cluster, "--heartbeat-interval", 100, "--election-timeout", 2000,
+                        members=3)
+    coordinator = cluster.add_coordinator()
+    cluster.status()
+
+    def leads(member):
+        status = must(member, "maintenance/status")
+        return status["leader"] == status["header"]["member_id"]
+    next(filter(leads, cluster.etcd)).kill()
+    wait_until(lambda: "--election-timeout 300" in coordinator.log(), "the advice")
