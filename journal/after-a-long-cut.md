@@ -46,7 +46,7 @@ Now any holder that comes back clears a fill's marks, and the sweep sets them ag
 | b9fd8c2 | 27,602 | 26.1 s |
 | 787afb7 | 493 | 0.02 s |
 
-The price is that a holder with nothing useful also clears them, and for a while a real loss answers `TRYAGAIN` and is missing from `gimbal status`. That has [since been mended](bug-a-useless-holder-hid-a-loss.md).
+The price is that a holder with nothing useful also clears them, and for a while a real loss answers `TRYAGAIN` and is missing from `gimbal status`. That has [since been mended](bugs/bug-a-useless-holder-hid-a-loss.md).
 
 Each of the three bugs now has a story, and a planted switch that the story catches. **The lesson** is that a check which passes may still have something to say: all three came from following up one slow move.
 

@@ -2,9 +2,23 @@
 
 Newest first, roughly. [promises.md](../docs/promises.md#latest-evidence) has the latest.
 
+**At `a31c644`, [the check from outside](../docs/testing.md#the-check-from-outside) saw no wrong answer and no lost write. One of its 75 promises was broken, and one run gave no verdict.** It was run once, with seed 521969, by someone who wrote none of the code. Two small fixes, of reads that wait for expiry and of sweeps at a restarted server, came after it.
+Its 61 runs had 15,852,201 operations, 168 moves and 325 faults, and 59 passed. Of the other promises 42 were kept, 20 were kept in part, and 12 were not checked.
+
+| rows | run | what was seen |
+|---|---|---|
+| 23 | a slow link | [Twelve answers took over 2 s](bugs/bug-answers-are-late-on-a-slow-link.md). |
+| 29, and the 20 "in part" | the largest map on slow links | No verdict. Its set-up made only 4,694 tablets, probably because it ordered more than the 256 moves that may run at once. It was not repeated. |
+
+That result is better than the bugs that remain would suggest. Two hours earlier, beside some other work, the same check broke six promises, all on time: an overloaded server answered after up to 2.36 s,
+and the largest map was out for 3.9 s, on fast links and on slow ones. Nothing was changed for either in between.
+The scenarios that were added to the check later were run only then. They showed [torn pairs of keys after a loss was accepted in a move](bugs/bug-an-accepted-loss-keeps-half-of-a-transaction.md), which is a wrong answer, and late answers on saturated cores.
+
+Of the 130 scripts of the outside review of `3e19b13`, 126 passed at `a31c644`, and one more once the client library that it needs had been built. One showed the slow link, and two can no longer finish their set-up.
+
 **At `ecad9b7`, the check from outside saw no wrong answer and no lost write, but 12 of its 75 promises were broken.** It was run once, with seed 88814: 61 runs, 12,297,902 operations, 161 moves and 323 faults.
 The rows were 21, 24, 25, 27 to 30, 32, 37, 43, 45 and 53: outages of 2.0 to 4.6 s, late answers at a flooded server, requests that the proxy gave up, and sound servers declared down.
-Seven runs failed in the same half minute, perhaps because of the host, which was not recorded. One failure was [a new bug](bug-the-library-sat-out-tcps-backoff.md).
+Seven runs failed in the same half minute, perhaps because of the host, which was not recorded. One failure was [a new bug](bugs/bug-the-library-sat-out-tcps-backoff.md).
 In the run with 5,960 tablets, 16,574 keys were not read back in the check's 5 s, so a loss is not ruled out there; a further run that allowed 60 s read all of its keys rightly.
 Another 42 runs of added scenarios, on a crowded machine, had 6.6 M operations. Clocks that ran 2% apart, and merges during changes of way, gave no wrong answer. `accept-loss` in a move left five torn pairs, which is a known issue.
 
@@ -15,9 +29,9 @@ The rows and scenarios that were added to the check later were not part of this 
 
 | rows | run | what was seen |
 |---|---|---|
-| 21, 37 | an overloaded server | [688 answers took over 2 s](bug-an-overloaded-server-answers-late.md), the slowest 2.6 s. Its cores were 96% busy. |
-| 25 | random faults, with the balancer on | [Two ranges were out for 2.1 and 2.5 s](bug-two-faults-in-a-move-cost-over-2-s.md), each after two faults during a move. |
-| 43 | a full cluster | [A sound server was declared down](bug-a-sound-server-is-declared-down.md) for 0.1 s. |
+| 21, 37 | an overloaded server | [688 answers took over 2 s](bugs/bug-an-overloaded-server-answers-late.md), the slowest 2.6 s. Its cores were 96% busy. |
+| 25 | random faults, with the balancer on | [Two ranges were out for 2.1 and 2.5 s](bugs/bug-two-faults-in-a-move-cost-over-2-s.md), each after two faults during a move. |
+| 43 | a full cluster | [A sound server was declared down](bugs/bug-a-sound-server-is-declared-down.md) for 0.1 s. |
 
 The run before it, at `f372464` on a machine whose host took 38% of the CPU time away, broke 26 promises, with no wrong answer or lost write.
 
@@ -133,7 +147,7 @@ Two [real power cuts](../docs/disk.md#a-real-power-cut) at that commit ended as 
 and at `4b058d8` (2.2 M; 1.51 s). The six-cluster run was not repeated.
 
 **Among 1,000 servers, at `f14b1a9`, `timely` FAILED**: 29 answers took over 2 s, and none was wrong. We reproduced such a failure at `bcf6a0b` by giving the checker half a core, and
-captures put that delay [in its recorder](../docs/scale.md#1000-servers), not in the servers or the network. The first run kept no history, so for it this is an inference.
+captures put that delay [in its recorder](earlier-runs-at-scale.md#1000-servers), not in the servers or the network. The first run kept no history, so for it this is an inference.
 The checker's times include connecting and its own delays, so they can only overstate.
 
 **Half an hour on separate cloud machines, at `ec37bf9`: every promise kept**, in the only run. Seven servers with disks, three
@@ -168,11 +182,11 @@ The rows and scenarios that were added to it later were not part of this run.
 
 | rows | run | what was seen |
 |---|---|---|
-| 21, 29 | 5,960 tablets on links of 100 Mbit/s | [Two crashes cost 60 s](bug-map-reloads-prolonged-a-failover.md), until the run gave up. A sound server was declared down, and 22 answers took over 2 s. |
+| 21, 29 | 5,960 tablets on links of 100 Mbit/s | [Two crashes cost 60 s](bugs/bug-map-reloads-prolonged-a-failover.md), until the run gave up. A sound server was declared down, and 22 answers took over 2 s. |
 | 28, 32 | 5,960 tablets on fast links | Two losses of power cost 2.4 s, and the proxy gave six requests up. |
-| 21, 37 | an overloaded server | [3,858 answers took over 2 s](bug-an-overloaded-server-answers-late.md). Its cores were 96% busy. |
-| 32 | a cluster that fills up | The proxy gave two requests up. The one that we looked at was [late in a pipeline](bug-the-proxy-sends-one-keys-writes-singly.md). |
-| 53 | SIGTERM without disks | [One range was out for 2.09 s](bug-three-sigterms-at-once-cost-over-2-s.md) when its three members were told to stop at once. Its cores were 98% busy. |
+| 21, 37 | an overloaded server | [3,858 answers took over 2 s](bugs/bug-an-overloaded-server-answers-late.md). Its cores were 96% busy. |
+| 32 | a cluster that fills up | The proxy gave two requests up. The one that we looked at was [late in a pipeline](bugs/bug-the-proxy-sends-one-keys-writes-singly.md). |
+| 53 | SIGTERM without disks | [One range was out for 2.09 s](bugs/bug-three-sigterms-at-once-cost-over-2-s.md) when its three members were told to stop at once. Its cores were 98% busy. |
 
 Earlier that day, at `d6fe3d6` with seed 780769, 14 promises were broken, also all on time, and six runs were cut off. At `3e19b13`, on a faster machine, eight were broken, one of them by a wrong answer.
 
@@ -188,11 +202,11 @@ The host took a tenth of the CPU time away, and up to 22%. That probably had a p
 
 | rows | run | what was seen |
 |---|---|---|
-| 23 | a slow link | [One answer took 2.12 s](bug-answers-are-late-on-a-slow-link.md). |
-| 25, 30 | five runs with silent or full servers | [The probe saw outages of 2.05 to 3.28 s](bug-saturated-cores-give-outages-of-over-2-s.md), each 7 to 11 s after the fault. |
-| 28, 29 | the largest map | [Two crashes cost 2.16 s, and 2.09 s on slow links](bug-map-reloads-prolonged-a-failover.md), where the proxy also gave four requests up. |
-| 32 | blips, and a cluster that fills up | [The proxy gave one `INCR` up in each](bug-saturated-cores-give-outages-of-over-2-s.md), as uncertain. |
-| 36 | moves without faults | [Seven of the probe's connections took over 0.25 s to open](bug-saturated-cores-give-outages-of-over-2-s.md), and it saw an outage of 2.04 s. |
+| 23 | a slow link | [One answer took 2.12 s](bugs/bug-answers-are-late-on-a-slow-link.md). |
+| 25, 30 | five runs with silent or full servers | [The probe saw outages of 2.05 to 3.28 s](bugs/bug-saturated-cores-give-outages-of-over-2-s.md), each 7 to 11 s after the fault. |
+| 28, 29 | the largest map | [Two crashes cost 2.16 s, and 2.09 s on slow links](bugs/bug-map-reloads-prolonged-a-failover.md), where the proxy also gave four requests up. |
+| 32 | blips, and a cluster that fills up | [The proxy gave one `INCR` up in each](bugs/bug-saturated-cores-give-outages-of-over-2-s.md), as uncertain. |
+| 36 | moves without faults | [Seven of the probe's connections took over 0.25 s to open](bugs/bug-saturated-cores-give-outages-of-over-2-s.md), and it saw an outage of 2.04 s. |
 
 **At `bc7b38b`, with seed 240039,** the check had 13.1 M operations and saw no wrong answer or lost write. Of its 61 runs 54 passed, and rows 23, 25, 30 and 32 were broken, all on time.
 
@@ -208,6 +222,6 @@ The host took a tenth of the CPU time away, and up to 22%. That probably had a p
 The added scenarios ran then with seed 956317, on eight saturated cores: 13 of 24 passed, 10 failed, and one gave no verdict because the judge's search did not end on one key.
 One failure was three torn pairs after an accepted loss, all in slots that were named. The other nine were late answers, outages of up to 15 s, and copies that were not made in 60 s. Those nine passed with a lighter load and another seed, which replaces nothing.
 
-**Fresh seeds.** 22,560 ran over all the swarms, on three programs between those two checks. 32 failed because the scanner did not yet know [a new refusal](bug-sweeps-passed-over-a-server-that-restarted-at-once.md). Four more failed, and are open:
-[one by a needless refusal](bug-a-blank-new-member-makes-recover-refuse.md), [two by a late notice](bug-an-interrupted-acceptance-is-noticed-late.md), and [one by a write that only disks with alarms had](bug-a-recovery-joined-copies-across-a-gap.md).
+**Fresh seeds.** 22,560 ran over all the swarms, on three programs between those two checks. 32 failed because the scanner did not yet know [a new refusal](bugs/bug-sweeps-passed-over-a-server-that-restarted-at-once.md). Four more failed, and are open:
+[one by a needless refusal](bugs/bug-a-blank-new-member-makes-recover-refuse.md), [two by a late notice](bugs/bug-an-interrupted-acceptance-is-noticed-late.md), and [one by a write that only disks with alarms had](bugs/bug-a-recovery-joined-copies-across-a-gap.md).
 The test of the largest map passed 20 times of 20 just before `a31c644`, beside other tests.

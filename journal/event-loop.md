@@ -32,4 +32,4 @@ doubles, on a busy machine (load average 28 on 32 cores):
 **Plain back-pressure deadlocks simple clients.** We stopped reading once 1 MiB of replies was unsent. A client that
 writes its whole pipeline before it reads then blocks in its write for good: a test with 30 MB of ECHOs hung. Keeping
 every reply would let a few bytes of GETs pin gigabytes. So while a client's socket is full we go on reading and set
-up to 32 MiB of *requests* aside, unparsed and in 64 KiB pieces. A larger pipeline hung, so [that limit has since gone](bug-a-long-pipeline-hung-for-ever.md).
+up to 32 MiB of *requests* aside, unparsed and in 64 KiB pieces. A larger pipeline hung, so [that limit has since gone](bugs/bug-a-long-pipeline-hung-for-ever.md).

@@ -103,4 +103,4 @@ a thread of the idle class needs an idle core even to do that. Peers and coordin
 The pager and its crew now leave that table as they start (`store/paging/idle_thread`). With a server and 16 busy loops on two cores, a client
 saw its connection close 10, 11 and 15 ms after the kill. Before, in three runs of three, it was still open when we gave up after 4 s.
 The price is that a successor can now take the ports while the old process still has its memory.
-The process itself still could not end, so these threads [have since left the idle class](bug-pings-starved-the-failover-of-many-tablets.md), and that file is now `background_thread`.
+The process itself still could not end, so these threads [have since left the idle class](bugs/bug-pings-starved-the-failover-of-many-tablets.md), and that file is now `background_thread`.

@@ -36,7 +36,7 @@ Two things in the client worked against any of them:
 
 ## At sixty
 
-[The figures](../docs/scale.md#60-servers). With 5,000 in flight for each client, 60 servers do 2.2 times what they did, and 6 servers 1.2 times. **The ratio is still 0.45 to 0.6, not 0.8.**
+[The figures](earlier-runs-at-scale.md#60-servers). With 5,000 in flight for each client, 60 servers do 2.2 times what they did, and 6 servers 1.2 times. **The ratio is still 0.45 to 0.6, not 0.8.**
 Even at the best depth a server of the sixty handles 0.66 segments a request, against 0.36. We had expected any depth of queue to fill the packets in the end, but 100,000 in flight
 did less than 30,000. Round trips were then 0.7 s, and the wait is at most 0.1 s; we did not try a longer one, since nobody would run there.
 

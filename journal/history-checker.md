@@ -94,7 +94,7 @@ sees, by showing a silence before it, so it measures with them and without and t
 
 ## A recorder that timed itself
 
-Among [1,000 servers](../docs/scale.md#1000-servers) `timely` broke 29 times, with writes that returned OK after 2.3 s, though a server gives up after 1.5 s. We suspected the network, and
+Among [1,000 servers](earlier-runs-at-scale.md#1000-servers) `timely` broke 29 times, with writes that returned OK after 2.3 s, though a server gives up after 1.5 s. We suspected the network, and
 lost SYNs. That was wrong, as far as we could reproduce it. Neither the history nor the checker's flags had been kept, so we chose 2,400 requests a second for 45 s, beside the same
 200,000 a second, one kill and three stops. These are all the runs, in order, on one cluster at bcf6a0b. For half a core, the checker shared its core with a busy loop.
 

@@ -71,4 +71,4 @@ who keeps aiming at one place needs some hundreds of insertions for each further
 `store_benchmark` a move merged 39 to 45 M records a second before both changes, and 39 to 49 M after.
 
 Crowded keys at first still shared one table, whose rebuilds took time in proportion to it. Such a table is now
-[cut into pieces](bug-keys-in-scan-order-stalled-all-copies.md).
+[cut into pieces](bugs/bug-keys-in-scan-order-stalled-all-copies.md).

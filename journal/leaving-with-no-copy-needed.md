@@ -61,5 +61,5 @@ The same seed passes once it does. The hole was real all the same, and a story n
 |---|---|
 | Wait for one more write to reach the disk before sealing | It narrows the window, and does not close it. |
 | Go back to serving when the save fails | A write that hangs may still arrive. The disk would then claim to be exact while the server acknowledged more, and its next incarnation would be trusted with a short log. |
-| Stay, and answer seals and pulls | The coordinator would need a new kind of server, which is live but may not be a member. It helps only when the disk stays dead and both other members are lost too. It was [added later](bug-a-leaver-with-a-failed-disk-gave-nothing.md), without that new kind. |
+| Stay, and answer seals and pulls | The coordinator would need a new kind of server, which is live but may not be a member. It helps only when the disk stays dead and both other members are lost too. It was [added later](bugs/bug-a-leaver-with-a-failed-disk-gave-nothing.md), without that new kind. |
 | **Stay silent, keep trying to save, and exit when that succeeds or no tablet names the server** | This was chosen, and only this was built. The usual failure is a full disk, which an operator can mend while the data is still in memory. |

@@ -12,7 +12,7 @@ mostly does not, so the client's kernel sends one when a timer runs out. On loop
 shard's CPU, and fires there. At each tick the shard stops to acknowledge a hundred of its own replies. Between machines those timers are the bidders'.
 
 **The test of that.** In a network namespace whose route has `quickack 1`, every segment is acknowledged at once, and no such timer is set. That is more packets, and the
-figures with 100 connections are no better for it. [scale.md](../docs/scale.md#4000-connections) has both: the ratio falls from about 3 to about 1.1, for Gimbal and
+figures with 100 connections are no better for it. [earlier-runs-at-scale.md](earlier-runs-at-scale.md#4000-connections) has both: the ratio falls from about 3 to about 1.1, for Gimbal and
 for the floor alike.
 
 ## What a server can do about it
@@ -33,7 +33,7 @@ Three servers of one shard, 40,000 requests a second each, on the 32-core Intel 
 - **Sending from another thread** was not built. The timers follow the sender, and would hold up the same replies there.
 - Making Gimbal's client acknowledge at once would cost real users a packet for each reply.
 
-So the server is as it was. The last row and [a run between machines](../docs/scale.md#4000-connections) say that it need not change, though both have a slower baseline, which flatters a ratio.
+So the server is as it was. The last row and [a run between machines](earlier-runs-at-scale.md#4000-connections) say that it need not change, though both have a slower baseline, which flatters a ratio.
 
 ## An earlier 16x
 

@@ -45,7 +45,7 @@ Single traced runs on a 32-core Intel virtual machine, two moves of 600 MB, with
 | Gimbal's client, auctions: 600,000 before, 840,000 after | 603 / 941 | 0.87 / 0.82 |
 | stock client, uniform, 313,000 | not run / 1,096 | 1.36 |
 
-[docs/benchmarks.md](../docs/benchmarks.md) has the longer runs.
+[earlier-benchmarks.md](earlier-benchmarks.md) has the longer runs.
 
 ## Wrong guesses
 

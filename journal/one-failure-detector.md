@@ -20,7 +20,7 @@ limits, so it rises from 16.
 **What we gave up.** When ten or more servers come back together from a cut in which they were not declared down, the network now counts as congested for 2.5 s. And two silent machines together with one silent link now get 1.3 s, not 0.7.
 **The runs with 60 and 1,000 real servers were not repeated.**
 
-A silent machine or zone has since come to [count as one fault](bug-lost-machines-passed-for-congestion.md).
+A silent machine or zone has since come to [count as one fault](bugs/bug-lost-machines-passed-for-congestion.md).
 
 ## Limping
 

@@ -1,5 +1,7 @@
 # One flow controller for migration
 
+*Superseded by [pace by spare time](pace-by-spare-time.md).*
+
 **Problem.** Nothing steered by the promise. `Pacer` held the median round trip of a probe, `Rests` slowed a filler that guessed that it lacked a core, and `Allowance` applied `--max-rate`. None of them
 looked at a request, and none ran at a donor. With an overloaded source the pacer measured a "quiet" round trip of tens of milliseconds, took it for normal, and opened its window:
 `--copy-first` then took p99 from 54 to 308 ms.

@@ -1,5 +1,7 @@
 # One node, two roles
 
+[One node for each server](one-node-for-each-server.md) has since replaced the addresses that this entry chose.
+
 **Problem.** A Redis node is a primary or a replica. A Gimbal shard owns some tablets and backs up others, so `CLUSTER SLOTS` at first
 showed one address in both roles. Routing by key worked in every client. But clients also build a list of primaries, for `SCAN`, `DBSIZE`
 and `FLUSHALL` over the cluster, and got it wrong without a word. Feast cleans up with exactly such a scan.

@@ -8,7 +8,7 @@ polled, sent and worked in the background) and every request's latency, grouped 
 been doing. One run of that found three causes, none of them the hop. It is some sixty lines, and should have been the first thing built.
 
 The figures are single runs of four moves of 600 MB on a 32-core virtual machine, with two shards and a spare core to a server, at about half of saturation.
-[docs/benchmarks.md](../docs/benchmarks.md) has the longer runs.
+[earlier-benchmarks.md](earlier-benchmarks.md) has the longer runs.
 
 | the episodes | the cause | the cure (e1ea706) |
 |---|---|---|

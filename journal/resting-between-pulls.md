@@ -33,7 +33,7 @@ One pull at a time, and then nothing, not even probes, for a multiple of the tim
 | 256 or 512 KB | 3 times | 0.76 to 1.11, of a steady p99 that was twice the usual | 4 to 12 |
 | **the pacer's window, up to 256 KB** (96ddf8a) | 2 times | 1.24, 1.27 | 5 to 12 |
 
-[Among 60 servers](../docs/scale.md#60-servers) some tablets of 57 MB then took 30 s. We believe that the window had fallen to its floor on machines that were overloaded anyway, so a resting pull is now at least 32 KB (e4c16ba).
+[Among 60 servers](earlier-runs-at-scale.md#60-servers) some tablets of 57 MB then took 30 s. We believe that the window had fallen to its floor on machines that were overloaded anyway, so a resting pull is now at least 32 KB (e4c16ba).
 The price is a queue of 2 ms on a link of 14 MB/s, by arithmetic. That build, on other and quicker machines, with and without rests in turn; two moves of 28 MB each time:
 
 | | p99 over steady | the moving slots | seconds for both |
@@ -59,7 +59,7 @@ One earlier pair had 190 and 151 MB/s, and 1.38 and 1.84 for the moving slots, t
 without, and 1.42 and 1.34 with.
 
 **Drains, to their end** (3ff2705). On seven such servers, each with 3 M records, one took 94 s at half of saturation and another 51 s at a fifth, with 1.32 and 1.20 times the steady p99. So a server
-of one core is drained at 7 to 13 MB/s. [docs/scale.md](../docs/scale.md#60-servers) has those runs.
+of one core is drained at 7 to 13 MB/s. [earlier-runs-at-scale.md](earlier-runs-at-scale.md#60-servers) has those runs.
 
 ## Limits
 

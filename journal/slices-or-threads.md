@@ -8,7 +8,7 @@ saturation, two shards a server, no disks, four moves of about 500 MB. "Ratio" i
 Identical runs differ by a third or more, so only the large differences mean anything.
 
 **1. Everything in slices** (up to 5bff363). One 32 KB chunk a turn, socket calls included. Simple, and the shard's own priorities are
-exact. But a system call cannot be made small and still be cheap. This is the baseline in [docs/benchmarks.md](../docs/benchmarks.md).
+exact. But a system call cannot be made small and still be cheap. This is the baseline in [earlier-benchmarks.md](earlier-benchmarks.md).
 
 **2. A relay thread** (1405957) does the sockets and checksums for the whole server. Shards only copy records out and in, 16 KB at a time,
 and trade parcels with it through queues without locks.

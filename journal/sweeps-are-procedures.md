@@ -48,4 +48,5 @@ A step that is decided before the first report arrives still goes through. An er
 that a move shows clients nothing but `MOVED`, and still not see every miss.
 
 That was later judged the wrong way round, since an error is better than a wrong answer. A node that has lost slots
-[now fails the sweeps that may miss them](bug-sweeps-missed-slots-that-moved.md).
+[then failed the sweeps that may miss them](bugs/bug-sweeps-missed-slots-that-moved.md).
+Later still we built the second option after all: [an address covers the slots that it has lately lost](sweeps-cover-lost-slots.md).

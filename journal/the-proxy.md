@@ -78,10 +78,17 @@ slower, because it stops its clock at a reply's first byte.
 ## A crowd can make an innocent client wait
 
 The hostile-client test runs the proxy with a timeout of 30 s, so it retries where a server would refuse, and does all the work that is asked of it: in one attack, 40,000 reads of a megabyte or more. On a busy machine single
-attacks took 12 to 47 s, and once over the test's 60 s. We counted that limit from the last answer instead, and took that back, since a proxy that only trickles would have passed. So the test can fail until the proxy is quicker under such a crowd. The same runs showed a real weakness, which [has since been mended](bug-a-crowd-shut-a-client-out-of-the-proxy.md): the innocent client got
+attacks took 12 to 47 s, and once over the test's 60 s. We counted that limit from the last answer instead, and took that back, since a proxy that only trickles would have passed. So the test can fail until the proxy is quicker under such a crowd. The same runs showed a real weakness, which [has since been mended](bugs/bug-a-crowd-shut-a-client-out-of-the-proxy.md): the innocent client got
 no error, but waited up to 14 and 20 s. All of a proxy's clients share one connection to each server and one budget of memory, and we have not found which of those it waited for.
 
 ## Whether the tests can fail
 
 With `ONCE` taken off the library's general writes, `test_lost_replies_make_no_write_apply_twice` fails, because a counter's writes do not add up. With the order on keys switched
 off, the test of pipelines fails.
+
+## Commands that span slots
+
+Rails's `write_multi` stored nothing through the proxy and raised nothing, because it swallowed the `CROSSSLOT` of an `MSET`. So `MSET`, `DEL`, `UNLINK`, `EXISTS` and `TOUCH` are cut into one
+request for each slot. An error promises that nothing was applied, so one that meets only some parts becomes `UNCERTAIN`.
+
+*Not chosen: splitting `MULTI`*, in which Django's `set_many` and Keyv's `setMany` wrap their writes. The proxy cannot tell those from a transfer of money, which must not be half done.

@@ -18,7 +18,7 @@ deletions pay, and only after the shard's first such `WATCH`. Taking out the cou
 
 **A watched EXEC is never redirected.** Watches belong to a connection, and a client that follows `MOVED` would send `MULTI` and
 `EXEC` again without them. It gets nil instead, starts over, and its `WATCH` is redirected.
-The same holds for [`TRYAGAIN` and `CLUSTERDOWN`](bug-a-watched-exec-was-told-to-try-again.md).
+The same holds for [`TRYAGAIN` and `CLUSTERDOWN`](bugs/bug-a-watched-exec-was-told-to-try-again.md).
 
 **Evidence.** A million random requests, a quarter of them errors on purpose and with 4,737 aborted transactions, got the same replies
 as from Redis 7.0.15. `tests/commands` runs 80,000 of the kind.

@@ -1,6 +1,6 @@
 # What scale broke
 
-The first runs on separate machines: cloud virtual machines with a tunnelled network. [scale.md](../docs/scale.md) has the results.
+The first runs on separate machines: cloud virtual machines with a tunnelled network. [earlier-runs-at-scale.md](earlier-runs-at-scale.md) has the results.
 What we had feared did not happen: 1,000 servers formed at the first try, and the coordinator used a quarter of a core.
 
 ## Loading brought the cluster down
@@ -42,7 +42,7 @@ never have shown this.
 
 Each of 60 servers saturated at 0.65x of each of 6. We suspected the slowest machine, and replication to more peers. To tell, we ran
 ten clusters of 6 and one of 60 on the same machines, and varied which generators talked to which servers
-([the figures](../docs/scale.md#60-servers)). Ten small clusters lose nearly as much as the large one when every generator talks to
+([the figures](earlier-runs-at-scale.md#60-servers)). Ten small clusters lose nearly as much as the large one when every generator talks to
 every machine, and the large one gets it back when each talks to six. The network's tunnel batches packets for each pair of machines,
 and takes most of the CPU. Nothing was changed in Gimbal: its own part is 6 to 14%. Later its client learnt to [fill its packets](fuller-packets.md).
 

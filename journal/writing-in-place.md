@@ -13,4 +13,4 @@ we had thought it unsafe anywhere else, because a sweep that has passed the plac
 Records that come by a pull are still appended: a donor that is itself filling must keep those ahead of every cursor.
 
 **What it costs.** The log is no longer immutable, which rules out reading segments from another thread. And a benchmark with one value size no longer runs
-the cleaner, so `./dev bench move` and `memory` now draw sizes from 180 to 220 bytes. The gain is in [docs/benchmarks.md](../docs/benchmarks.md#saturation).
+the cleaner, so `./dev bench move` and `memory` now draw sizes from 180 to 220 bytes. The gain is in [earlier-benchmarks.md](earlier-benchmarks.md#saturation).

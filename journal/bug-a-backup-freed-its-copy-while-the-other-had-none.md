@@ -1,21 +1,0 @@
-# In a recovery a backup frees its copy although the other backup has none
-
-- Row: none
-- State: partly fixed
-- Found by: an independent tester
-- Cost: if the blank server is too small for the slot, the other backup never gets its turn, and the slot stays at one complete copy where it had two
-
-Three servers had one slot of 70% of their memory. After a power cut one backup came back with an empty disk. During `gimbal recover` the power failed again and the owner's disk was lost.
-The third disk was sound, but its server had freed its copy to make room. `gimbal recover` refused, and after `gimbal accept-loss` the keys were gone.
-
-Backups free their loaded copies in the order of the members, which takes it for granted that the later one has a copy. But holders are listed first.
-
-The coordinator now lists a backup that has loaded nothing at all before one that holds the slots. Such a backup has nothing to free, so it waits for nobody's turn.
-`test_a_backup_with_an_empty_disk_has_the_first_turn_in_a_recovery` fails without that. The tester's script, which `tests/known/test_mended.py` keeps, lost every key in 3 runs of 3 before, and none in 3 after, nor in 3 with five servers.
-Two attempts at a story passed without the change too, since a story has ten servers and another one took the emptied one's place.
-
-**What is left** is that case: a server with other slots becomes the new backup. To put it first could make two servers wait for each other's memory for good, so we did not. A recovery that rebuilds the map keeps its old order too.
-`tests/known/scripts/backup_frees_its_copy_while_the_other_has_none.py` shows the first, and is expected to fail. It is a race with the new backup's fill, which it lost in one run of three.
-
-Another tester showed the fix's cost. If the blank server has too little memory for the slot, it never finishes, and the other backup keeps its loaded copy and waits. Nothing is lost, so we kept the fix.
-`tests/known/scripts/small_blank_backup_holds_the_other_up.py` shows that, and is expected to fail.

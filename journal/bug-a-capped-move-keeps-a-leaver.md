@@ -1,11 +1,0 @@
-# A capped move keeps a server that was told to stop
-
-- Row: none
-- State: open
-- Found by: an independent tester
-- Cost: none
-
-A server got SIGTERM during a move with `--through-backups` and a low `--max-rate`, and had not exited after 60 s. No data was at risk.
-
-The tablets for which it is a donor lose their cap, and were copied. But the tablets of one move are handed over together (`Moves::HeldBack`), and another of them kept its cap.
-To lift the cap of the whole move, or not to hold such tablets back, should mend it. We had no time to try either. `tests/known/scripts/capped_move_keeps_a_leaver.py` shows it, and is expected to fail.

@@ -1,11 +1,0 @@
-# A move without faults shows some requests other errors than `MOVED`
-
-- Row: none
-- State: open
-- Found by: the project, in its documents
-- Cost: none
-
-`DBSIZE` and `FLUSHALL` at an owner that is still filling get `TRYAGAIN` or `UNCERTAIN`, and a `SCAN` fails if its node has lost slots. Those errors replaced wrong answers, on purpose.
-[Very many misses](very-many-misses.md) at once, or a full target, also give `TRYAGAIN`.
-
-No fix has been tried. `test_a_move_without_faults_shows_a_sweep_no_error` shows the first two.

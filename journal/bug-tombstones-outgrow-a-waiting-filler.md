@@ -1,27 +1,0 @@
-# Deletions take a filler that has no room past its memory
-
-- Row: H17
-- State: partly fixed
-- Found by: the outside review of 3e19b13
-- Cost: a move keeps more memory reserved while its keys are deleted. A full server may pull a 32nd of its budget beyond its limit, to finish a copy that is mostly tombstones.
-
-After two crashes in a full cluster, deleting long keys took a survivor to 1.56 times its `--memory`.
-
-A deletion counts as free, but a copy that lacks the key frees nothing, and keeps a tombstone until it is complete. To charge the tombstones would refuse deletions, which are the way out of a full cluster.
-
-**What we tried.** When the tombstones of fills that lacked memory took a 64th of a full server, their slots started again with an empty copy. That kept the memory within its limit, but [lost acknowledged writes](bug-fillers-threw-acknowledged-writes-away.md), so it was undone.
-
-**What is mended.** A move that had its reservation lost it, because tombstones counted as a part of the copy that had arrived. Clients then filled the target, and further deletions took it to 1.17 times its `--memory`.
-A granted reservation no longer shrinks for tombstones, and the same run ended at 0.96. `a-move-keeps-the-room-for-its-tombstones` fails without that.
-
-And the memory never came back: a server that was past its limit pulled nothing, so it could not finish even a copy of which nothing was left. A copy whose tombstones outweigh what it lacks now goes on, one slot at a time,
-on a small overdraft that each complete slot pays back. The run that had stayed at 1.56 times `--memory` ended at 1.055. `a-full-filler-gets-rid-of-its-tombstones` fails without that.
-
-**What is left.** Until the tombstones outweigh the rest, which is when about half of what the filler waits for has been deleted, they still take it past its limit. So they do in a slot whose rest is larger than the overdraft.
-`tests/known/scripts/deletions_take_a_waiting_filler_past_its_memory.py` shows the first, by deleting four keys in ten, which ended at 1.25 times `--memory`.
-
-Three promises meet here: a deletion is on three servers, it is never refused, and memory has a limit. A full filler can keep only two of them. Tombstones that held a hash of the key would make the excess far smaller for long keys,
-but they need a new format for peers and for files, and were not built.
-
-While no member is complete, the overdraft also needs tombstones for half of the donor's size, since it [took a server past its budget](bug-donors-hold-what-their-fills-need.md) otherwise.
-A move with a `--max-rate` could fill even an empty server with tombstones, which [is partly fixed](bug-a-capped-move-filled-its-target-with-tombstones.md). We had no time for another attempt at the rest.

@@ -1,0 +1,287 @@
+# Bugs
+
+There is one file for each bug that was found in or after 3e19b13, those that are still open first. An outside review of that commit numbered its finds:
+L for lost data, W for wrong answers, S for security, H for crashes and hangs, and P for other promises. [The work that did not land](../the-work-that-did-not-land.md) found others, and [one entry](../what-the-fixes-cost.md) times all the fixes together.
+`tools/index_bugs.py` writes this table.
+
+| row | bug | state | what the fix cost |
+|---|---|---|---|
+| H2 | [Clients that fetched the map prolonged a failover](bug-map-reloads-prolonged-a-failover.md) | partly fixed | `GIMBAL MAP <known>` may be answered with `TRYAGAIN`. A client with a large map learns of a change later, and meanwhile some of its requests take one more round trip. While thousands of tablets are unsettled, the coordinator learns of their progress up to 0.7 s later, and repeats a lost update up to 0.6 s later. Reports have one more field, in format 4. In a large map, the first of two crashes can be acted on 0.3 s later. None of these costs was measured |
+| H3, P2 | [Lost machines and zones passed for congestion](bug-lost-machines-passed-for-congestion.md) | partly fixed | a machine or a zone that is silent for over 0.7 s is now replaced, where ten servers used to get 3.1 s or more, so a long blip causes a repair, and [a blip of two machines changes the layout](bug-a-blip-of-two-machines-changes-the-layout.md); unmeasured on a congested network and with 1,000 servers |
+| H8 | [Donors hold the memory that their own fills wait for](bug-donors-hold-what-their-fills-need.md) | partly fixed | a server that is 97% full may give up its last room for writes to a copy that releases a donor. A copy may take a server to 511/512 of its budget, not 255/256. |
+| H9 | [Cancelling a move of a large slot to three new servers is overtaken for lack of memory](bug-a-large-slot-does-not-come-back-from-new-backups.md) | partly fixed | with a disk and no room for a second copy, a shard merges up to 16 MiB of changes in one turn. A slot that does not fit is asked of every donor before it is put off. Neither was measured. |
+| H9 | [Catching up a large slot filled the server for good](bug-catching-up-a-large-slot-fills-the-server.md) | partly fixed | with a disk, a slot that is caught up in place is on two disks until it has been saved again; while its records move, the server cannot be a donor of its older keys |
+| H16 | [A server refused to start on the files of its clean stop](bug-a-clean-stop-did-not-load-again.md) | partly fixed | a shard rewrites its files when the server's files might no longer load, and a stop waits for that, at up to 200 MB/s for each shard |
+| H17 | [Deletions take a filler that has no room past its memory](bug-tombstones-outgrow-a-waiting-filler.md) | partly fixed | a move keeps more memory reserved while its keys are deleted. A full server may pull a 32nd of its budget beyond its limit, to finish a copy that is mostly tombstones. |
+| H20 | [A hot slot made the files grow on a disk that was under twice as fast as its writes](bug-a-hot-slot-makes-files-grow-on-a-slow-disk.md) | partly fixed | none; the disk has less to write |
+| H25 | [A server that nobody could dial was given slots](bug-an-unreachable-server-was-given-slots.md) | partly fixed | coordinators now dial each server once; where a firewall keeps them from under a third of the servers, those get no new tablets and own none; `gimbal init` waits for the dials, which behind a firewall take 1.5 s for every 32 servers; a sound server that has no tablets yet gets none while another's wrong `--host` leads to it, and `gimbal init` counts neither |
+| H26 | [An emptied etcd ended all failover, though the coordinator still had the map](bug-an-emptied-etcd-ended-failover.md) | partly fixed | format 4 adds one byte to a report; a coordinator keeps the notes of its last term in memory |
+| P1 | [p99 in a move can exceed 1.5 times its steady value](bug-p99-rises-in-a-move.md) | partly fixed | under load a move of 546 MB to a server of two shards runs at 26 to 51 MB/s, where it ran at 134 to 487; drains and the balancer have the same ceiling, and were not measured |
+| P5 | [A server whose link is nearly silent answers after more than 2 s](bug-answers-are-late-on-a-slow-link.md) | partly fixed | once most of a shard's peers have been silent for 1.4 s, it holds a new request for only 100 ms, so its clients see more refusals in a long outage |
+| P6 | [A full cluster refuses a deletion under the caller's own `ONCE`](bug-a-deletion-under-the-callers-name-needs-room.md) | open | none |
+| P8 | [Hoarders of watched keys got an innocent client closed](bug-hoarders-got-an-innocent-client-closed.md) | partly fixed | one system call for each stalled connection, when connections have to be closed |
+| P9 | [Legal requests made a sound link look broken](bug-legal-requests-made-a-link-look-broken.md) | partly fixed | none |
+| P26 | [An overloaded server refuses pipelined requests after more than 2 s](bug-an-overloaded-server-answers-late.md) | partly fixed | while requests are timing out, a turn can take 200 µs longer; a request that has waited in its socket, as in a pause of the server, is held that much less, down to 100 ms; otherwise unmeasured |
+| P27 | [A server that no fault has hit is now and then declared down](bug-a-sound-server-is-declared-down.md) | partly fixed | a server of which only some shards are stuck is replaced after 0.7 s, not 0.3 s |
+|  | [A backup redirected reads of keys that had just expired](bug-a-backup-redirected-reads-of-expired-keys.md) | partly fixed | format 4 has two more messages, `ExpiryWanted` and `ExpiryRefused`; such a read is held for a round trip or two, and for 500 ms if the owner does not answer |
+|  | [A blip of two machines changes the layout](bug-a-blip-of-two-machines-changes-the-layout.md) | open | none |
+|  | [The proxy refused a busy connection's fresh writes as too old](bug-a-busy-connections-fresh-writes-were-too-old.md) | partly fixed | a connection that sends its own `ONCE` writes, and has been ahead of the proxy for a second, may take about 1 MiB more of the clients' memory; the effect on speed is unmeasured |
+|  | [One busy writer stopped expiry in its tablet](bug-a-busy-writer-stopped-expiry.md) | partly fixed | on a server that is over about 60% full, expiry can take more CPU time, and up to 16 steps of a saturated shard's turn; the effect on p99 is unmeasured |
+|  | [A capped move filled its empty target with tombstones](bug-a-capped-move-filled-its-target-with-tombstones.md) | partly fixed | a move exceeds its `--max-rate` while its tombstones are filling a server that has less than an eighth of its memory left for writes, or, if they are in the slot that is being pulled, less than the move still has to bring. |
+|  | [A disk that was given up came back, and tore a slot without a name](bug-a-disk-that-was-given-up-tore-a-slot.md) | partly fixed | after a recovery that was cut short, more slots are named that may be whole. A second recovery pulls again what the first had not finished. Each copy takes 8 more bytes. No field or note is added. None of this was measured. |
+|  | [A failed WATCH aborts a later transaction on its connection](bug-a-failed-watch-aborts-a-later-transaction.md) | partly fixed | a transaction that watches one slot and writes another, and so always gets `CROSSSLOT`, runs without a watch if its `WATCH` has got an error |
+|  | [A limp near the limit is found late on a crowded machine](bug-a-limp-near-the-limit-is-found-late.md) | open | none |
+|  | [The longest MGET is refused when its keys have just expired](bug-a-long-mget-of-expired-keys-is-refused.md) | open | none |
+|  | [A move between throttled servers on a very slow link can eject sound members](bug-a-move-on-a-very-slow-link-ejects-members.md) | open | none |
+|  | [A move without faults shows some requests other errors than `MOVED`](bug-a-move-shows-sweeps-other-errors-than-moved.md) | partly fixed | none |
+|  | [A proxy whose seeds are all gone does not find a cluster whose map was rebuilt](bug-a-proxy-without-a-seed-misses-a-rebuilt-map.md) | open | none |
+|  | [A server may refuse writes for a repair that cannot end](bug-a-repair-takes-the-room-to-serve.md) | partly fixed | a new message, `RepairOutlook`. While the servers are too small for three copies of everything, some tablets that could have had their third copy do not get it. |
+|  | [A scan of the cluster became slow](bug-a-scan-of-the-cluster-became-slow.md) | open | none |
+|  | [After a second power cut, the decider of a recovery needed a slot twice](bug-a-second-recovery-needed-a-slot-twice.md) | partly fixed | a decider that has no room for a slot twice folds up to 64 MiB in one step, and briefly holds a few times that beyond its `--memory`; unmeasured |
+|  | [A second shutdown reports a loss that did not happen](bug-a-second-shutdown-reports-a-false-loss.md) | open | none |
+|  | [A slot can run out of epochs](bug-a-slot-runs-out-of-epochs.md) | partly fixed | a slot can no longer be moved, merged, drained or taken off a limping server in its last 4,096 epochs |
+|  | [HMGET indexed a whole hash, which the meter undercharged](bug-hmget-indexed-a-whole-hash.md) | partly fixed | a transaction may hold about half as many `HMGET`s or `HSET`s of many names on a very large hash; any single one still fits |
+|  | [Parting copies can fill a machine's last server, and so stop all writes](bug-parting-fills-a-machines-last-server.md) | partly fixed | On three machines or more, a server that is 97% full passes copies to a neighbour on its machine, even with the balancer off, and whatever filled it. If no other copy can go, that moves ownership, or a tablet that an operator has just placed. |
+|  | [Recoveries and rebalancing crawl on starved cores](bug-recoveries-and-rebalancing-crawl-on-starved-cores.md) | partly fixed | between throttled servers a move now builds a queue on a slow link, which a tester saw peak at 86 to 316 ms on links of 8 to 16 Mbit/s, against 8 to 214 before; the effect on requests is unmeasured. In a recovery, a tablet whose decider has not finished gets its other copies after the other repairs; that is unmeasured too |
+|  | [Room that was made bit by bit on a full disk went to the server's own files](bug-room-made-bit-by-bit-was-eaten.md) | partly fixed | availability. After a failed write a disk stays stale until it has free space for 1.25 times the memory that the server's data takes, though somewhat less might have done |
+|  | [On saturated cores the check sees outages of over 2 s with no fault near](bug-saturated-cores-give-outages-of-over-2-s.md) | open | none |
+|  | [Standbys depose each other over a large map](bug-standbys-depose-each-other-over-a-large-map.md) | open | none |
+|  | [Spells of stolen CPU time pass for limping](bug-stolen-cpu-time-passes-for-limping.md) | open | none |
+|  | [The proxy sends one key's writes singly](bug-the-proxy-sends-one-keys-writes-singly.md) | open | none |
+|  | [Two faults during a move cost over 2 s](bug-two-faults-in-a-move-cost-over-2-s.md) | open | none |
+|  | [Near the memory limit a tablet admits about one write per round trip](bug-writes-queue-for-claims-near-the-memory-limit.md) | open | none |
+| L1 | [Copies came to share a machine while the cluster said that it was healthy](bug-copies-shared-a-machine-in-a-healthy-cluster.md) | fixed | While copies share a machine no server is ready, so a rolling restart waits; parting copies data with the balancer off too, and may take a server's room to serve; a tablet with an unheard member or a full target may stay unsettled rather than share a machine; a new note in etcd, `forced-drains`. |
+| L2 | [A move with new backups put all three copies on one machine](bug-a-move-put-all-copies-on-one-machine.md) | fixed | Such a move is refused. |
+| L3 | [A move during a recovery gave a tablet two owners](bug-a-move-during-a-recovery-made-two-owners.md) | fixed | the map records each recovery (a field added in format 4); a tablet cannot be moved until its first owner after the loss has a complete copy |
+| L4 | [A repeat that was delayed for over 75 s ran as a new write](bug-a-delayed-repeat-ran-as-a-new-write.md) | fixed | one more command on a connection about twice a second while it writes; one more round trip for a write on a connection that has carried none for 25 s; a new command, `GIMBAL DEADLINE` |
+| L5 | [A server that could not read its files started empty and deleted them](bug-unreadable-files-were-deleted.md) | fixed | a server with one unreadable file no longer starts by itself |
+| L6 | [In a shutdown, a server with a full disk exited without saving](bug-shutdown-exited-without-saving.md) | fixed | a new message, `StopAnyway`; a server that cannot save now stays until its disk works, it is replaced, or it is forced |
+| L7 | [With a full disk, `gimbal local down` saved nothing and said that all was well](bug-local-down-saved-nothing.md) | fixed | `local down` can now fail and leave the cluster running; it has a `--force` for that |
+| L8 | [A move left a tablet on no disk](bug-a-move-left-a-tablet-on-no-disk.md) | fixed | a move, drain or repair does not end while the disks of all three members hang or fail; a long fill can raise a disk alarm |
+| L9 | [After a catch-up and a power cut, keys had neither their new value nor their old](bug-recovery-after-a-catch-up-dropped-keys.md) | fixed | none |
+| L10 | [An old complete copy and a new partial one passed for a complete new one](bug-an-old-copy-passed-for-a-whole-new-one.md) | fixed | `gimbal recover` waits for the donors in more cases, and `gimbal accept-loss` calls a slot lost in two more. A report, and the status, may list a range of a disk twice. A report has one more field. With servers of format 3, `gimbal recover` waits for the donors of every tablet that had not settled, even the lost member of a repair |
+| L10 | [`gimbal recover` took an old disk while the only good copies were paused](bug-recover-went-on-without-the-donors.md) | fixed | `recover` refuses in more cases, in which the operator must start a donor or run `accept-loss` |
+| L11 | [A rebuilt map dropped acknowledged writes that clean disks had](bug-a-rebuilt-map-dropped-acknowledged-writes.md) | fixed | none |
+| L12 | [An old snapshot of etcd went unnoticed, and a tablet was served empty](bug-an-old-etcd-emptied-a-tablet.md) | fixed | format 4 adds the skipped versions to a map's update, at most 4 KiB in a snapshot; a map's version jumps by millions in each term |
+| L13 | [Another cluster's files were donated as a copy](bug-another-clusters-files-became-a-copy.md) | fixed | none |
+| L14 | [A clean stop with many pending writes left a frame too long to load](bug-clean-stop-wrote-a-frame-too-long-to-load.md) | fixed | after a stop with over 256 MiB pending in one shard, a rollback to 3e19b13 takes the stop for a crash |
+| L15 | [A client followed another cluster's map](bug-a-client-followed-another-clusters-map.md) | fixed | a new command, `GIMBAL CLUSTER`, with which each connection begins, and a fourth element in `GIMBAL MAP`. A server of an older release cannot be told from one of another cluster |
+| L16 | [After a fork, parent and child gave different writes the same name](bug-a-forked-client-reused-names.md) | fixed | a child waits 50 ms before it reconnects to servers that its parent had connections to |
+| L17 | [A tool that stopped at an error left writes on their way](bug-a-tool-stopped-with-writes-on-their-way.md) | fixed | `import`, `restore` and `flush` take about 5 s longer to exit when a server's error stops them |
+| L17 | [Deletions that `gimbal flush` had given up on arrived after it had finished](bug-abandoned-deletions-arrived-after-flush.md) | fixed | when a connection fails with writes unanswered, `flush`, `restore` and `import` wait until about 5 s after they sent them |
+| L18 | [Two backups, or a backup and another user, shared one unfinished file](bug-backups-shared-one-partial-file.md) | fixed | a backup that is killed leaves a file which the next backup no longer overwrites |
+| L19 | [Servers that were started on each other's folders set the only copies aside](bug-mixed-up-folders-were-set-aside.md) | fixed | a server no longer starts on a folder that was written under another name |
+| L20 | [Servers with the only copies were shut out, because empty ones had taken their names](bug-returning-copies-were-refused-for-their-names.md) | fixed | none |
+| W1 | [After an accepted loss, backups kept keys that their owner lacked](bug-backups-kept-keys-that-an-accepted-loss-took.md) | fixed | after an accepted loss the backups copy the whole tablet from the owner, even slots that they had; `Install` has two more fields |
+| W2 | [A server that returned after an accepted loss made the copies differ](bug-a-server-that-returned-after-a-loss-split-the-copies.md) | fixed | if the first owner after a loss leaves the tablet before it has passed a slot on, the command must be run again; pulls have one more field |
+| W3 | [The proxy's retries carried a user's repeat past the life of its outcome](bug-the-proxy-carried-a-users-repeat-too-far.md) | fixed | a write with the caller's own `ONCE` is tried for at most 8 s, whatever the timeout; for a second after a proxy has been paused for over 8 s, such writes get `UNCERTAIN` |
+| W4 | [One server's wrong wall clock made it forget `ONCE` outcomes](bug-a-wall-clock-ended-outcomes.md) | fixed | a new member of a tablet, or a server that has been restarted or paused, keeps outcomes for up to 75 s longer. The files have a new note, which older programs pass over; its cost was not measured |
+| W5 | [The repeat of an applied write with a long reply got `OOM`](bug-the-repeat-of-a-long-reply-got-oom.md) | fixed | such a repeat may take 16 MiB for its reply at a full server, where other replies get 8 |
+| W6 | [FLUSHALL, SCAN and DBSIZE passed over slots that were down](bug-sweeps-passed-over-slots-that-were-down.md) | fixed | while a tablet has no live member, `SCAN`, `DBSIZE` and `FLUSHALL` fail at the node that is shown as its primary |
+| W7 | [A scan passed over slots that its node had lost since it began](bug-a-scan-passed-over-slots-that-its-node-had-lost.md) | fixed | none |
+| W8 | [DBSIZE counted only the keys that had arrived in a move](bug-dbsize-counted-only-keys-that-had-arrived.md) | fixed | a server's own `DBSIZE` waits, and then answers `TRYAGAIN`, for as long as one of the slots that it owns is filling |
+| W9 | [SLOTFLUSH, SLOTDUMP and SLOTCOUNT missed their connection's earlier writes](bug-slot-commands-missed-earlier-writes.md) | fixed | `SLOTDUMP` and `SLOTFLUSH` are refused in `MULTI` and `TRANSACT`, and `SLOTCOUNT` in `TRANSACT` too |
+| W10 | [The status said healthy while servers were silent](bug-status-was-healthy-with-silent-servers.md) | fixed | On a healthy cluster `gimbal status` asks twice or more, and takes at least one report interval, 100 ms, longer. |
+| W11 | [A move that had been repeated said that it had moved slots to a dead server](bug-a-repeated-move-said-moved-to-a-dead-server.md) | fixed | none |
+| W12 | [`gimbal shutdown` exited with 0 although a server had crashed in it and was running again](bug-shutdown-forgot-a-server-that-crashed.md) | fixed | none |
+| W13 | [A rebuilt map had another order of keys, so a backup skipped keys and a large slot never recovered](bug-a-rebuilt-map-had-another-order-of-keys.md) | fixed | format 4 adds the former number to a map's update; servers of format 3 must be restarted once more if a newer coordinator rebuilds the map |
+| W14 | [An import left keys out if the Redis Cluster had no HELLO](bug-an-import-took-an-old-cluster-for-one-server.md) | fixed | two more requests to a source that has no `HELLO`, whose user must be allowed `INFO` or `CLUSTER SLOTS` |
+| W14 | [An import exited with 0 although it had left keys out](bug-import-left-keys-out-without-a-word.md) | fixed | the source's user must be allowed `CLUSTER NODES` on a cluster, and `INFO` or `SELECT` |
+| W15 | [The documented restore after a loss revived deleted keys in undamaged slots](bug-restore-after-a-loss-revived-deleted-keys.md) | fixed | none |
+| W16 | [After a power cut, `gimbal status` showed stale disks as fresh](bug-status-showed-stale-disks-as-fresh.md) | fixed | a shard shows one time, its oldest slot's, so its other slots may be newer than it says |
+| W17 | [Through the proxy, the repeat of an answered `SETV … ONCE` got `OOM`](bug-a-users-name-was-wrapped-in-another.md) | fixed | such a write has no `SINCE` unless its caller gives one, so an owner that is filling pulls its outcome first |
+| W18 | [FLUSHALL and SCAN missed a slot that moved between two primaries' turns](bug-sweeps-missed-slots-that-moved.md) | fixed | a scan may list keys twice after a move; a sweep begins with a round trip to the coordinator |
+| W18 | [Sweeps passed over the keys of a server that restarted before its failover](bug-sweeps-passed-over-a-server-that-restarted-at-once.md) | fixed | a restarted server refuses `DBSIZE` with `TRYAGAIN` until the process before it has been declared down |
+| W19 | [`CLUSTER INFO` said ok while no slot could serve](bug-cluster-info-said-ok-with-no-slot-serving.md) | fixed | A client that insists on `cluster_state:ok` does not connect while no slot serves. |
+| W20 | [`gimbal check` skipped keys and said "durable"](bug-check-skipped-keys.md) | fixed | none |
+| W21 | [`gimbal check` passed a recording that had lost its end](bug-check-passed-a-short-recording.md) | fixed | recordings have a new format, and older ones are refused |
+| W22 | [`gimbal check` passed a store that refused nearly everything](bug-check-passed-a-store-that-refuses.md) | fixed | a run with more faults than the 2 s are promised for now needs `--allow-outages` |
+| W23 | [`gimbal check` missed the outage of a small tablet, and a refused repeat](bug-check-missed-a-narrow-outage.md) | fixed | during an outage a recorder sends up to 640 more requests a second |
+| S1 | [One TLS hello froze any process](bug-one-tls-hello-froze-a-process.md) | fixed | a client must offer X25519, P-256 or P-384, and may list at most 256 ciphers, groups or signatures |
+| S2 | [One HELLO with thousands of AUTHs got servers declared down](bug-one-hello-got-servers-declared-down.md) | fixed | `HELLO` refuses an option that is given twice |
+| S3 | [Costly requests on multiplexed connections stalled a shard](bug-multiplexed-costly-requests-stalled-a-shard.md) | fixed | an allocation or two whenever a task enters a lane, which is not measured; a connection may have only 16 unanswered requests while its shard has 65,536 |
+| S4 | [`gimbal local up` ran another user's code](bug-local-up-ran-another-users-code.md) | fixed | `local up` and `local down` refuse a folder that another user owns or can write |
+| S5 | [Commands inside a TLS hello or an HTTP request were run](bug-other-protocols-ran-commands.md) | fixed | an inline command must begin with text, and may not look like an HTTP request line |
+| S6 | [The admin commands accepted another host's certificate](bug-admin-commands-accepted-another-hosts-certificate.md) | fixed | a certificate that names its host only as its common name is refused |
+| S7 | [A stranger passed for a peer by reflecting its handshake](bug-a-stranger-reflected-the-peer-handshake.md) | fixed | none |
+| S8 | [Strangers got logged-in clients evicted](bug-strangers-got-users-evicted.md) | fixed | none |
+| S9 | [A web page could empty a local cluster's etcd](bug-a-web-page-emptied-the-local-etcd.md) | fixed | `etcdctl` needs the certificate in the cluster's `secrets` folder, even without `--secure` |
+| H1 | [Pings starved the failover of thousands of tablets](bug-pings-starved-the-failover-of-many-tablets.md) | fixed | the pager's threads compete with the shards as batch threads, whose effect on latency is not measured; a server logs at most 256 tablets for each map |
+| H4 | [Stopping half of the servers after a drain stopped failovers for good](bug-scaling-in-stopped-failovers.md) | fixed | none |
+| H5 | [Pulls that waited in a queue began their slots again, for ever](bug-pulls-that-wait-begin-again.md) | fixed | a slot that was begun at a donor which is cut off, but not down, waits about 1 s instead of 0.3 s before it goes to another; the effect on the speed of moves is unmeasured |
+| H6 | [A repair crawled on servers under a CPU quota](bug-repair-crawls-under-a-cpu-quota.md) | fixed | one more field in `Echo`, which format 3 does without; the effect on requests during such a repair is unmeasured |
+| H7 | [A full cluster stayed at two copies after all its servers were back](bug-full-cluster-stays-at-two-copies.md) | fixed | unmeasured; a repair may now take a server that only makes room beyond 90% |
+| H8 | [Interrupted fills piled up their copies, and the repair never ended](bug-interrupted-fills-piled-up-their-copies.md) | fixed | on a server that is over half full, a part that is pulled beside an unfinished copy also erases records of that copy, in the same turn. That was not measured. |
+| H10 | [A drain moved a tablet that the same round had already moved](bug-a-drain-moved-a-tablet-twice.md) | fixed | none |
+| H11 | [A wide move deposed every coordinator](bug-a-wide-move-deposed-every-coordinator.md) | fixed | none |
+| H12 | [A wide move made a transaction that etcd refused](bug-a-wide-move-was-too-large-for-etcd.md) | fixed | such a move may write the map in parts, which takes a few more transactions; no format changes |
+| H13 | [The cleaner stalled the survivors of a crash](bug-the-cleaner-stalled-the-survivors-of-a-crash.md) | fixed | on a nearly full server, very large writes in every turn may outrun the cleaner and get `OOM` for a moment; not measured |
+| H14 | [Keys in the order of a scan stalled all three copies](bug-keys-in-scan-order-stalled-all-copies.md) | fixed | a slot with crowded keys searches a tree for each lookup, and merges bulk data more slowly; not measured |
+| H15 | [Expired keys kept a server full](bug-expired-keys-kept-a-server-full.md) | fixed | every 3 s, a slot with any expired record has the descriptors of all its segments read in the background; not measured |
+| H18 | [The descriptors of segments were neither counted nor freed](bug-descriptors-of-segments-were-never-freed.md) | fixed | a slot with very many tiny segments has its records copied once more in the background; not measured |
+| H19 | [Writes that had been given up filled the proxy's memory](bug-abandoned-writes-filled-the-proxys-memory.md) | fixed | none |
+| H20 | [Files grew without bound during a move](bug-files-grew-without-bound-during-a-move.md) | fixed | a filling shard sweeps faster than 25 MB/s if it logs faster; a shard whose stream is over three times its data sweeps up to 1 MiB in each turn, even when it is busy; the effect on latency is not measured |
+| H21 | [A long pipeline hung for ever](bug-a-long-pipeline-hung-for-ever.md) | fixed | a client that goes on sending and reads nothing is closed when the clients' memory is spent |
+| H22 | [A proxy never found servers that came back with fewer threads](bug-a-proxy-never-found-servers-with-fewer-threads.md) | fixed | none |
+| H23 | [`gimbal recover` refused to go on after a server had failed in it](bug-recover-could-not-be-run-again.md) | fixed | none |
+| H24 | [A proxy stayed at a server's old address](bug-a-proxy-stayed-at-a-servers-old-address.md) | fixed | none |
+| H25 | [Several new servers with wrong addresses passed for a firewall](bug-several-wrong-addresses-passed-for-a-firewall.md) | fixed | if neither of two servers with one address has tablets, the one that is right gets none either until the other is mended |
+| H27 | [No server could connect to a distant coordinator](bug-a-distant-coordinator-was-never-reached.md) | fixed | after a long cut a server may take 0.6 s instead of 0.3 s to reach a coordinator again |
+| P3 | [The proxy held requests for 3 s](bug-the-proxy-held-requests-for-3-s.md) | fixed | a request that waits between 1.8 and 3 s now gets an error by default, where it got its result |
+| P4 | [The proxy's timeout began anew for what had waited to be parsed](bug-the-proxys-timeout-began-anew.md) | fixed | an `MGET` of many small values that takes longer than the timeout now has errors for its last keys, even without a fault |
+| P6 | [A full cluster refused deletions that came through the proxy or the library](bug-a-full-cluster-refused-deletions-through-the-proxy.md) | fixed | at a full server a deletion can take two round trips, and is then `UNCERTAIN` if its reply is lost, where it would have been repeated |
+| P7 | [A crowd that read large values shut another client out of the proxy](bug-a-crowd-shut-a-client-out-of-the-proxy.md) | fixed | through the proxy, a reply of over 64 KiB or a costly command takes one more round trip, and there is a second connection to each server; `CLIENT CAPA` has a new word |
+| P10 | [Reads of large values were refused in a move without a fault](bug-late-priority-pulls-are-thrown-away.md) | fixed | fewer bulk pulls are in flight while records are larger than the pulls; unmeasured |
+| P11 | [Servers that had long gone delayed a client's failover](bug-retired-servers-delayed-a-failover.md) | fixed | none |
+| P12 | [A restarted server redirected clients to itself](bug-a-restarted-server-redirected-to-itself.md) | fixed | none |
+| P13 | [A stopping proxy reset connections with replies unsent](bug-a-stopping-proxy-reset-its-connections.md) | fixed | a proxy whose clients are connected takes at least 100 ms to stop |
+| P14 | [The proxy hid CLUSTERDOWN](bug-the-proxy-hid-clusterdown.md) | fixed | a write to a lost slot that is on its way at the timeout is `UNCERTAIN` rather than `TRYAGAIN` |
+| P15 | [The balancer kept seating a limping server](bug-a-limping-server-was-seated-again.md) | fixed | copies share a zone for as long as the only server of another limps |
+| P16 | [A scan was refused beside another client's large write](bug-a-scan-was-refused-beside-a-large-write.md) | fixed | none |
+| P17 | [A backup failed during a capped move](bug-a-backup-failed-during-a-capped-move.md) | fixed | a backup or a flush waits for as long as an owner is filling a slot, with no limit |
+| P18 | [`gimbal shutdown` reported a loss while a server was still saving](bug-shutdown-reported-a-loss-that-was-none.md) | fixed | none |
+| P19 | [SIGHUP adopted an expired certificate](bug-a-reload-adopted-an-expired-certificate.md) | fixed | a process does not start with a certificate that has expired or is not valid yet |
+| P19 | [A reload adopted a chain whose issuer had expired](bug-a-reload-adopted-an-expired-issuer.md) | fixed | none |
+| P20 | [A legal token or address locked the operator out](bug-legal-credentials-locked-the-operator-out.md) | fixed | none |
+| P21 | [A returning server was recalled across a cut link](bug-recalled-across-a-cut-link.md) | fixed | members also ping a former member that has returned |
+| P22 | [A copy bounced between full servers](bug-a-copy-bounces-between-full-servers.md) | fixed | a copy may now stay on a server that is a little fuller than another, by at most the 5% that repairs allow, and for 7 s if it has stalled |
+| P23 | [Servers without the command `ONCE` refused the library's writes](bug-older-servers-refused-the-librarys-writes.md) | fixed | at such a server these writes take two round trips, and one whose reply is lost is `kUncertain` |
+| P24 | [A name that did not resolve stalled failovers and commands](bug-a-silent-name-stalled-http-calls.md) | fixed | a name that has moved costs one more failed call |
+| P25 | [A capped move holds up a rebalance and a drain](bug-a-capped-move-holds-up-a-rebalance-and-a-drain.md) | fixed | one more request to the coordinator for each round of a rebalance |
+| P25 | [Capped moves starved a drain](bug-capped-moves-starved-a-drain.md) | fixed | a shard may take part in two of the balancer's copies beside any number of capped moves; the effect on latency is unmeasured |
+|  | [In a recovery a backup frees its copy although the other backup has none](bug-a-backup-freed-its-copy-while-the-other-had-none.md) | fixed | two backups without room, whose disks are too old for just the changes, both wait |
+|  | [After several power cuts, a backup's loaded copies blocked its own fill](bug-a-backups-loaded-copies-blocked-its-fill.md) | fixed | a backup that lacks memory in a recovery frees its loaded copies of a whole tablet at once, and not slot by slot |
+|  | [A new member with a blank disk makes a recovery refuse](bug-a-blank-new-member-makes-recover-refuse.md) | fixed | a server that has joined has one small file, even if it never had a copy |
+|  | [One broken link left copies on two machines](bug-a-broken-link-left-copies-on-two-machines.md) | fixed | none |
+|  | [A burst of TLS handshakes held connected users up](bug-a-burst-of-handshakes-held-users-up.md) | fixed | one more descriptor for each event loop, and a few more system calls for each TLS connection; not measured |
+|  | [A burst of writes left long files, or got a shutdown refused](bug-a-burst-of-writes-left-long-files-or-refused-a-shutdown.md) | fixed | after such a burst a clean stop takes one round of sweeps longer, at up to 200 MB/s for each shard; `gimbal shutdown` takes 10 s to refuse a disk that hangs |
+|  | [A cancel waited for a later move](bug-a-cancel-waited-for-a-later-move.md) | fixed | none |
+|  | [A cancelled move put two copies on one machine](bug-a-cancelled-move-put-two-copies-on-one-machine.md) | fixed | none |
+|  | [A capped move keeps a server that was told to stop](bug-a-capped-move-keeps-a-leaver.md) | fixed | none |
+|  | [A proxy wrote to a cluster that was made from copies of its own cluster's disks](bug-a-client-followed-a-copy-of-its-cluster.md) | fixed | after a rebuild of the map, clients come back through a seed, after at least 1 s, and a `gimbal backup` that spans it fails. A coordinator of format 3 forgets what the new tag is made of (docs/upgrades.md) |
+|  | [A client that was polled seldom never connected to a name](bug-a-client-that-polled-seldom-never-connected.md) | fixed | none |
+|  | [A coordinator that slowed down by degrees kept its place](bug-a-coordinator-that-slowed-by-degrees-kept-its-place.md) | fixed | an etcd that slows down by degrees costs two or three takeovers, as a sudden slowdown does; when etcd was slow for every coordinator, a tester saw 5 to 8 claims before the elections settled |
+|  | [A SLOTCOUNT behind many pending writes was not woken](bug-a-count-behind-many-writes-was-not-woken.md) | fixed | none |
+|  | [While no new epoch could start, a dead owner's last acknowledged writes were on no disk](bug-a-dead-owners-last-writes-are-on-no-disk.md) | fixed | entries that are pending at a seal, an install, a sweep or a stall are written more than once, and those of a seal or an install are copied during the handover's pause; not measured. No format's number changed. |
+|  | [A deletion that was acknowledged in a recovery seemed to be lost](bug-a-deletion-in-a-recovery-seemed-lost.md) | refuted | none |
+|  | [A crash or a SIGTERM in a copy-first move put two copies on one machine](bug-a-fault-in-a-move-put-two-copies-on-one-machine.md) | fixed | what the move had copied to the member that is passed over is copied again, to another machine; unmeasured |
+|  | [A fill that never heard its size took the room to serve](bug-a-fill-never-heard-its-size.md) | fixed | none |
+|  | [A firewall in front of one server hung a rolling restart](bug-a-firewall-hung-a-rolling-restart.md) | fixed | none |
+|  | [A proxy that was frozen with its clock applied a write twice](bug-a-frozen-proxy-applied-a-write-twice.md) | fixed | that of [the floor](../a-floor-under-forgotten-outcomes.md) |
+|  | [A third machine that was over 90% full did not get all its copies back after a restart](bug-a-full-third-machine-never-gets-all-its-copies-back.md) | fixed | availability: parting copies may fill the third machine's servers to 98.8%, and writes then soon get `OOM` |
+|  | [A huge hash in the source stalled an import](bug-a-huge-hash-stalled-an-import.md) | fixed | a reply of over 4 MiB may be noticed late, by the time that it takes to parse |
+|  | [A donor whose disk came back could exit with a stream that did not end as closed](bug-a-late-pull-spoiled-a-closed-stream.md) | fixed | none |
+|  | [A leaver whose disk had failed kept the last copy to itself](bug-a-leaver-with-a-failed-disk-gave-nothing.md) | fixed | none |
+|  | [`accept-loss` dropped a slot's older keys while a live server was catching it up](bug-a-loss-skipped-a-slot-that-was-being-caught-up.md) | fixed | the decider of a loss asks again, without a pause, until that server has moved its records |
+|  | [One lost priority pull doubled the wait for the next donor too](bug-a-lost-pull-slowed-the-next-donor.md) | fixed | a slow link takes one more timeout before the wait grows |
+|  | [A move across a link that was known to be broken paused its slots](bug-a-move-across-a-known-cut-paused.md) | fixed | none |
+|  | [A move that was sent on to a second target kept restarted servers unready](bug-a-move-that-was-sent-on-kept-servers-unready.md) | fixed | while copies that share a machine are being parted, a move that would drop an unfinished copy from the third machine is refused |
+|  | [One part of a move waited for another, which waited for its memory](bug-a-move-waited-for-its-own-memory.md) | fixed | in a move that lacks memory, clients may have to load the map more than once |
+|  | [A move could be confirmed before its record was in etcd](bug-a-move-was-confirmed-before-its-record-was-written.md) | fixed | A decision with more notes than one transaction takes is confirmed a transaction or more later. |
+|  | [A new copy could be loaded with a commit point and no epoch](bug-a-new-copy-was-saved-without-an-epoch.md) | fixed | none |
+|  | [A new server with a wrong address kept its copies if the coordinator changed](bug-a-newcomer-keeps-its-copies-after-a-takeover.md) | fixed | one more note in etcd, `newcomers`, which a coordinator of format 3 ignores |
+|  | [A recovery joined copies across a gap](bug-a-recovery-joined-copies-across-a-gap.md) | fixed | `gimbal recover` refuses a gap, and `gimbal accept-loss` salvages the writes above it |
+|  | [A recovery left slots on one disk for seconds](bug-a-recovery-left-slots-on-one-disk.md) | fixed | `gimbal recover` returns only when all three copies are saved, and members that lack the room for two copies wait for each other's disks. Slots serve as early as before. It was not measured at scale |
+|  | [A recovery on slow disks left a slot on no disk at all](bug-a-recovery-on-slow-disks-left-a-slot-on-none.md) | fixed | while no member's disk has saved a tablet, `gimbal recover` waits, and members that lack the room for a second copy do not begin theirs. If the decider's disk hangs for good, that lasts until its server is stopped. Slots serve as early as before |
+|  | [After an upgrade, a refused cancel named a move that could not be cancelled](bug-a-refused-cancel-named-a-move-that-could-not-be-cancelled.md) | fixed | none |
+|  | [A relayed read gave an older value than the read before it](bug-a-relayed-read-passed-a-read-of-a-pending-entry.md) | fixed | such a read waits for its connection's earlier requests |
+|  | [A repeat behind a pipeline outlived the proxy's pause](bug-a-repeat-behind-a-pipeline-outlived-a-pause.md) | fixed | after a pause of over 8 s, a connection's own `ONCE` writes get `UNCERTAIN` until it has caught up, which takes at least a second or two |
+|  | [A repeat that waited behind its client's unread replies was applied twice](bug-a-repeat-waited-behind-unread-replies.md) | fixed | a connection that is [over 1 MiB ahead](bug-a-busy-connections-fresh-writes-were-too-old.md) of the proxy for 8 s on end gets `UNCERTAIN` for its own `ONCE` writes until the proxy has caught up |
+|  | [A restore or an import that repeated a write undid a later one](bug-a-repeated-load-undid-a-later-write.md) | fixed | each named write keeps a `ONCE` outcome in memory for 75 s, which added 5.8% to an import of 800,000 small keys from Redis, and adds more to one from a file, where each command has its own. The outcomes of a long file can fill a small cluster, so that other clients get `OOM` too until they expire; a file that nearly filled it took 81 s instead of 14 s. Through a proxy, a file is imported at least five times more slowly. An import that does not fit says so up to two minutes later. A tool stops if it cannot learn an outcome within 50 s, or at any unknown outcome once it has met `OOM` |
+|  | [A move that had been repeated or overtaken could not be cancelled](bug-a-repeated-move-could-not-be-cancelled.md) | fixed | a move's record in etcd has one more field, and an overtaken move's record is kept for as long as any of its tablets moves. A move that a later one sent elsewhere now exits with 1. |
+|  | [A filler whose log was behind asked in a loop](bug-a-replaced-filler-asked-in-a-loop.md) | fixed | a fill rests for 20 ms each time that a slot's sweep ends too early, from the seventeenth time on |
+|  | [A replaced owner that was full answered `OOM` to the repeat of an applied write](bug-a-replaced-owner-refused-a-repeat.md) | fixed | a full owner that cannot reach a backup holds writes and says `TRYAGAIN`, where it said `OOM` at once |
+|  | [A new server with a wrong address kept its copies if it was restarted](bug-a-restarted-newcomer-kept-its-copies.md) | fixed | none |
+|  | [A plain restore kept a key whose saved record had expired](bug-a-restore-kept-a-key-whose-saved-record-had-expired.md) | fixed | one more lookup for each expired record. A plain restore now deletes a key that was written after the backup, if the backup's record of it has expired; `--keep-newer` keeps it |
+|  | [A full member that returned asked for the room to hold each slot twice](bug-a-returning-member-asked-for-twice-the-room.md) | fixed | none |
+|  | [A server that returned revived the name of a torn slot](bug-a-returning-server-revived-a-name.md) | fixed | after a power cut, `gimbal status` shows the earlier names only once the recovery has begun. A name can end early if all of the slot's members crash in turn and the coordinator is replaced too. |
+|  | [A salvage could hide a better backup](bug-a-salvage-can-hide-a-better-backup.md) | fixed | a restore of several files holds one slot of each in memory, and is not striped within a slot |
+|  | [A server did not start after several power cuts in a recovery](bug-a-server-does-not-start-after-cuts-in-a-recovery.md) | fixed | a load that finds such an image unfinished erases what it brought, and a load that does not fit at first reads the files twice more, also before it refuses; unmeasured |
+|  | [A cluster was not healthy while only its peers heard a server](bug-a-server-that-only-its-peers-heard-was-unhealthy.md) | fixed | `gimbal status` takes about 1.5 s longer while such a cut lasts |
+|  | [A server took a certificate that no client accepts](bug-a-server-took-a-certificate-that-clients-refuse.md) | fixed | a server whose certificate does not name its `--host` no longer starts |
+|  | [A server without a map said OK to FLUSHALL, and gave an empty scan](bug-a-server-without-a-map-said-ok-to-flushall.md) | fixed | the three commands get `TRYAGAIN` before `gimbal init`, as requests for keys do |
+|  | [A shutdown during a recovery succeeded, and the restart needed an operator](bug-a-shutdown-in-a-recovery-needed-an-operator.md) | fixed | such a shutdown is now refused without `--force` |
+|  | [A shutdown went ahead while a move's donors were out of reach](bug-a-shutdown-missed-donors-out-of-reach.md) | fixed | an unforced shutdown is also refused while three holders of a tablet are down and no member is complete, even if a live donor has all of it |
+|  | [After a stale answer from the name server, a sound server stayed unreachable](bug-a-stale-name-blamed-a-sound-server.md) | fixed | while two servers' dials lead to one place, the coordinator looks up both names, about twice a second |
+|  | [After 5 s without a write, `WATCH` through the proxy failed for good](bug-a-stamp-was-held-to-an-old-deadline.md) | fixed | a `WATCH` or `Stamp()` on a connection that has been quiet for 25 s takes one more round trip, as a write does |
+|  | [A client that streamed requests and read its replies steadily was closed](bug-a-steady-reader-of-a-long-stream-was-closed.md) | fixed | a pipeline of over 32 MiB that is sent whole can wait a second longer |
+|  | [A stopping proxy dropped the replies to writes that stood behind large reads](bug-a-stopping-proxy-dropped-replies-behind-large-reads.md) | fixed | requests that are unfinished one timeout after SIGTERM get an error, though their time was excused |
+|  | [The story of making room for a repair missed its mark on seed 22](bug-a-story-missed-its-mark.md) | fixed | none |
+|  | [The swarm of full clusters overwrote its own ballast](bug-a-swarm-overwrote-its-own-ballast.md) | fixed | none |
+|  | [A scan or `FLUSHALL` of every primary missed slots across a rolling restart](bug-a-sweep-missed-slots-across-a-restart.md) | fixed | none |
+|  | [A test of freed pages ran ahead of the pager](bug-a-test-of-freed-pages-ran-ahead-of-the-pager.md) | fixed | none |
+|  | [A transaction ended its own watch](bug-a-transaction-ended-its-own-watch.md) | fixed | none |
+|  | [A real loss answered `TRYAGAIN` after a server with nothing useful came back](bug-a-useless-holder-hid-a-loss.md) | fixed | one priority pull for each lost slot and live holder, whenever a holder returns |
+|  | [A watched EXEC was told to try again, and was then sent without its watches](bug-a-watched-exec-was-told-to-try-again.md) | fixed | such an `EXEC` gets nil and no reason, so the client learns of the trouble only from its next `WATCH` |
+|  | [A worn epoch was not renewed during a move](bug-a-worn-epoch-waited-for-a-move.md) | fixed | none |
+|  | [In a move, a read of very many absent keys never ended on a slow server](bug-absent-keys-aged-out-during-a-read.md) | fixed | absent keys stay in their cache until it is full, or 3 s after the last was added |
+|  | [After a power cut, accept-loss called every slot lost](bug-accept-loss-called-saved-slots-lost.md) | fixed | the status has one more field for each tablet, and the command's result two |
+|  | [accept-loss dropped its list of lost slots when a reply was lost](bug-accept-loss-dropped-its-list-with-a-lost-reply.md) | fixed | none |
+|  | [The restore that `accept-loss` printed revived deleted keys in slots that had lost nothing](bug-accept-loss-named-slots-that-were-sound.md) | fixed | `gimbal accept-loss` takes 3 s longer for a tablet with a live member, and must then reach the servers, with their password if they have one |
+|  | [Admin commands refused a certificate whose name had other capitals](bug-admin-commands-refused-a-name-with-capitals.md) | fixed | none |
+|  | [An accepted loss keeps half of a transaction](bug-an-accepted-loss-keeps-half-of-a-transaction.md) | fixed | writes above a gap go to a salvage file, and are not served until an operator restores them |
+|  | [An heir that was stopped on a full disk, before it had a map, spoilt its clean stop](bug-an-heir-on-a-full-disk-spoilt-its-clean-stop.md) | fixed | such a server stays until its disk works or a second signal comes |
+|  | [A server that came back from a clean stop undid an accepted loss](bug-an-heir-undid-an-accepted-loss.md) | fixed | none |
+|  | [The outcomes of an imported file fill the cluster](bug-an-imports-outcomes-fill-the-cluster.md) | fixed | once its outcomes have taken their share, an import or a restore stops with an error if a failover leaves a write's outcome unknown; it asks each shard for `INFO` once a second |
+|  | [The incomplete target of an earlier move counted as a copy](bug-an-incomplete-donor-counted-as-a-copy.md) | fixed | If it is the incomplete donor that is lost, one copy too many is called missing until the move ends. |
+|  | [An interrupted acceptance of a loss is noticed late](bug-an-interrupted-acceptance-is-noticed-late.md) | fixed | none |
+|  | [An interrupted `accept-loss` may log abandoned entries as committed](bug-an-interrupted-loss-commits-a-tail.md) | refuted | none |
+|  | [With `--allow-clusterdown`, `gimbal check` called keys durable that it could not read](bug-check-called-unread-keys-durable.md) | fixed | none |
+|  | [`gimbal check` wrote to a temporary file whose name could be guessed](bug-check-followed-a-link-in-tmp.md) | fixed | none |
+|  | [`gimbal check` passed an outage of 4.5 s of a narrow tablet](bug-check-missed-an-outage-of-held-requests.md) | fixed | none |
+|  | [The commits of many tablets were applied in one turn](bug-commits-were-applied-with-no-budget.md) | fixed | after 2 MiB of commits, a shard's other tablets wait for the next turn |
+|  | [etcd's history was no longer compacted after etcd had been emptied](bug-compaction-stopped-after-etcd-was-emptied.md) | fixed | none |
+|  | [Costly requests starved a proxy's shared connection](bug-costly-requests-starved-a-shared-connection.md) | fixed | after a large read of a multiplexed connection, the next costly request can wait for as long as the last one ran |
+|  | [A move's donors kept acknowledged writes off their disks](bug-donors-kept-their-last-writes-off-their-disks.md) | fixed | an earlier member looks once at each slot of a tablet that it has left, which was not measured |
+|  | [`gimbal drain` said that a server held nothing while etcd had no map](bug-drain-said-that-a-loaded-server-held-nothing.md) | fixed | none |
+|  | [Servers that held mostly `ONCE` outcomes did not start after a clean stop](bug-erased-outcomes-were-loaded-from-images.md) | fixed | a load looks at each record of an image once more, which was not measured. A server whose wall clock is ahead both when it stops and when it starts now forgets outcomes early from images too, beyond a 32nd of its memory for each shard. |
+|  | [Fillers threw acknowledged writes away while two members were only paused](bug-fillers-threw-acknowledged-writes-away.md) | fixed | [the bug that the shedding had mended](bug-tombstones-outgrow-a-waiting-filler.md) is back |
+|  | [`FLUSHALL` at a server ignored `GIMBAL DEADLINE`](bug-flushall-ignored-its-deadline.md) | fixed | none |
+|  | [Full machines kept copies that shared a machine for good](bug-full-machines-never-swapped-their-copies.md) | fixed | Parting now takes servers' room to serve in more cases, so writes may get `OOM` during it. In a cluster filled to `OOM` it goes in small pieces, and can take about a minute at the simulator's sizes. It was not measured at larger ones. |
+|  | [If half of the servers stayed away after a power cut, no command got the cluster going](bug-half-of-the-servers-could-not-be-given-up.md) | fixed | none |
+|  | [Finding the disks that have a tablet took time in proportion to all the tablets](bug-holders-were-found-in-quadratic-time.md) | fixed | none |
+|  | [Idle backups never forgot their `ONCE` outcomes](bug-idle-backups-kept-outcomes-for-good.md) | fixed | none |
+|  | [A slow import made keys live longer than in Redis](bug-import-made-keys-live-longer.md) | fixed | none |
+|  | [In a move, `INFO` counted only the keys that had arrived](bug-info-counts-only-keys-that-have-arrived.md) | fixed | `SizeReply` has two more fields |
+|  | [`INFO` said that no key expires](bug-info-said-that-no-key-expires.md) | fixed | a few instructions for each write, which were not measured |
+|  | [`gimbal init` never ended behind a firewall, with more than 32 servers](bug-init-never-ended-behind-a-firewall.md) | fixed | none |
+|  | [ioredis in cluster mode leaves its watch behind when the slot moves](bug-ioredis-leaves-its-watch-behind-in-a-move.md) | fixed | a server refuses `WATCH` from ioredis and GLIDE, unless the connection has sent `CLIENT CAPA KEEPS-WATCH` |
+|  | [Large reads waited at a server that was cut off](bug-large-reads-waited-at-a-server-that-was-cut-off.md) | fixed | none |
+|  | [A trickle of late answers hid a broken link](bug-late-answers-hid-a-broken-link.md) | fixed | a link whose round trip exceeds 400 ms stays silent once it has been called so |
+|  | [Late reports admitted a dead server under another name, and `gimbal recover` waited for it](bug-late-reports-admitted-a-dead-server.md) | fixed | a second process with one name is admitted or refused up to one report later |
+|  | [Servers that were full of loaded copies seemed to have no room, and repairs never ended](bug-loaded-copies-looked-like-no-room.md) | fixed | a server with loaded copies lists their sizes in its reports |
+|  | [`gimbal local up` wiped a folder that lacked its `cluster.json`](bug-local-up-wiped-a-folder-without-its-shape.md) | fixed | if the first `up` of a folder is killed before it has written that file, the folder must be removed by hand |
+|  | [The tests installed npm packages without a lock file](bug-npm-packages-were-not-locked.md) | fixed | none |
+|  | [One slow read of etcd made a standby refuse requests](bug-one-slow-read-made-a-standby-refuse.md) | fixed | a standby that has lost etcd names its last known holder for up to 2 s |
+|  | [One unheard server got three others declared down](bug-one-unheard-server-got-three-declared-down.md) | fixed | none |
+|  | [A connection's own large replies timed out the rest of its pipeline](bug-own-large-replies-timed-a-pipeline-out.md) | fixed | a request behind its own connection's replies of over 4 KiB may be answered later than `--timeout-ms` after it was read, as the documents already said |
+|  | [phpredis fell a reply behind after a move](bug-phpredis-fell-a-reply-behind-after-a-move.md) | fixed | one `DISCARD` without `MULTI` succeeds after an `EXEC` that got an error from its slot, where Redis would refuse it |
+|  | [Quick reads kept a coordinator from waiting for slow writes](bug-quick-reads-hid-slow-writes.md) | fixed | after two takeovers within 8 s, and then while beats are over 333 ms apart, a standby waits longer for a coordinator that has crashed: up to 4 s, and 500 ms again after at most 24 prompt beats |
+|  | [`gimbal recover` spoke of losing half of the servers while one was booting](bug-recover-hinted-at-a-loss-too-early.md) | fixed | none |
+|  | [A second `gimbal recover` passed over tablets whose loss had not shown yet](bug-recover-passed-over-interrupted-tablets.md) | fixed | a tablet whose interrupted recovery might have ended by itself begins it again |
+|  | [`gimbal recover` took a move's donors, though no disk had the epoch that had been serving](bug-recover-took-the-donors-of-an-old-move.md) | fixed | `recover` refuses in one more case, in which the operator must bring a disk or run `gimbal accept-loss`. That includes a cut in the first tenths of a second of a move, if one of its members then has no files |
+|  | [In the middle of an upgrade, the way back from an emptied etcd hung](bug-recover-waits-for-older-servers.md) | fixed | the status has one more field; the older servers must still be restarted |
+|  | [A restore after a loss kept values that were older than the backup](bug-restore-kept-values-older-than-the-backup.md) | fixed | `SLOTLOAD` has a third mode, which servers of format 3 refuse with a syntax error |
+|  | [A restore kept an old value that an expired record had replaced](bug-restore-kept-what-an-expired-record-had-replaced.md) | fixed | none |
+|  | [Scans from new client addresses keep failing while the cluster is scanned](bug-scans-from-new-addresses-keep-failing.md) | fixed | none |
+|  | [Short timeouts kept a stale map](bug-short-timeouts-kept-a-stale-map.md) | fixed | a client whose writes time out asks for the map up to 50 times a second, as one whose writes are late already did |
+|  | [`gimbal shutdown` exited with 0 while the only copies were out of reach](bug-shutdown-said-ok-with-the-only-copies-out-of-reach.md) | fixed | a cluster with unavailable slots stops only with `--force` |
+|  | [Skipping a gap could read an empty queue](bug-skipping-a-gap-could-read-an-empty-queue.md) | fixed | none |
+|  | [`SLOTLOAD` stored a hash that had a field twice](bug-slotload-stored-a-hash-with-a-field-twice.md) | fixed | a restore or an import reads the fields of each hash once more, which was not measured |
+|  | [`SCAN`, `DBSIZE` and an `EXEC` that only reads ignored `--read-deadline-ms`](bug-some-reads-ignored-the-read-deadline.md) | fixed | with that flag, these commands get `TRYAGAIN` sooner |
+|  | [Sound disks passed for old ones after a merge](bug-sound-disks-passed-for-old-after-a-merge.md) | fixed | with disks, a merged tablet whose parts were several epochs apart shows as moving for 2 s. It serves meanwhile, but the balancer leaves it alone. For those 2 s, disks are judged by the lowest epoch of its parts. A move or repair that overtakes such a merge, or whose members have changed three times, ends no sooner than 2 s after its last change, and its donors keep their copies that long. |
+|  | [Strangers could take all of a coordinator's descriptors](bug-strangers-took-a-coordinators-descriptors.md) | fixed | none |
+|  | [After a clean restart of the cluster, a stock client's sweeps failed once for each shard](bug-sweeps-failed-once-for-each-shard-after-a-restart.md) | fixed | after a rolling restart a scan lists many keys twice |
+|  | [`gimbal recover` never ended when a backup had the best disk and no room for a slot twice](bug-the-backup-with-the-best-disk-filled-up-in-a-recovery.md) | fixed | none |
+|  | [The balancer handed the same slots back and forth at a light load](bug-the-balancer-swung-at-a-light-load.md) | fixed | at a light load, slots may stay uneven where evening them would give a shard 150 requests a second |
+|  | [The check from outside tried only two survivors of an accepted loss](bug-the-check-tried-only-two-survivors.md) | fixed | none to Gimbal; the check may judge a key once more for each old value that was read after the loss |
+|  | [The client's clock stopped while its machine was suspended](bug-the-clients-clock-stopped-in-a-suspension.md) | fixed | none |
+|  | [The library and the proxy waited on a dead connection to a server that was back](bug-the-library-sat-out-tcps-backoff.md) | fixed | a connection that loses everything for about 1.5 s is dropped, so a write on it that has no name ends as uncertain even if the link would have come back within its timeout |
+|  | [The proxy held some reads to the deadline of writes](bug-the-proxy-held-reads-to-the-deadline-of-writes.md) | fixed | none |
+|  | [The simulator's scanner excused a failed scan whether or not a slot had left](bug-the-scanner-excused-every-failed-scan.md) | fixed | none |
+|  | [A tablet seemed to be out for 2.09 s when its three members were told to stop at once](bug-three-sigterms-at-once-cost-over-2-s.md) | refuted | none |
+|  | [Three tests had races of their own](bug-three-tests-had-races.md) | fixed | none |
+|  | [TSan saw a race in a process's first two HTTP requests](bug-tsan-saw-a-race-in-the-first-http-requests.md) | fixed | none |
+|  | [Two members that reached neither the coordinator nor each other were not replaced](bug-two-unheard-members-that-are-apart-are-not-replaced.md) | fixed | pings and reports each have one more list, in format 4, which is empty unless somebody is silent. One of the two servers is declared down, and so loses its other tablets too |
+|  | [WAIT had the proxy's read deadline](bug-wait-had-the-read-deadline.md) | fixed | none |
+|  | [Waiting for a size passed for a lack of memory, and a recovery never ended](bug-waiting-for-a-size-passed-for-a-lack-of-memory.md) | fixed | a filler that hears no size keeps its seat until it really runs out of memory |

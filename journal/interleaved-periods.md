@@ -1,0 +1,47 @@
+# Measuring moves in interleaved periods
+
+## The problem
+
+`./dev bench move` compared 1.5 s before a move with the move itself. Half of its sham moves, in which nothing happens, broke the
+bound, because a machine's speed wanders from second to second. It stated load as a share of saturation, and "half" left the hottest
+shard 97% busy. A case took minutes. Nobody could tune by it.
+
+## The options
+
+| design | result |
+|---|---|
+| longer stretches before and during | Drift grows with the distance between them. A review cut shams from one recording: 38% read within 1.2x with 5 s and 12 s, and 95 to 98% with fifty pairs of 0.1 s. |
+| histograms for every 10 ms, cut into periods afterwards | Not built. It blurs a period of 0.1 s by a tenth, and a case would have thousands of histograms. |
+| **the driver marks periods as they begin, in random order** | Chosen. `gimbal bench --driven` already filed each request under the period in which it was due. |
+
+Rest does not poll the coordinator and a sham does, so a disturbance by the benchmark itself voids the case. The servers' metrics are
+read on another thread after each mark, since reading them first would add milliseconds of rest to every move.
+
+## Against an independent ruler
+
+That one has a generator of its own. Both ran at e345590c, when moves were still held to 32 MB/s, in turn on a quiet machine of 32
+cores: six servers of two shards, auctions at 1 M keys a second, two ranges at once. The host took 1.9% of the CPU time in the first run.
+
+| | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| pooled ratio: ours; theirs | 2.07; 2.06 | 1.62; 1.84 | 1.80; 1.84 |
+| median period | 1.75; 1.83 | 1.37; 1.43 | 1.60; 1.71 |
+| MB/s | 18; 19 | 20; 21 | 22; 21 |
+| shams' median period, furthest from 1 | **1.15**; 0.91 | **0.82**; 1.02 | 0.96; **1.11** |
+| p99 at rest, µs (ours pooled, theirs the median period's) | 1,920; 913 | 1,050; 767 | 972; 751 |
+
+The ratios agree, but three of the six cases were void. Ours had only 12 or 13 rounds, since each move took 0.4 s. Of six more
+cases with 15 to 21 rounds, one was void, in the run with stolen time.
+
+## Wrong guesses
+
+- **That a rate found once would hold.** Asked for 60% busy, three runs had 59%, 69% and 72%, at 415,000 to 595,000 keys a second.
+  The rate is now corrected by up to 4% between rounds.
+- **That only the moving range's own keys move.** The other records put 2.6 MB into its 64 slots, so "5.5 MB" moved 7.6.
+- **That a spinning generator adds little.** Its lag had a p99 of 315 µs where requests had 497, since it sends an auction's messages one
+  by one. That pulls ratios towards 1: the same case read 1.09 for all requests, and 1.30 inside the servers. Both are printed.
+
+## What went
+
+The emergency and repair cases, the mode for Redis, `move-report` and `grow`. `failover` and [the bad day](a-bad-day.md) have repairs,
+a hot region, Redis and many machines. Nothing now times the relief of a source that is past saturation, or counts the bytes that growth copies.

@@ -1,0 +1,67 @@
+# Slots are placed on servers, and then dealt to shards
+
+**Problem.** Slots were placed on shards, and neighbouring tablets had different owners. Sixty servers of eight threads began with 1,920 ranges and had 3,904 after a day of
+shifting load, which is 1 MB of `CLUSTER SLOTS`. Among 1,000 such servers the caps on tablets left 37% of the threads with nothing, and the turn after the loss of a zone took 678 ms.
+Without zones, ten neighbouring machines held every copy of 20 tablets.
+
+All figures here are from `src/coordinator/tests/scale_test.cc`: the real coordinator, among servers that only pretend and that copy in no time. Each is one run.
+**They were measured with commit b2d2d1f1, which is [not in the product yet](balancing-by-work.md).** It has that test, two of the cures for long turns, and the later start of gathering. The teams and the one search are in.
+
+## How many ranges for a server
+
+Servers stand in three rows, by zone and then by address. A *team* has one server from each row; each owns a range, and the other two back it up. The rows are then turned against
+each other, and the next round of teams is formed. A shard serves in one round, so it has two peers. One round gives every primary one set of replicas, as stock libraries like.
+More rounds spread a crash. This is one crash among 60 x 8, with 33 GB a server and one write for eight reads:
+
+| rounds | ranges | busiest server afterwards | from 70% of capacity | donors; the most from one | that in 30 s | fillers; the most to one |
+|---|---|---|---|---|---|---|
+| 1 | 60 | 1.32 | 92% | 2; 16.4 GB | 547 MB/s | 6; 5.5 GB |
+| 2 | 120 | 1.15 | 81% | 4; 8.2 GB | 273 MB/s | 8; 5.4 GB |
+| **3** | **180** | **1.11** | **78%** | **6; 6.1 GB** | **203 MB/s** | **11; 4.1 GB** |
+| 4 | 240 | 1.07 | 75% | 8; 4.1 GB | 137 MB/s | 14; 4.1 GB |
+
+With one round the two busiest servers would also be the only donors, and any repair or move would end the single set of replicas anyway. Four rounds leave nothing of the 250 ranges that fit in 64 KB.
+So there are three, or four up to 48 servers. The price is that a primary's advertised replicas hold only about three eighths of its slots, and relay reads of the rest.
+A cluster of at most 64 tablets keeps the earlier layout, since its map is small anyway and a hot range is then spread from the start.
+
+A repair gives a tablet to the server that took the one before, until that server has 1.15 of the mean, and cuts each lost range once between its two backups. The crash above added two ranges.
+
+## One search with one cost
+
+The balancer had three searches, for memory, for requests and for gathering, with rules that kept each from undoing the others. Now there is one cost: unevenness of work and of data, the square of each
+server's peers, and the number of ranges. A step takes either end of a range, or all of it, to a backup, a neighbour's servers, a team that exists, or a team with one new member. It must lower the cost by more than its price.
+
+- **A range's cost rises with the square of the map's growth.** So a hot region can take 30 more ranges at once, and they are given back when it has cooled. Moving a border between two ranges costs none.
+- **Unevenness costs by its square only near the share, and in proportion beyond.** With squares alone, a server at 20 times its share would give half to one taker, which would pass half of that on.
+
+The same search then runs among the shards of each server. That needed a copy to move between two shards of one server, which had been forbidden. The protocol needed no change, since the old shard is a donor like any other.
+Two things around it did: a shard could call its own server silent, and after a shutdown only one of a server's two donors got its heir. The stories `a-dealt-copy…` crash, pause and restart servers in such a move.
+
+## A week
+
+Each hour a region of 400 to 3,200 slots gets half of all requests. Each day one server crashes, one is drained, and six join and leave again.
+At the end of each of 168 hours there were at most 221 ranges, which is about 56 KB, and 1,916 tablets. The busiest server had at most 1.12 of the mean work, and the busiest shard 1.34. The fullest server held 1.21 of the mean.
+
+## A thousand servers
+
+Every one of 8,000 shards owns a tablet at the start, and the cap on tablets is two for each shard. The busiest server has 1.08 of the mean work, and again ten seconds after a crash or the loss of a zone.
+This is the longest turn of a run in which a zone is lost:
+
+| | ms of CPU |
+|---|---|
+| 8,000 tablets, the earlier code | 504 |
+| a candidate whose fullness cannot beat the best so far is not ranked | 188 to 297 |
+| a server's other incarnations are found by name, and not by a walk over all servers | 91 to 138 |
+| at most 2,048 repairs in a turn | 67 to 97 |
+
+The ranges are several runs, on a crowded machine.
+
+## What was wrong
+
+- **One allowance of effort for a round.** Under Zipf keys some servers can never be helped, and searching for them used it up. Shards at 1.6 of their share waited 150 s. Each goal now has its own, and a hopeless server is tried again only after 15 s, or when it changes.
+- **Splitting whatever arrived** among the taker's shards cut ordinary tablets in five. Only work beyond what is usual for a tablet's size counts now.
+- **Gathering as soon as the map had grown at all** made 238 of 640 steps in three minutes of a bad day on real processes. It now begins at a third of the allowance.
+
+## Not solved
+
+A shard has 2.0 peers at first, 2.4 after a crash and about 4 under Zipf keys, but 10 once a very hot region has been spread. Nothing counts a shard's peers, or gathers them again.
