@@ -6,6 +6,8 @@ Failures and wrong guesses stay in. Start with [the founding choices](founding-c
 Figures come from shared virtual machines unless an entry says otherwise. On those, noise alone moves p99 threefold
 between identical runs, so believe ratios within one run more than absolute values.
 
+The first three commits after 60206d1 stand for several hundred, which were lost. Entries name some of those, and the designs that only they had are gone.
+
 | subject | entries |
 |---|---|
 | The protocol | [The new owner drives the handover](the-new-owner-drives-the-handover.md); [Versions carry the epoch](versions-carry-the-epoch.md); [Bulk pulls pin nothing](pulls-pin-nothing.md); [A hard memory budget](a-hard-memory-budget.md); [Reserving room for copies](reserving-room-for-copies.md) |

@@ -66,3 +66,8 @@ the tests, and any test that wakes takes the core at once. The fault tests still
 
 clang-tidy on batches took 17 CPU-seconds for the 11 admin commands, against 16 for one of them alone. But each file must still be
 compiled alone, to show that its includes are complete, and that is 45% of its cost. The gain would be about 30 s of the clock.
+
+## Tests by real clocks wait again
+
+Running the simulator at idle priority beside the process tests saved about five minutes, but each of several full runs then failed in one to three tests, at a load of 45 to 79.
+Where Linux groups processes by session, idle priority holds only within one. So those tests again wait until the cores are free, as they did at 60206d1.
