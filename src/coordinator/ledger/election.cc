@@ -127,7 +127,11 @@ void Election::OnHead(const std::optional<std::vector<KeyValue>>& found) {
   const Duration watched = std::min(now - read_at_.value_or(now), 3 * kReadInterval);
   read_at_ = now;
   watched_for_ += watched;
-  if (bytes != head_bytes_) AdjustPatience(*head);
+  if (bytes != head_bytes_) {
+    AdjustPatience(*head);
+    has_read_ahead_ = false;
+    read_ahead_.reset();
+  }
   unchanged_for_ = bytes == head_bytes_ ? unchanged_for_ + watched : 0ms;
   const bool outreached = head->term == head_.term && ReachesFarther(reach_, head->reach);
   outreached_for_ = outreached ? outreached_for_ + watched : 0ms;
@@ -153,6 +157,8 @@ void Election::OnHead(const std::optional<std::vector<KeyValue>>& found) {
   } else if (watched_for_ >= kTakeOverAfter && outreached_for_ >= outreach_patience) {
     Mark("coordinator.took_over_from_a_deaf_one");
     Claim(fmt::format("{} reaches {} servers and it hears {}", head_.name, head_.reach, reach_));
+  } else if (head_.term > 0 && unchanged_for_ >= patience_ / 2 && !has_read_ahead_) {
+    ReadAhead();
   }
 }
 
@@ -202,11 +208,25 @@ void Election::Claim(std::string_view why) {
   calling_ = true;
   store_.Commit(
       {.guard = {keys_.HeadKey(), head_bytes_}, .puts = {{keys_.HeadKey(), ToStored(claim)}}},
-      [this](TxnOutcome outcome) {
+      [this, claim](TxnOutcome outcome) {
         calling_ = false;
-        if (outcome == TxnOutcome::kCommitted) return Load();
+        if (outcome == TxnOutcome::kCommitted) {
+          if (!read_ahead_) return Load();
+          read_ahead_->head = claim;
+          return Win(*std::exchange(read_ahead_, std::nullopt));
+        }
         if (!NoteRefusal(kWritesRefused) && outcome == TxnOutcome::kRefused) obstacle_.clear();
       });
+}
+
+void Election::ReadAhead() {
+  calling_ = has_read_ahead_ = true;
+  store_.ReadLarge(keys_.prefix, [this](const auto& found) {
+    calling_ = false;
+    if (!found) return;
+    const auto head = std::ranges::find(*found, keys_.HeadKey(), &KeyValue::key);
+    if (head != found->end() && head->value == head_bytes_) read_ahead_ = Assemble(keys_, *found);
+  });
 }
 
 void Election::Load() {
@@ -220,9 +240,12 @@ void Election::OnLoaded(const std::optional<std::vector<KeyValue>>& found) {
   std::optional<Recorded> recorded = Assemble(keys_, *found);
   if (!recorded) return SetObstacle(std::string(kUnreadable));
   obstacle_.clear();
-  if (!IsUnusedClaim(recorded->head)) return;
+  if (IsUnusedClaim(recorded->head)) Win(*std::move(recorded));
+}
 
-  last_term_led_ = recorded->head.term;
+void Election::Win(Recorded recorded) {
+  obstacle_.clear();
+  last_term_led_ = recorded.head.term;
   read_at_.reset();
   won_ = std::move(recorded);
 }

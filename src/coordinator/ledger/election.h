@@ -13,7 +13,8 @@
 namespace gimbal::coordination {
 
 // What a standby does: it watches the head, claims it when the holder has stopped beating or
-// reaches fewer servers than it does itself, and then reads what is recorded.
+// reaches fewer servers than it does itself, and then reads what is recorded. It cannot beat while
+// it reads, so it reads ahead once the holder is late.
 class Election {
  public:
   Election(const CoordinatorConfig& config, const Clock& clock, MetaStore& store, EventLog& events);
@@ -40,7 +41,9 @@ class Election {
   bool AwaitsTheOlderCluster();
   void AdjustPatience(const Head& next);
   void Claim(std::string_view why);
+  void ReadAhead();
   void Load();
+  void Win(Recorded recorded);
   void OnLoaded(const std::optional<std::vector<KeyValue>>& found);
   bool IsUnusedClaim(const Head& head) const;
   // False unless the last call was refused for a lasting reason.
@@ -73,6 +76,9 @@ class Election {
   Duration outreached_for_{};
   Duration same_map_for_{};
   uint64_t last_term_led_ = 0;
+  // Both hold until the head changes, as it does with every transaction.
+  bool has_read_ahead_ = false;
+  std::optional<Recorded> read_ahead_;
   std::optional<Recorded> won_;
   std::string obstacle_;
 };

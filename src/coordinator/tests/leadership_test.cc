@@ -139,6 +139,29 @@ TEST_F(Leadership, ASuccessorGetsTheTimeToLoadALargeMap) {
   EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s1"}); }, 6s));
 }
 
+TEST_F(Leadership, NoSuccessorIsDeposedWhileItReadsALargeMap) {
+  Form(5, 3);
+  load_time_ = 600ms;
+  marks_.clear();
+  Active()->running = false;
+  EXPECT_TRUE(RunUntil([&] { return Active() != nullptr; }, 1100ms));
+  Run(3s);
+  EXPECT_FALSE(marks_.contains("coordinator.stepped_down"));
+}
+
+TEST_F(Leadership, WhatWasReadAheadIsDroppedIfTheHolderGoesOn) {
+  Form(5, 2);
+  Process* first = Active();
+  first->running = false;
+  Run(350ms);
+  first->running = true;
+  ASSERT_TRUE(Call([&](auto done) { admin().SetBalancer(true, done); }).ok());
+  ASSERT_EQ(Active(), first);
+  first->running = false;
+  ASSERT_TRUE(RunUntil([&] { return Active() != nullptr; }));
+  EXPECT_TRUE(map().balancer_on());
+}
+
 TEST_F(Leadership, AStandbyIsQuickAgainOnceTheBeatsAre) {
   Form(5, 3);
   write_time_ = 700ms;

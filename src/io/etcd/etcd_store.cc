@@ -58,7 +58,8 @@ void EtcdStore::Read(const std::string& prefix, ReadDone done) {
 }
 
 void EtcdStore::ReadLarge(const std::string& prefix, ReadDone done) {
-  PostRead(prefix, kTxnBytesMax, std::move(done));
+  // A snapshot, and as much again of later updates.
+  PostRead(prefix, 2 * kTxnBytesMax, std::move(done));
 }
 
 void EtcdStore::PostRead(const std::string& prefix, size_t reply_bytes, ReadDone done) {
