@@ -398,7 +398,7 @@ void AnOldDiskRevivesNothing(Story& s) {
   s.cluster.disk(owner) = old;
   s.faults.EndAll();
   s.AwaitSettled();
-  s.MoveTo(owner);
+  if (NumberOf(s.tablet().Owner()) != owner) s.MoveTo(owner);
   s.See("GET k", Story::kNil);
 }
 

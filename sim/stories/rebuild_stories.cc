@@ -225,7 +225,7 @@ void AnotherClustersDiskIsSetAside(Story& s) {
   }
   s.faults.EndAll();
   s.AwaitSettled();
-  s.MoveTo(owner);
+  if (NumberOf(s.tablet().Owner()) != owner) s.MoveTo(owner);
   s.Saw("disk.was_another_clusters");
   s.See("GET k", Story::kNil);
 }

@@ -161,18 +161,6 @@ void ABlipCopiesNothingAndRestoresTheLayout(Story& s) {
   s.See(s.BeginAt(away, "GET old-1"), "new");
 }
 
-void AMemberThatRelapsesAtOnceIsNotRecalledAgain(Story& s) {
-  WriteOldRecords(s);
-  const NodeId away = s.tablet().members[1];
-  for (const bool is_first_time : {true, false}) {
-    s.Pause(away);
-    s.RunFor(1s);
-    s.faults.EndAll();
-    s.AwaitSettled();
-    Expect(Includes(s.tablet().members, away) == is_first_time, "it is in the wrong place");
-  }
-}
-
 void ALastCopyIsRepairedWithoutWaiting(Story& s) {
   WriteOldRecords(s);
   const Nodes before = s.tablet().members;
@@ -220,8 +208,6 @@ std::vector<Script> ReturnStories() {
           {"a-member-with-a-broken-link-is-not-recalled", AMemberWithABrokenLinkIsNotRecalled},
           {"empty-slots-are-caught-up-many-at-a-time", EmptySlotsAreCaughtUpManyAtATime},
           {"a-blip-copies-nothing-and-restores-the-layout", ABlipCopiesNothingAndRestoresTheLayout},
-          {"a-member-that-relapses-at-once-is-not-recalled-again",
-           AMemberThatRelapsesAtOnceIsNotRecalledAgain},
           {"a-last-copy-is-repaired-without-waiting", ALastCopyIsRepairedWithoutWaiting},
           {"an-owner-is-sent-only-what-it-missed", OnlyWhatWasMissedIsCopied<0>},
           {"a-backup-is-sent-only-what-it-missed", OnlyWhatWasMissedIsCopied<1>},

@@ -27,6 +27,7 @@ std::vector<Script> SalvageStories();
 std::vector<Script> DeathStories();
 std::vector<Script> PaceStories();
 std::vector<Script> SnapshotStories();
+std::vector<Script> StandInStories();
 std::vector<Script> SweepStories();
 std::vector<Script> ThreadStories();
 
@@ -44,6 +45,7 @@ std::vector<Case> Stories() {
         SweepStories(),   ThreadStories(),   DealingStories()}) {
     for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
   }
+  for (const Script& script : StandInStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : ClientStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : KnownStories()) cases.push_back(CaseOf("known", script));
   return cases;

@@ -79,6 +79,7 @@ std::string Describe(const Tablet& tablet) {
   if (!tablet.IsSettled()) {
     text += fmt::format(" filling {} donors {}", Show(tablet.filling), Show(tablet.donors));
   }
+  if (!tablet.stand_ins.empty()) text += " stand-ins " + Show(tablet.stand_ins);
   return text;
 }
 

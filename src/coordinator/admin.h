@@ -86,6 +86,8 @@ struct TabletStatus {
   std::vector<std::string> filling;
   // Those of `filling` that cannot go on until memory is found.
   std::vector<std::string> lacking_memory;
+  // Those that copy nothing, because the servers that they replace are expected back.
+  std::vector<std::string> stand_ins;
   std::vector<std::string> donors;
   TabletState state = TabletState::kOk;
   std::optional<OperationId> operation;

@@ -112,7 +112,12 @@ uint32_t CopiesMissing(const Context& context, const Tablet& tablet) {
     return runs(member) && !Includes(tablet.filling, member);
   });
   const size_t missing = kCopies - std::min(complete, kCopies);
-  if (!tablet.IsMoving()) return missing;
+  if (!tablet.IsMoving()) {
+    // A stand-in and its absentee have one copy between them.
+    const size_t absentees = std::ranges::count_if(tablet.absentees, runs);
+    const size_t stand_ins = std::ranges::count_if(tablet.stand_ins, runs);
+    return missing - std::min({missing, absentees, stand_ins});
+  }
   // A move's donors make up for its fillers. But the target of an earlier move may be among them,
   // and the map does not say which are complete, so the loss of any counts.
   const size_t needed = kCopies - std::min(tablet.members.size() - tablet.filling.size(), kCopies);
@@ -179,6 +184,7 @@ TabletStatus DescribeTablet(const Context& context, const Tablet& tablet) {
       .owner = context.Server(tablet.Owner().server).name,
       .backups = context.Names(Nodes(tablet.members.begin() + 1, tablet.members.end())),
       .filling = context.Names(tablet.filling),
+      .stand_ins = context.Names(tablet.stand_ins),
       .donors = context.Names(tablet.donors),
       .state = StateOf(context, tablet),
       .queued = tablet.IsQueued(),

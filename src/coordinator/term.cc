@@ -61,13 +61,13 @@ void Term::Decide() {
   std::set<Slot> held_back = moves_.HeldBack();
   held_back.merge(balancer_.HandoversThatWait());
   RecordProgress(context_, held_back);
-  ReleaseLoadedCopies(context_);
   if (!roster_.IsRegrouping()) repair_.Review();
-  absentees_.Review();
   repair_.ReplaceStragglers(roster_.forced());
   repair_.ReplaceLeavers();
   repair_.ReplaceLimpers();
   repair_.EndRound();
+  absentees_.Review();
+  ReleaseLoadedCopies(context_);
   orders_.Review();
   moves_.Review(ledger_.map().version(), balancer_.HandoversThatWait());
   balancer_.Review();

@@ -134,7 +134,7 @@ struct Tablet {
   Nodes filling;
   // The lineage: members removed since `settled`, which keep their copies.
   Nodes donors;
-  // Donors that were complete when a fault removed them. Each may get its seat back, once.
+  // Donors that have a complete copy from before a fault removed them. Each may get its seat back.
   Nodes absentees;
 
   // The operation that is taking it to other members, if it has a `cause`.
@@ -162,10 +162,14 @@ struct Tablet {
   // In a move: the memory that a new member will need for it, and can get ready before its wave.
   uint64_t bytes_expected = 0;
   bool awaits_absentee = false;
+  // Fillers that follow the log but pull nothing, because absentees are expected to replace them.
+  Nodes stand_ins;
+  // Absentees that are members again, and so lack only what they missed.
+  Nodes returned;
 
   GIMBAL_FIELDS(slots, epoch, members, started, history, settled, filling, donors, absentees,
                 operation, next_members, rate_max, voids, recovery, frozen, third_machine_is_full,
-                saved_twice, cause, turn, bytes_expected, awaits_absentee)
+                saved_twice, cause, turn, bytes_expected, awaits_absentee, stand_ins, returned)
 
   bool Valid() const { return members.size() >= kCopies && AreWithin(voids, slots, epoch); }
   NodeId Owner() const { return members.front(); }

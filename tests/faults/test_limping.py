@@ -79,3 +79,23 @@ def test_a_blip_copies_little_and_leaves_the_layout_as_it_was(new_cluster, fault
     assert 0 < bulk_bytes() < held / 10
     load.assert_promises_kept(*WITHIN_2_S)
     ballast.assert_intact()
+
+
+# On a crowded machine it may go on being slow, and is then rightly given up.
+@pytest.mark.exhaustive
+def test_a_slow_spell_copies_little_and_leaves_the_layout_as_it_was(new_cluster):
+    cluster = new_cluster(servers=5, coordinators=1, etcd=1)
+    ballast, load = Ballast(cluster, (0, 16383), count=10_000), cluster.load(rate=20)
+    before = cluster.wait_healthy()
+    held = next(server["memory_used"] for server in before["servers"] if server["name"] == "s2")
+    bulk_bytes = cluster.network.count_bytes(PORT + 2 * cluster.threads + 1)
+
+    with tenth_of_its_cpu(cluster, "s2"):
+        cluster.wait_for(lambda status: all("s2" not in members(t) for t in status["tablets"]),
+                         "it to leave the logs")
+    after = cluster.wait_healthy()
+    print(f"{bulk_bytes()} bytes were copied; it holds {held}")
+    load.assert_promises_kept(*WITHIN_2_S)
+    ballast.assert_intact()
+    assert layout(after) == layout(before)
+    assert 0 < bulk_bytes() < held / 10

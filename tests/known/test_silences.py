@@ -1,13 +1,8 @@
 """Several machines stall at once."""
 
-import contextlib
-import random
-import threading
 import time
-from functools import partial
 
-from harness import (NetworkedCluster, key_in, known_issue, members, pause_together, promise,
-                     repeating, running, starving, within)
+from harness import NetworkedCluster, key_in, known_issue, members, pause_together, promise, within
 
 from .steps import SLEEPY, ask, depends_on_speed, store
 
@@ -41,22 +36,3 @@ def test_a_blip_of_two_machines_leaves_the_layout_as_it_was(new_cluster):
         server.resume()
     time.sleep(2)
     promise(layout() == before, f"{len(before - layout())} of {len(before)} tablets have changed")
-
-
-@depends_on_speed
-@known_issue("journal/bugs/bug-stolen-cpu-time-passes-for-limping.md")
-def test_servers_that_all_have_slow_spells_are_not_called_limping(new_cluster):
-    cluster, over = new_cluster(servers=10, memory="128M", disks=False), threading.Event()
-
-    def steal(server, chance):
-        if not over.wait(chance.uniform(0, 30)):
-            with starving(server, 75, 25):
-                over.wait(chance.uniform(3, 5))
-
-    with contextlib.ExitStack() as stack:
-        stack.enter_context(running(cluster, "bench", "--servers", cluster["s1"].address, "--load",
-                                    "--keys", 10_000, "--rate", 2000, "--duration", 60))
-        stack.enter_context(repeating(*(partial(steal, server, random.Random(server.name))
-                                        for server in cluster.servers)))
-        stack.callback(over.set)
-        promise(not within(30, lambda: cluster.events(" is limping")), "one is called limping")

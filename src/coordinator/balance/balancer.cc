@@ -23,6 +23,8 @@ constexpr Duration kCalmFor = 3s;
 
 // Clients that never stop scanning must not keep the cluster uneven for good.
 constexpr Duration kScanWaitMax = 10min;
+// An absence makes the cluster uneven only until it ends, but some server may always be absent.
+constexpr Duration kAbsenceWaitMax = 10min;
 
 }  // namespace
 
@@ -50,7 +52,11 @@ void Balancer::Review() {
   if (now < next_round_ || context_.map().tablets().empty()) return;
   last_round_ = now;
   next_round_ = now + kRoundInterval;
-  const bool on = (context_.map().balancer_on() || asked_) && now >= calm_at_;
+  const auto has_stand_ins = [](const Tablet& tablet) { return !tablet.stand_ins.empty(); };
+  if (std::ranges::none_of(context_.draft.Unsettled(), has_stand_ins)) all_present_at_ = now;
+  const bool awaits_absentees = all_present_at_ < now && now - all_present_at_ < kAbsenceWaitMax;
+  const bool on =
+      ((context_.map().balancer_on() && !awaits_absentees) || asked_) && now >= calm_at_;
   // A copy that is on its way out is not yet off its server's account, so one step waits for the
   // last.
   const bool makes_room = now >= calm_at_ && HasARepairThatWaitsForMemory() && !IsMoving();

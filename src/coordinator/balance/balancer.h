@@ -62,6 +62,8 @@ class Balancer {
   Instant next_round_;
   // CountMoving(), as of the last call of Review().
   size_t moving_ = 0;
+  // When no tablet last had a stand-in.
+  Instant all_present_at_ = context_.clock.Now();
   Instant calm_at_ = Instant::min();
   Trigger memory_;
   Trigger work_;

@@ -1,9 +1,13 @@
 #include "coordinator/decide/absentees.h"
 
 #include <algorithm>
+#include <ranges>
+#include <set>
+#include <utility>
 #include <vector>
 
 #include "base/marks.h"
+#include "coordinator/decide/holders.h"
 #include "coordinator/decide/operations.h"
 #include "coordinator/decide/placement.h"
 #include "coordinator/decide/proposal.h"
@@ -11,23 +15,61 @@
 namespace gimbal::coordination {
 namespace {
 
-// A server that fails again so soon after a recall probably cannot bear the load.
+// A server that fails again so soon after a recall may be unable to bear the load.
 constexpr Duration kRelapseWithin = 5s;
 // Longer than it takes to find that one of its links is still broken.
 constexpr Duration kBackFor = 300ms;
+// Each failure holds its tablets' writes up, so a server that flaps must do so ever more rarely.
+constexpr Duration kBackAfterRelapseFor = 4s;
+constexpr int kRelapseDoublingsMax = 8;
 // A replacement with less than this part of the slots to go is left to finish.
 constexpr size_t kWorthRecallingShare = 4;
+
+// Longer than a server limps after a slow spell of some seconds.
+constexpr Duration kPatienceMin = 20s;
+// The budget: what may be copied away from servers that are in reach, on average.
+constexpr double kGivenUpBytesPerSecond = 100e6;
+
+// How much of the budget it would take to copy the server's data. It is waited for that much
+// longer, so the costlier the copy, the surer it is to be needed.
+Duration PriceOfCopying(const Context& context, ServerId id) {
+  const Reports::Server* server = context.reports.Find(id);
+  const double bytes = server == nullptr ? 0 : static_cast<double>(server->memory_used);
+  return std::chrono::duration_cast<Duration>(bytes / kGivenUpBytesPerSecond * 1s);
+}
+
+Nodes MembersAndDonors(const Tablet& tablet) {
+  Nodes holders = NotIn(tablet.members, tablet.donors);
+  holders.insert(holders.end(), tablet.members.begin(), tablet.members.end());
+  return holders;
+}
+
+Nodes Replacing(NodeId old, NodeId with, Nodes nodes) {
+  std::ranges::replace(nodes, old, with);
+  return nodes;
+}
+
+// `members` in the order that their servers' names have in `layout`, if those are the same names.
+std::optional<Nodes> InOrderOf(const Context& context, const std::vector<std::string>& layout,
+                               Nodes members) {
+  if (!std::ranges::is_permutation(layout, context.Names(members))) return std::nullopt;
+  std::ranges::sort(members, {}, [&](NodeId member) {
+    return std::ranges::find(layout, context.Server(member.server).name);
+  });
+  return members;
+}
 
 }  // namespace
 
 Tablet Absentees::ProposeAfterFault(const Tablet& old, const Nodes& members) {
-  RememberLayout(old);
+  if (old.IsSettled()) layouts_.try_emplace(old.slots, context_.Names(old.members));
   Tablet next = Propose(old, old.slots, members);
-  for (const NodeId member : old.members) {
-    if (!Includes(members, member) && !Includes(old.filling, member) &&
-        !recalled_at_.contains(member.server)) {
-      next.absentees.push_back(member);
-    }
+  for (const NodeId member : NotIn(members, old.members)) {
+    if (Includes(old.filling, member) && !Includes(old.returned, member)) continue;
+    next.absentees.push_back(member);
+    Absence& absence = AbsenceOf(member.server);
+    absence.left_at = context_.clock.Now();
+    if (std::exchange(absence.recalled_at, std::nullopt)) ++absence.relapses;
   }
   // This is asked only now, because connections are also reset when a cut heals.
   const auto has_ended = [&](NodeId node) { return context_.reports.HasHungUp(node.server); };
@@ -35,21 +77,16 @@ Tablet Absentees::ProposeAfterFault(const Tablet& old, const Nodes& members) {
   return next;
 }
 
-void Absentees::RememberLayout(const Tablet& tablet) {
-  if (tablet.IsSettled()) layouts_.try_emplace(tablet.slots, tablet.members);
-}
-
 void Absentees::Review() {
-  std::erase_if(recalled_at_, [&](const auto& entry) {
-    return context_.clock.Now() - entry.second >= kRelapseWithin;
-  });
+  ReviewAbsences();
+  GiveUpTheOverdue();
   std::vector<Tablet> changed;
   for (const Tablet& tablet : context_.draft.Unsettled()) {
     if (tablet.absentees.empty()) continue;
-    if (std::optional<Tablet> next = Recall(tablet)) {
+    if (const std::optional<Tablet> recalled = Recall(tablet)) {
+      changed.push_back(ReviewWaits(*recalled).value_or(*recalled));
+    } else if (std::optional<Tablet> next = ReviewWaits(tablet)) {
       changed.push_back(*std::move(next));
-    } else if (tablet.AwaitsAnAbsentee() && !IsWorthAwaiting(tablet)) {
-      changed.emplace_back(tablet).awaits_absentee = false;
     }
   }
   context_.operations->Write(
@@ -57,14 +94,112 @@ void Absentees::Review() {
   RestoreOwners();
 }
 
-bool Absentees::IsWorthAwaiting(const Tablet& tablet) const {
+Absentees::Absence& Absentees::AbsenceOf(ServerId id) {
+  return absences_.try_emplace(id, Absence{.left_at = context_.clock.Now()}).first->second;
+}
+
+void Absentees::ReviewAbsences() {
+  std::set<ServerId> named;
+  for (const Tablet& tablet : context_.draft.Unsettled()) {
+    for (const NodeId node : tablet.absentees) named.insert(node.server);
+    for (const NodeId node : tablet.returned) named.insert(node.server);
+  }
+  std::erase_if(absences_, [&](const auto& entry) {
+    const std::optional<Instant> recalled_at = entry.second.recalled_at;
+    return !named.contains(entry.first) &&
+           (!recalled_at || context_.clock.Now() - *recalled_at >= kRelapseWithin);
+  });
+  for (const ServerId id : named) {
+    std::optional<ServerId>& successor = AbsenceOf(id).successor;
+    successor = context_.FindByName(context_.Server(id).name)->id;
+    if (successor == id || !context_.map().IsLive(*successor)) successor.reset();
+  }
+}
+
+void Absentees::GiveUpTheOverdue() {
+  const Instant now = context_.clock.Now();
+  for (auto& [id, absence] : absences_) {
+    if (now < budget_spent_until_) return;
+    if (!absence.awaited_since || absence.recalled_at || absence.is_given_up) continue;
+    const Duration price = PriceOfCopying(context_, id);
+    if (!context_.map().IsLive(id) || now - *absence.awaited_since < kPatienceMin + price) continue;
+    Mark("coordinator.gave_up_an_absentee");
+    absence.is_given_up = true;
+    budget_spent_until_ = now + price;
+    context_.events.Add("repair", "{} has been unfit for {:.0f} s, so its data is copied",
+                        context_.Server(id).name, Seconds(now - *absence.awaited_since));
+  }
+}
+
+bool Absentees::IsWorthAwaiting(const Tablet& tablet) {
   const auto may_return = [&](NodeId absentee) {
     const ServerInfo& server = context_.Server(absentee.server);
-    return server.state != ServerState::kDraining && !context_.reports.HasHeardRival(server) &&
-           !context_.detector.IsLimping(server.id);
+    return server.state != ServerState::kDraining && !server.has_died &&
+           !context_.reports.HasHeardRival(server) && !AbsenceOf(server.id).is_given_up;
   };
-  return context_.map().CountCompleteCopies(tablet) == kCopies - 1 &&
-         std::ranges::any_of(tablet.absentees, may_return);
+  const size_t complete = context_.map().CountCompleteCopies(tablet);
+  if (complete == kCopies - 1) return std::ranges::any_of(tablet.absentees, may_return);
+  // The second copy may be that of another absentee, together with what it has missed.
+  const Nodes holders = MembersAndDonors(tablet);
+  const Nodes down = NotIn(context_.Live(holders), holders);
+  return complete == 1 && tablet.absentees.size() + tablet.returned.size() == kCopies - 1 &&
+         down.size() <= 1 && NotIn(tablet.absentees, down).empty() &&
+         std::ranges::all_of(tablet.absentees, may_return);
+}
+
+std::optional<NodeId> Absentees::FindReplacement(const Tablet& tablet, NodeId claimant,
+                                                 const Nodes& taken) const {
+  if (NodeOn(tablet.members, claimant.server)) return std::nullopt;
+  // Recruits come last, after the target of a move that they have overtaken.
+  for (const NodeId filler : tablet.filling | std::views::reverse) {
+    const ReplicaStatus* status = context_.reports.StatusOf(filler, tablet);
+    if (filler == tablet.Owner() || Includes(tablet.returned, filler) || Includes(taken, filler) ||
+        (status != nullptr &&
+         status->slots_incomplete * kWorthRecallingShare < tablet.slots.Size())) {
+      continue;
+    }
+    const Nodes members = Replacing(filler, claimant, tablet.members);
+    if (!context_.detector.AnyBroken(members) &&
+        Crowding(context_, members) <= Crowding(context_, tablet.members)) {
+      return filler;
+    }
+  }
+  return std::nullopt;
+}
+
+// Every write is on three of the holders. So while they are all up, a stand-in risks nothing.
+Nodes Absentees::ChooseStandIns(const Tablet& tablet) {
+  const auto is_up = [&](NodeId holder) {
+    return context_.Server(holder.server).state == ServerState::kUp ||
+           (!tablet.stand_ins.empty() && Planted("absence.stand_in_outlasts_its_absentee"));
+  };
+  if (tablet.IsMoving() || tablet.IsRecovering() || tablet.frozen || !HasEpochsToSpare(tablet) ||
+      context_.map().CountCompleteCopies(tablet) == 0 ||
+      !std::ranges::all_of(MembersAndDonors(tablet), is_up)) {
+    return {};
+  }
+  Nodes stand_ins;
+  for (const NodeId absentee : tablet.absentees) {
+    Absence& absence = AbsenceOf(absentee.server);
+    const std::optional<NodeId> filler = FindReplacement(tablet, absentee, stand_ins);
+    if (!filler || absence.is_given_up) continue;
+    stand_ins.push_back(*filler);
+    if (!absence.awaited_since) absence.awaited_since = context_.clock.Now();
+  }
+  return stand_ins;
+}
+
+std::optional<Tablet> Absentees::ReviewWaits(const Tablet& tablet) {
+  const Nodes stand_ins = ChooseStandIns(tablet);
+  const auto has_ended = [&](NodeId node) { return context_.reports.HasHungUp(node.server); };
+  const bool one_has_just_ended = stand_ins.size() < tablet.stand_ins.size() &&
+                                  std::ranges::any_of(tablet.absentees, has_ended);
+  const bool awaits = tablet.awaits_absentee && !one_has_just_ended && IsWorthAwaiting(tablet);
+  if (stand_ins == tablet.stand_ins && awaits == tablet.awaits_absentee) return std::nullopt;
+  Tablet next = tablet;
+  next.stand_ins = stand_ins;
+  next.awaits_absentee = awaits;
+  return next;
 }
 
 bool Absentees::IsFit(ServerId id) const {
@@ -72,32 +207,23 @@ bool Absentees::IsFit(ServerId id) const {
          !context_.detector.IsLimping(id);
 }
 
-std::optional<Nodes> Absentees::MembersWith(const Tablet& tablet, NodeId absentee) const {
-  const ServerId server = absentee.server;
-  if (!IsFit(server) || context_.detector.AnswersSlowly(server) ||
-      context_.clock.Now() - context_.reports.Find(server)->steady_since < kBackFor ||
-      NodeOn(tablet.members, server)) {
-    return std::nullopt;
-  }
-  for (const NodeId filler : tablet.filling) {
-    const ReplicaStatus* status = context_.reports.StatusOf(filler, tablet);
-    // One that is a donor too is itself making up an absence.
-    if (filler == tablet.Owner() || Includes(tablet.donors, filler) || status == nullptr ||
-        status->slots_incomplete * kWorthRecallingShare < tablet.slots.Size()) {
-      continue;
-    }
-    Nodes members = tablet.members;
-    std::ranges::replace(members, filler, absentee);
-    const auto earlier = layouts_.find(tablet.slots);
-    if (earlier != layouts_.end() && std::ranges::is_permutation(earlier->second, members)) {
-      members = OwnedBy(tablet.Owner(), earlier->second);
-    }
-    if (!context_.detector.AnyBroken(members) &&
-        Crowding(context_, members) <= Crowding(context_, tablet.members)) {
-      return members;
+std::optional<NodeId> Absentees::FindClaimant(const Tablet& tablet, NodeId absentee) {
+  const ServerId id = absentee.server;
+  const Absence& absence = AbsenceOf(id);
+  // A new process has no fault to outgrow, and the tablet is being copied meanwhile.
+  if (absence.successor && IsFit(*absence.successor)) {
+    for (const Holder& holder : HoldersOf(context_, tablet.slots)) {
+      const bool is_recent = holder.holding.complete && holder.holding.epoch >= tablet.settled;
+      if (holder.node.server == absence.successor && is_recent) return holder.node;
     }
   }
-  return std::nullopt;
+  if (!IsFit(id) || context_.detector.AnswersSlowly(id)) return std::nullopt;
+  const Duration probation =
+      absence.relapses == 0
+          ? kBackFor
+          : kBackAfterRelapseFor * (1 << std::min(absence.relapses - 1, kRelapseDoublingsMax));
+  const Instant since = std::max(context_.reports.Find(id)->steady_since, absence.left_at);
+  return context_.clock.Now() - since >= probation ? std::optional(absentee) : std::nullopt;
 }
 
 std::optional<Tablet> Absentees::Recall(const Tablet& tablet) {
@@ -105,14 +231,28 @@ std::optional<Tablet> Absentees::Recall(const Tablet& tablet) {
     return std::nullopt;
   }
   for (const NodeId absentee : tablet.absentees) {
-    const std::optional<Nodes> members = MembersWith(tablet, absentee);
-    if (!members) continue;
+    const std::optional<NodeId> claimant = FindClaimant(tablet, absentee);
+    const auto filler = claimant ? FindReplacement(tablet, *claimant) : std::nullopt;
+    if (!filler) continue;
+    Nodes members = Replacing(*filler, *claimant, tablet.members);
+    if (const auto earlier = layouts_.find(tablet.slots); earlier != layouts_.end()) {
+      members = InOrderOf(context_, earlier->second, members).value_or(members);
+      members = OwnedBy(tablet.Owner(), members);
+    }
     Mark("coordinator.recalled_an_absentee");
-    recalled_at_[absentee.server] = context_.clock.Now();
+    if (claimant != absentee) Mark("coordinator.recalled_a_successor");
+    AbsenceOf(claimant->server).recalled_at = context_.clock.Now();
     context_.events.Add("repair", "{} go from {} to {}: {} is back", Describe(tablet.slots),
-                        context_.List(tablet.members), context_.List(*members),
+                        context_.List(tablet.members), context_.List(members),
                         context_.Server(absentee.server).name);
-    return Propose(tablet, tablet.slots, *members);
+    Tablet next = Propose(tablet, tablet.slots, members);
+    next.absentees = Without(next.absentees, absentee);
+    next.awaits_absentee = tablet.awaits_absentee && !next.absentees.empty();
+    // A donor keeps what it has loaded.
+    for (Nodes* nodes : {&next.returned, &next.donors}) {
+      if (!Includes(*nodes, *claimant)) nodes->push_back(*claimant);
+    }
+    return next;
   }
   return std::nullopt;
 }
@@ -120,19 +260,16 @@ std::optional<Tablet> Absentees::Recall(const Tablet& tablet) {
 void Absentees::RestoreOwners() {
   std::vector<Tablet> restored;
   std::erase_if(layouts_, [&](const auto& entry) {
-    const auto& [slots, members] = entry;
+    const auto& [slots, layout] = entry;
     const Tablet& tablet = *context_.map().FindTablet(slots.first);
     if (tablet.slots != slots || tablet.IsMoving()) return true;
     if (!context_.IsAtRest(tablet)) return false;
-    const NodeId owner = members.front();
-    if (tablet.Owner() == owner || !std::ranges::is_permutation(members, tablet.members)) {
-      return true;
-    }
-    if (!IsFit(owner.server)) return false;
+    const std::optional<Nodes> members = InOrderOf(context_, layout, tablet.members);
+    if (!members || tablet.Owner() == members->front()) return true;
+    if (!IsFit(members->front().server)) return false;
     Mark("coordinator.restored_an_owner");
-    context_.events.Add("repair", "{} go back to their owner, {}", Describe(slots),
-                        context_.Server(owner.server).name);
-    restored.push_back(Propose(tablet, slots, members));
+    context_.events.Add("repair", "{} go back to their owner, {}", Describe(slots), layout.front());
+    restored.push_back(Propose(tablet, slots, *members));
     return true;
   });
   context_.operations->Write({std::move(restored)});

@@ -101,7 +101,7 @@ bool Context::IsSound(const Tablet& tablet) const {
 }
 
 bool Context::IsCopying(const Tablet& tablet) const {
-  return std::ranges::any_of(tablet.filling,
+  return std::ranges::any_of(NotIn(tablet.stand_ins, tablet.filling),
                              [&](NodeId filler) { return !reports.LacksMemory(filler, tablet); });
 }
 

@@ -67,7 +67,7 @@ struct Context {
   bool MayBeLost(const Tablet& tablet) const;
   // Serving, with every member live and in touch with the others.
   bool IsSound(const Tablet& tablet) const;
-  // It has a filling member that does not lack the memory to go on.
+  // It has a filling member that is no stand-in, and does not lack the memory to go on.
   bool IsCopying(const Tablet& tablet) const;
   // Sound, settled and in no move: fit for a change that could wait.
   bool IsAtRest(const Tablet& tablet) const;

@@ -75,7 +75,10 @@ Tablet Propose(const Tablet& old, SlotRange slots, const Nodes& members) {
     if (!Includes(members, member) && !Includes(next.donors, member)) next.donors.push_back(member);
   }
   for (const NodeId absentee : old.absentees) {
-    if (!Includes(members, absentee)) next.absentees.push_back(absentee);
+    (Includes(members, absentee) ? next.returned : next.absentees).push_back(absentee);
+  }
+  for (const NodeId member : old.returned) {
+    if (Includes(next.filling, member)) next.returned.push_back(member);
   }
   return next;
 }
@@ -87,6 +90,7 @@ Tablet CarryOn(const Tablet& old, SlotRange slots) {
   next.turn = old.turn;
   next.bytes_expected = old.bytes_expected / old.slots.Size() * slots.Size();
   next.awaits_absentee = old.awaits_absentee;
+  next.stand_ins = old.stand_ins;
   next.next_members = old.next_members;
   if (old.rate_max > 0) {
     next.rate_max =

@@ -261,13 +261,16 @@ void Repair::ReplaceLimpers() {
       if (limper != tablet.Owner() || must_not_own(heir) || Includes(tablet.filling, heir)) {
         continue;
       }
-      absentees_.RememberLayout(tablet);
       members = OwnedBy(heir, tablet.members);
     }
-    Replace(placement, tablet, {Propose(tablet, tablet.slots, *members)},
-            context_.Server(limper.server).name +
-                (context_.detector.IsLimping(limper.server) ? " is limping" : " cannot be reached"),
-            Urgency::kOptional);
+    const bool is_limping = context_.detector.IsLimping(limper.server);
+    const bool may_return = is_limping || Includes(*members, limper);
+    Replace(
+        placement, tablet,
+        {may_return ? absentees_.ProposeAfterFault(tablet, *members)
+                    : Propose(tablet, tablet.slots, *members)},
+        context_.Server(limper.server).name + (is_limping ? " is limping" : " cannot be reached"),
+        Urgency::kOptional);
   }
 }
 

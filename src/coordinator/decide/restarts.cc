@@ -152,6 +152,7 @@ void SeatHeirs(const Context& context) {
     for (Membership& earlier : seated.history) needs_epoch |= Substitute(heirs, earlier.members);
     Substitute(heirs, seated.filling);
     Substitute(heirs, seated.absentees);
+    Substitute(heirs, seated.returned);
     const bool has_new_donor = Substitute(heirs, seated.donors, Twins::kAllowed);
     if (needs_epoch && HasEpochsLeft(tablet)) {
       Mark("coordinator.seated_an_heir");

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "coordinator/decide/proposal.h"
+
 namespace gimbal::coordination {
 namespace {
 
@@ -62,7 +64,7 @@ void Stragglers::WatchFillers() {
 }
 
 std::optional<NodeId> Stragglers::FindOutOfMemory(const Tablet& tablet) {
-  for (const NodeId filler : tablet.filling) {
+  for (const NodeId filler : NotIn(tablet.stand_ins, tablet.filling)) {
     const auto due = due_at_.find({{tablet.slots, tablet.epoch}, filler});
     if (due == due_at_.end() || context_.clock.Now() < due->second) continue;
     due->second = context_.clock.Now() + kRetryInterval;

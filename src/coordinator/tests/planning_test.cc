@@ -23,7 +23,8 @@ class Planning : public Rig {
   }
   void Limp(const std::string& name) {
     pings_ = server(name).limps = true;
-    ASSERT_TRUE(RunUntil([&] { return StatusOf(name).limping && StatusOf(name).copies == 0; }));
+    ASSERT_TRUE(RunUntil([&] { return StatusOf(name).limping && ServesWithout({name}); }));
+    ASSERT_TRUE(RunUntil([&] { return StatusOf(name).copies == 0; }, 25s));
   }
   // The coordinator has dialled every server, and got through to all but these.
   void Dial(const std::set<std::string>& in_vain) {

@@ -17,7 +17,9 @@ constexpr Duration kLongSilence = 2 * kUnheard;
 constexpr Duration kHeldUpCountsFor = 10min;
 constexpr Duration kLongSilenceCountsFor = 2500ms;
 constexpr Duration kBrokenLinkCountsFor = 10s;
-constexpr Duration kLimpCountsFor = 1h;
+// For each limp in a row. A server that cannot bear its load gets it back at once, and soon
+// relapses.
+constexpr Duration kLimpCountsFor = 1min;
 
 bool IsFilling(const Reports::Server& server) {
   return std::ranges::any_of(server.shards, [](const Reports::Shard& shard) {
@@ -347,7 +349,7 @@ void FailureDetector::ReviewLimp(ServerId id, const SpeedEvidence& latest, size_
   }
   Mark("coordinator.found_a_limp");
   limping_.insert(id);
-  evidence.limps = unchanged_for < kLimpCountsFor ? evidence.limps + 1 : 1;
+  evidence.limps = unchanged_for < kLimpCountsFor * evidence.limps ? evidence.limps + 1 : 1;
   events_.Add("server",
               "{} is limping: a round trip takes {:.1f} ms and {:.1f}% of packets are lost, "
               "against {:.1f} ms and {:.1f}% for the others",

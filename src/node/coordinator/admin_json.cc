@@ -67,6 +67,7 @@ void to_json(Json& json, const TabletStatus& tablet) {
           {"backups", tablet.backups},
           {"filling", tablet.filling},
           {"lacking_memory", tablet.lacking_memory},
+          {"stand_ins", tablet.stand_ins},
           {"donors", tablet.donors},
           {"state", NameOf(tablet.state)},
           {"operation", tablet.operation ? Json(*tablet.operation) : Json()},

@@ -117,10 +117,12 @@ bool BulkPuller::MayPull(Fill& fill, Instant now) {
   const Tablet* tablet =
       fill.ready.empty() || fill.waits_for_memory ? nullptr : fills_.Lineage(fill);
   if (tablet == nullptr || fills_.RoomFor(fill) <= room_lacked_) return false;
+  if (Includes(tablet->stand_ins, context_.self)) return false;
   const auto rate_max = static_cast<double>(RateMaxOf(context_, slots_, fill, *tablet));
   Instant allowed = rate_max == 0 ? now : fill.rate_cap.ReadyAt(rate_max, now);
   // When the absentee is back, the map that replaces this shard comes before the seal does.
-  if (tablet->AwaitsAnAbsentee() || !Includes(tablet->members, context_.self)) {
+  const bool awaits = tablet->AwaitsAnAbsentee() && !Includes(tablet->returned, context_.self);
+  if (awaits || !Includes(tablet->members, context_.self)) {
     allowed = fill.began_at + kAbsenteeWait;
   }
   allowed = std::max(allowed, fill.rests_until);

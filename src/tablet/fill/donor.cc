@@ -29,10 +29,14 @@ constexpr size_t kCostOfCopyingARecord = 4;
 // When the shard has to gather the records itself.
 constexpr size_t kGatheredChunkBytesMax = 32 * 1024;
 
-// Such a pull gets no answer, since a refusal could pass for a loss. The map is on its way.
-bool IsAheadOfTheMap(const SlotTable& slots, const auto& pull) {
-  const auto is_ahead = [&](const auto& ask) { return ask.recovered > slots[ask.slot].recovered; };
-  return std::ranges::any_of(pull.asks, is_ahead) && !Planted("donor.needs_no_voids");
+// Such a pull gets no answer, since a refusal could pass for a loss. The map is on its way, or the
+// old records are on theirs into a new copy.
+bool ComesTooEarly(const SlotTable& slots, const auto& pull) {
+  return std::ranges::any_of(pull.asks, [&](const auto& ask) {
+    const SlotState& state = slots[ask.slot];
+    return (ask.recovered > state.recovered && !Planted("donor.needs_no_voids")) ||
+           (slots.IsAbsorbing() && state.copy != nullptr && state.copy->absorbed != nullptr);
+  });
 }
 
 }  // namespace
@@ -54,7 +58,7 @@ Copy* Donor::BestCopy(Slot slot, Version since) {
 }
 
 void Donor::OnKeyPull(NodeId from, const KeyPull& pull) {
-  if (IsAheadOfTheMap(slots_, pull)) return;
+  if (ComesTooEarly(slots_, pull)) return;
   Prefetcher prefetcher(slots_, SlotStore::Purpose::kFind);
   for (const KeyAsk& ask : pull.asks) {
     if (prefetcher.IsFull()) prefetcher.Fetch();
@@ -83,7 +87,7 @@ void Donor::OnKeyPull(NodeId from, const KeyPull& pull) {
 }
 
 void Donor::OnSlotPull(NodeId from, const SlotPull& pull) {
-  if (IsAheadOfTheMap(slots_, pull)) return;
+  if (ComesTooEarly(slots_, pull)) return;
   // Or each new pull could wait behind abandoned ones until it is abandoned too.
   std::erase_if(sweeps_, [&](const Sweep& sweep) {
     return sweep.filler == from && sweep.pull.id < pull.oldest_awaited;

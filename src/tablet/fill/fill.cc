@@ -150,6 +150,15 @@ const Tablet* Fills::Lineage(const Fill& fill) const {
   return tablet == nullptr || tablet->epoch < fill.tablet.epoch ? nullptr : tablet;
 }
 
+bool Fills::PostponeIfStandingIn(Fill& fill, Instant now) const {
+  const Tablet* lineage = Lineage(fill);
+  if (lineage == nullptr || !Includes(lineage->stand_ins, context_.self)) return false;
+  fill.began_at = fill.size_heard_at = now;
+  fill.bytes_whole.reset();
+  fill.reservation.emplace(context_.pool);
+  return true;
+}
+
 Version Fills::KeptThrough(Slot slot) const {
   const Copy* older = slots_[slot].copy->CompleteOlder();
   return older == nullptr ? Version{} : std::max(older->through, older->Reach());
@@ -163,7 +172,8 @@ bool Fills::FitsTwice(const Copy& copy) const {
 
 // The disk has no complete copy of the slot from then until the new one has been saved.
 bool Fills::MayAbsorb(const Fill& fill) const {
-  return !slots_.HasADisk() || Lineage(fill)->saved_twice;
+  const Tablet* lineage = Lineage(fill);
+  return !slots_.HasADisk() || (lineage != nullptr && lineage->saved_twice);
 }
 
 bool Fills::CompleteFromOwnCopy(const Fill& fill, Slot slot) {
@@ -173,11 +183,7 @@ bool Fills::CompleteFromOwnCopy(const Fill& fill, Slot slot) {
 }
 
 bool Fills::TryToAbsorbOwnCopy(Fill& fill, Slot slot) {
-  const Copy& copy = *slots_[slot].copy;
-  if (!OwnCopySuffices(slot)) return false;
-  if (FitsTwice(*copy.CompleteOlder()) || !MayAbsorb(fill) || !slots_.BeginToAbsorbOlder(slot)) {
-    return false;
-  }
+  if (!OwnCopySuffices(slot) || !MayAbsorb(fill) || !slots_.BeginToAbsorbOlder(slot)) return false;
   SetLost(fill, slot, false);
   context_.events.OnChanged({slot, slot});
   return true;

@@ -132,6 +132,8 @@ class Fills {
 
   // Where the map's donors for this fill are; null while the map is behind.
   const Tablet* Lineage(const Fill& fill) const;
+  // A stand-in's fill has yet to begin, and reserves nothing. False for any other.
+  bool PostponeIfStandingIn(Fill& fill, Instant now) const;
 
   // How far this shard can take a complete copy that it kept from before it was away; 0 if none.
   Version KeptThrough(Slot slot) const;
@@ -140,7 +142,7 @@ class Fills {
 
   // Every write to the slot after `since` has been merged.
   void Extend(Fill& fill, Slot slot, Version since);
-  // For a slot that has no room for a second copy, and needs nothing but what its old one has. If
+  // For a slot with too many changes to fold, which needs nothing but what its old copy has. If
   // this returns true, the slot will be completed from that, and needs its task no more.
   bool TryToAbsorbOwnCopy(Fill& fill, Slot slot);
   // A slice of that work; see SlotTable::IsAbsorbing().

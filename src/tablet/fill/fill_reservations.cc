@@ -207,7 +207,7 @@ void FillReservations::Tick(Instant now) {
 }
 
 void FillReservations::Review(Fill& fill, Instant now) {
-  if (Planted("fill.reserves_nothing")) return;
+  if (Planted("fill.reserves_nothing") || fills_.PostponeIfStandingIn(fill, now)) return;
   const MemoryPool& pool = context_.pool;
   CopyReservation& reservation = *fill.reservation;
   if (fill.bytes_whole && !reservation.granted()) {

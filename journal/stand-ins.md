@@ -1,0 +1,26 @@
+# Stand-ins
+
+**Problem.** No detector can tell a spell of stolen CPU time from a lasting limp within 5 s, and acting on the verdict copied everything that the server held. Among a hundred machines,
+[118 verdicts in 22 minutes replaced eight servers](bugs/bug-stolen-cpu-time-passes-for-limping.md). [Cheap blips](cheap-blips.md) covered one silence of under 3 s, but not a limp, a second stall within 5 s,
+a stall while catching up, a restart from a disk, or more than 2 MiB of changes in a slot.
+
+**Decision.** Make the verdict cheap instead of right. Every write is on three of a tablet's members and donors, so while all of those are up, a copy adds no safety. The replacement is then a *stand-in*, which only follows the log.
+Who stands in is a function of the map and the verdicts, worked out anew in each round, so no kind of proposal has to remember to carry it.
+
+| option | |
+|---|---|
+| Wait longer before the verdict | Writes wait for the slowest member, and the promise is 5 s. |
+| Take only the ownership away | Tried earlier. Writes stay slow. |
+| A fixed wait of 60 s, and one server given up in ten minutes | Not built. A cluster of a few MB would be called unhealthy for minutes to save a copy of milliseconds, and 60 s is less than a second limp lasts. |
+| **Wait in proportion to the copy's size** | Chosen: 20 s, and as long as the data takes at 100 MB/s. The same rate is the budget. A server of 33 GB is waited for six minutes, which outlasts three limps in a row. |
+| Wait for a crashed server to load its disk | Not chosen. Only two copies run, and loading takes about as long as the repair. The repair begins at once, and the restarted server takes back what is unfinished. |
+| Wait when two members are silent | [Still not chosen](bugs/bug-a-blip-of-two-machines-changes-the-layout.md): one copy is left. |
+
+A server that relapsed used to be replaced for good. Stalls come at random, so one in twelve of those that come once a minute counted as a relapse. Now a relapse only doubles the time for which it must be well.
+And a limp counts as a relapse only within about a minute, not an hour, since a server now gets its whole load back at once.
+
+## What got worse
+
+- After a verdict the status says `repairing` for at least 15 s, where a small cluster used to be healthy in one.
+- Keys that are written meanwhile are held four times.
+- A server that cannot bear its load fails up to four times before it is given up, not twice.

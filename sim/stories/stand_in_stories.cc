@@ -1,0 +1,157 @@
+// A server is slow, keeps stalling or is restarted, and gets its seats back without a copy.
+
+#include "sim/stories/return_steps.h"
+
+namespace gimbal::sim {
+namespace {
+
+void MakeLimp(Story& s, NodeId member) {
+  s.faults.Slow(NumberOf(member), 20ms);
+  AwaitRemoval(s, member);
+}
+
+void Stall(Story& s, NodeId node) {
+  s.Pause(node);
+  s.RunFor(1200ms);
+  s.ServerOf(node).Resume();
+}
+
+template <size_t kMember>
+void ASlowSpellCopiesNothing(Story& s) {
+  RestingData data(s);
+  const NodeId slow = s.tablet().members[kMember];
+  MakeLimp(s, slow);
+  data.ChangeOthers();
+  s.RunFor(2s);
+  s.faults.EndAll();
+  data.AwaitTheFirstLayout();
+  data.ExpectUncopied();
+  data.ExpectAllAt(slow);
+  ExpectNoErrorsYet(s);
+}
+
+void TwoSlowMembersCopyNothing(Story& s) {
+  RestingData data(s);
+  const Nodes members = s.tablet().members;
+  s.faults.Starve(s.ServerOf(members[0]), 90ms, 10ms);
+  s.faults.Starve(s.ServerOf(members[1]), 90ms, 10ms);
+  s.Await("two stand-ins", [&] { return s.tablet().stand_ins.size() == 2; });
+  data.ChangeOthers();
+  s.faults.EndAll();
+  data.AwaitTheFirstLayout();
+  data.ExpectUncopied();
+  data.ExpectAllAt(members[1]);
+}
+
+template <size_t kStalled>
+void AStallBesideALimpCopiesNothing(Story& s) {
+  RestingData data(s);
+  const Nodes members = s.tablet().members;
+  MakeLimp(s, members[1]);
+  s.world.network.Heal();
+  s.RunFor(4s);
+  Stall(s, members[kStalled]);
+  data.ChangeOthers();
+  data.AwaitTheFirstLayout();
+  data.ExpectUncopied();
+  data.ExpectAllAt(members[kStalled]);
+}
+
+void AStandInAndItsAbsenteeOutliveTwoCrashes(Story& s) {
+  RestingData data(s);
+  const Nodes members = s.tablet().members;
+  MakeLimp(s, members[1]);
+  data.ChangeOthers();
+  s.Crash(members[0]);
+  s.Crash(members[2]);
+  ExpectServiceBy(s, s.world.now() + kRecoveryBound);
+  data.ExpectAllAt(s.tablet().Owner());
+}
+
+void AStandInCopiesOnceItsAbsenteeIsGone(Story& s) {
+  RestingData data(s);
+  const Nodes members = s.tablet().members;
+  MakeLimp(s, members[1]);
+  data.ChangeOthers();
+  s.Crash(members[1]);
+  s.RunFor(kAbsenteeWait + kRecoveryBound);
+  s.Crash(members[0]);
+  s.Crash(members[2]);
+  s.RunFor(kRecoveryBound);
+  data.ExpectAllAt(s.tablet().Owner());
+}
+
+void ARelapseMeansAWaitAndNoCopy(Story& s) {
+  RestingData data(s);
+  const NodeId away = s.tablet().members[1];
+  Stall(s, away);
+  data.AwaitTheFirstLayout();
+  for (const Duration wait : {3500ms, 7500ms}) {
+    Stall(s, away);
+    Expect(!s.RunUntil([&] { return Includes(s.tablet().members, away); }, wait), "it is back");
+    data.AwaitTheFirstLayout();
+  }
+  data.ExpectUncopied();
+}
+
+void AServerThatKeepsRelapsingIsGivenUp(Story& s) {
+  const NodeId away = s.tablet().members[1];
+  for (int stalls = 0; Includes(s.tablet().members, away); ++stalls) {
+    Expect(stalls < 4, "it is recalled again and again");
+    Stall(s, away);
+    s.AwaitSettled();
+  }
+  s.Saw("coordinator.gave_up_an_absentee");
+}
+
+template <size_t kMember>
+void ACrashedServerComesBackFromItsDisk(Story& s) {
+  RestingData data(s);
+  const NodeId crashed = s.tablet().members[kMember];
+  s.RunFor(1s);
+  const auto slow_repair = s.Lose<SlotPull>(
+      [&](const Envelope& envelope) { return NumberOf(envelope.from) != NumberOf(crashed); });
+  s.faults.CrashBeforeAWitness(s.ServerOf(crashed));
+  AwaitRemoval(s, crashed);
+  data.ChangeOthers();
+  s.faults.EndAll();
+  data.AwaitTheFirstLayout();
+  s.Saw("coordinator.recalled_a_successor");
+  data.ExpectUncopied();
+  data.ExpectAllAt(s.tablet().members[kMember]);
+}
+
+void ManyChangesNeedNoWholeCopy(Story& s) {
+  RestingData data(s);
+  const NodeId slow = s.tablet().members[1];
+  MakeLimp(s, slow);
+  s.faults.EndAll();
+  data.ChangeOthers();
+  for (int i = 0; i < 30; ++i) s.See(fmt::format("SET large-{} {:0100000}", i, i), "+OK");
+  data.AwaitTheFirstLayout();
+  data.ExpectUncopied();
+  data.ExpectAllAt(slow);
+}
+
+}  // namespace
+
+std::vector<Script> StandInStories() {
+  constexpr Shape kDisks{.disks = true};
+  return {
+      {"an-owners-slow-spell-copies-nothing", ASlowSpellCopiesNothing<0>},
+      {"a-backups-slow-spell-copies-nothing", ASlowSpellCopiesNothing<1>, kDisks},
+      {"two-slow-members-copy-nothing", TwoSlowMembersCopyNothing},
+      {"a-limping-server-that-stalls-copies-nothing", AStallBesideALimpCopiesNothing<1>},
+      {"a-stall-beside-a-limp-copies-nothing", AStallBesideALimpCopiesNothing<2>},
+      {"a-stand-in-and-its-absentee-outlive-two-crashes", AStandInAndItsAbsenteeOutliveTwoCrashes},
+      {"a-stand-in-copies-once-its-absentee-is-gone", AStandInCopiesOnceItsAbsenteeIsGone},
+      {"a-relapse-means-a-wait-and-no-copy", ARelapseMeansAWaitAndNoCopy},
+      {"a-server-that-keeps-relapsing-is-given-up", AServerThatKeepsRelapsingIsGivenUp},
+      {"a-crashed-owner-comes-back-from-its-disk", ACrashedServerComesBackFromItsDisk<0>, kDisks},
+      {"a-crashed-backup-comes-back-from-its-disk",
+       ACrashedServerComesBackFromItsDisk<1>,
+       {.shards = 2, .disks = true}},
+      {"many-changes-need-no-whole-copy", ManyChangesNeedNoWholeCopy, {.chunk_bytes = 32 * 1024}}};
+}
+
+}  // namespace gimbal::sim
