@@ -12,6 +12,10 @@
 namespace gimbal::sim {
 namespace {
 
+// Some stories walk into their trap with only one seed in four, and any change of the protocol
+// changes which.
+constexpr int kCatchingSeedsMax = 40;
+
 // By bug, the name of a case.
 using Catchers = std::map<std::string, std::string, std::less<>>;
 
@@ -25,21 +29,36 @@ Catchers ReadCatchers(const std::filesystem::path& list) {
 // Returns those of the listed cases that do catch their bugs. Most need only their first seed.
 Catchers ConfirmCatchers(std::span<const Trial> trials, size_t jobs,
                          const std::set<std::string>& bugs, const Catchers& listed) {
-  std::map<uint64_t, std::vector<Trial>> rounds;
+  std::vector<Trial> uncaught;
   for (const auto& [bug, name] : listed) {
-    for (const Trial& trial : trials) {
-      if (trial.what->name != name || !bugs.contains(bug)) continue;
-      rounds[trial.seed].push_back({trial.what, trial.seed, bug});
+    const auto first = std::ranges::find(trials, name, [](auto& one) { return one.what->name; });
+    if (first != trials.end() && bugs.contains(bug)) {
+      uncaught.push_back({first->what, first->seed, bug});
     }
   }
+  const auto is_given = [&](const Trial& trial) {
+    return std::ranges::any_of(trials, [&](const Trial& given) {
+      return given.what == trial.what && given.seed == trial.seed;
+    });
+  };
   Catchers confirmed;
-  for (auto& [seed, round] : rounds) {
-    std::erase_if(round, [&](const Trial& trial) { return confirmed.contains(trial.bug); });
-    RunInPool(round, jobs, [&](const Trial& trial, const Result& result) {
-      if (!result.failure.empty()) confirmed.emplace(trial.bug, trial.what->name);
+  std::vector<Trial> controls;
+  for (int round = 0; round < kCatchingSeedsMax && !uncaught.empty(); ++round) {
+    RunInPool(uncaught, jobs, [&](const Trial& trial, const Result& result) {
+      if (result.failure.empty()) return true;
+      confirmed.emplace(trial.bug, trial.what->name);
+      if (!is_given(trial)) controls.push_back({trial.what, trial.seed, {}});
       return true;
     });
+    std::erase_if(uncaught, [&](const Trial& trial) { return confirmed.contains(trial.bug); });
+    for (Trial& trial : uncaught) ++trial.seed;
   }
+  RunInPool(controls, jobs, [&](const Trial& trial, const Result& result) {
+    if (result.failure.empty()) return true;
+    fmt::print("FAILED without a bug {}: {}\n", HowToRepeat(trial), result.headline());
+    std::erase_if(confirmed, [&](const auto& entry) { return entry.second == trial.what->name; });
+    return true;
+  });
   return confirmed;
 }
 

@@ -14,7 +14,8 @@
 
 namespace gimbal::sim {
 
-// With any one of `bugs` planted, some trial of the case that the list names for it must fail.
+// With any one of `bugs` planted, some seed of the case that the list names for it must fail.
+// The caller shows that the trials pass without a bug, and this does so for any later seed.
 bool CheckPlantedBugs(std::span<const Trial> trials, size_t jobs, const std::set<std::string>& bugs,
                       const std::filesystem::path& list);
 
