@@ -13,6 +13,10 @@ from harness.network import why_unavailable
 SLOW = ("known/", "faults/test_soak", "test_hostile_clients", "test_interrupted_recoveries",
         "test_many_tablets", "test_proxy.py", "test_transfer", "test_upgrades")
 
+# All the tests' etcds share one disk with servers that write gigabytes, and a sync that takes 0.3 s
+# costs an election. No test loses the page cache, so nothing else changes.
+os.environ.setdefault("ETCD_UNSAFE_NO_FSYNC", "true")
+
 
 class OneAtATime(LoadScopeScheduling):
     """The default deals runs of neighbours, so that one worker can get all of a slow file."""

@@ -18,6 +18,7 @@ def cut_the_power(servers):
 
 
 def wait_until_all_is_unavailable(cluster, down):
+    cluster.wait_admitted([server for server in cluster.servers if server.name not in down])
     cluster.wait_for(lambda status: all(tablet["state"] == "unavailable" for tablet in status["tablets"]) and all(
         server["state"] == "down" if server["name"] in down else server["state"] == "up" and server["disk"]["present"]
         for server in status["servers"]), "the slots to be given up")

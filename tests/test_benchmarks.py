@@ -1,14 +1,16 @@
 """./dev bench, at sizes that only show whether it works and notices what it should."""
 
+import contextlib
 import json
 import os
+import signal
 import subprocess
 import sys
 import time
 import xml.etree.ElementTree
 from pathlib import Path
 
-from harness import GIMBAL, repeating
+from harness import GIMBAL, pause_together, repeating
 
 ROOT = Path(__file__).parents[1]
 SMALL_MOVES = ["--seconds", 1, "--staying-mb", 1, "--connections", 2]
@@ -30,9 +32,10 @@ def test_the_ruler_charges_a_stall_in_a_move_to_that_move(cluster, tmp_path):
         for move in cluster.http("/v1/moves")["moves"]:
             if move["state"] == "running" and move["id"] not in stalled:
                 stalled.add(move["id"])
-                cluster["s1"].pause()
+                pause_together(cluster.servers)
                 time.sleep(0.1)
-                cluster["s1"].resume()
+                for server in cluster.servers:
+                    server.resume()
 
     with repeating(stall_each_move):
         row, = benchmark(tmp_path, "move", "short/mb=1/cap=1/rate=4000/maps=2/uniform",
@@ -61,12 +64,33 @@ def test_the_bad_day_shows_two_crashes_and_checks_every_record(namespaces, tmp_p
     crashes, _, checks = benchmark(
         tmp_path, "bad-day", "--servers", 6, "--records", "20K", "--rate", 4000, "--bidders", 2,
         "--unit", 2, "--events", "crashes")
-    assert crashes["down"] >= 2 and all(late > 0 for late in crashes["late %"])
+    assert crashes["down"] >= 2
     assert "NOT PLAYED" not in crashes["notes"]
     assert checks["records verified"] > 20_000 and checks["written keys read back"] > 100
     assert checks["gimbal check"] == "passed"
     picture = xml.etree.ElementTree.parse(tmp_path / "bad-day/day.svg")
     assert len(picture.findall("{*}polyline")) == 4
+
+
+def test_the_bad_day_sees_the_auctions_that_stalls_make_late(namespaces, tmp_path):
+    def signal_the_servers(how):
+        for file in tmp_path.glob("bad-day/machines/*/server.pid"):
+            with contextlib.suppress(IndexError, ProcessLookupError):
+                os.kill(int(file.read_text().split()[0]), how)
+
+    def stall():
+        """No client can avoid it, so a quarter of the auctions must take over 10 ms."""
+        for how, seconds in (signal.SIGSTOP, 0.06), (signal.SIGCONT, 0.14):
+            signal_the_servers(how)
+            time.sleep(seconds)
+
+    with repeating(stall):
+        steady, day, checks = benchmark(
+            tmp_path, "bad-day", "--servers", 6, "--records", "2K", "--rate", 8000, "--bidders", 2,
+            "--unit", 2, "--events", "steady")
+    stock, gimbal = steady["late %"]
+    assert stock > 5 and gimbal > 5 and day["late %"] == steady["late %"]
+    assert "MISSED" in checks["text"]
 
 
 def test_the_cost_of_a_write_is_measured_at_the_rate_asked_for(tmp_path):

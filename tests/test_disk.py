@@ -60,6 +60,7 @@ def start(processes):
 
 
 def wait_unavailable(cluster):
+    cluster.wait_admitted()
     return cluster.wait_for(
         lambda status: all(server["state"] == "up" for server in status["servers"])
         and all(t["state"] == "unavailable" for t in status["tablets"])
@@ -114,7 +115,7 @@ def test_a_server_that_a_cancelled_move_left_empty_shuts_down(cluster):
     write(cluster, "x" * 2000)
     cluster.admin("drain", "s5")
     cluster.admin("drain", "s5", "--cancel")
-    move = cluster.admin("move", "0-16383", "--to", "s5", "--copy-first", "--max-rate", "20M", "--no-wait")
+    move = cluster.admin("move", "0-16383", "--to", "s5", "--copy-first", "--max-rate", "3M", "--no-wait")
     wait_until(lambda: any(server["name"] == "s5" and server["records"] > KEYS // 4 for server in cluster.status()["servers"]),
                "a part of the copy")
     cluster.admin("cancel", move["id"])
@@ -590,7 +591,7 @@ def test_a_proxy_whose_only_seed_is_gone_finds_a_rebuilt_cluster(new_cluster):
     assert proxy.call("SET", "k", "v") == "OK"
     cluster["s4"].kill()
     cluster.wait_for(lambda status: all("s4" not in members(tablet) for tablet in status["tablets"]), "the repair")
-    cluster.wait_settled()
+    cluster.wait_saved()
     rest = cluster.servers[:3] + cluster.coordinators + cluster.etcd
     crash(rest)
     put_back(cluster, "etcd1")

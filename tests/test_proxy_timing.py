@@ -69,7 +69,8 @@ def test_a_pipeline_does_not_age_behind_its_own_large_replies(cluster):
     assert proxy.call("GET", 0) == value
     replies = []
     # Two stalls stand in for a slow link. Each is well within the timeout, and together they are beyond it.
-    for request, count in [(b"".join(encode("GET", key) for key in keys), 1), (b"", len(keys) - 1)]:
+    # The nine reads that leave during the first are awaited, or one of them could be in flight through both.
+    for request, count in [(b"".join(encode("GET", key) for key in keys), 9), (b"", len(keys) - 9)]:
         pause_together(cluster.servers)
         ending = threading.Timer(5, lambda: [server.resume() for server in cluster.servers])
         ending.start()

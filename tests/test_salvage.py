@@ -66,7 +66,6 @@ def test_the_salvage_of_an_old_disk_does_not_keep_a_later_backup_out(new_cluster
     put_back(cluster, "s2")
     put_back(cluster, "s3")
     start(cluster.servers)
-    cluster.wait_admitted()
     wait_unavailable(cluster)
     accept_the_loss_and_restore(cluster, "backup", "salvage")
     assert values(cluster) == {"new-value"}

@@ -1,6 +1,8 @@
 """gimbal backup, restore and flush."""
 
 import contextlib
+import functools
+import itertools
 import json
 import os
 import random
@@ -11,7 +13,7 @@ import threading
 
 import pytest
 
-from harness import GIMBAL, encode, key_in, load, pause_together, run_gimbal, wait_until
+from harness import GIMBAL, encode, key_in, load, pause_together, repeating, run_gimbal, wait_until
 
 KEYS = 20_000
 ELEMENTS = 20_000
@@ -285,7 +287,27 @@ def test_a_backup_of_a_slot_that_fills_its_servers_ends_under_heavy_writes_or_sa
         slow = transfer(cluster, "backup", file, "--max-rate", "100K")
         assert slow.returncode == 1 and "slot 0 is written faster" in slow.stderr
         assert not list(tmp_path.glob("backup*"))
-        result = transfer(cluster, "backup", file)
+        race = transfer(cluster, "backup", file)
+        assert race.returncode == 0 or "slot 0 is written faster" in race.stderr
+
+    owner, turns = cluster.connect(cluster.tablet(0)["owner"]), itertools.cycle(keys)
+
+    def steps():
+        return int(re.search(r"slotsnapshot:calls=(\d+)", owner.call("INFO", "commandstats"))[1])
+
+    def keep_pace(client):
+        """Every second step is of this slot. It scans 32 KB, and can take 1 MiB of old values."""
+        wanted = steps() + 2
+        client.pipeline([("SET", key, "v" * 10_000) for key in itertools.islice(turns, 90)])
+        while steps() < wanted and not ended.is_set():
+            pass
+
+    ended = threading.Event()
+    with repeating(functools.partial(keep_pace, cluster.client())):
+        try:
+            result = transfer(cluster, "backup", file)
+        finally:
+            ended.set()
     assert result.returncode == 0, result.stderr
     assert json.loads(result.stdout)["records"] == len(keys)
 

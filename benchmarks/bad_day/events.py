@@ -133,7 +133,7 @@ def _crashes(machine: Machine, system: System, when: Interval) -> None:
     if machine.is_control:
         system.be_moving_at(moment)
     elif machine.server in _crashed(system):
-        if not system.is_replicated():
+        if system.has_lost_copies():
             raise OSError("copies were already missing")
         sleep_until(moment)
         machine.signal("server", signal.SIGKILL)

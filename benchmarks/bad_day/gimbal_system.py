@@ -73,6 +73,10 @@ class Gimbal(System):
     def is_replicated(self) -> bool:
         return self._api.call("status")["replicated"]
 
+    def has_lost_copies(self) -> bool:
+        """A tablet that moves may not count as replicated, but its donor still has a copy."""
+        return any(tablet["state"] not in ("ok", "moving") for tablet in self._api.tablets())
+
     def condition(self) -> tuple[bool, list[str]]:
         status = self._api.call("status")
         return (all(tablet["state"] == "ok" for tablet in status["tablets"]),

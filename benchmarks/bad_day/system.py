@@ -50,6 +50,9 @@ class System(abc.ABC):
         """All data has three copies, so another fault is within the promises."""
         return True
 
+    def has_lost_copies(self) -> bool:
+        return not self.is_replicated()
+
     def condition(self) -> tuple[bool, list[str]]:
         """Whether nothing is moving or lacks a copy, and the servers that count as down."""
         return True, []

@@ -14,6 +14,7 @@ def bytes_sent(cluster):
 def test_a_recovery_after_a_crash_under_load_sends_under_a_twentieth_of_the_data(new_cluster):
     cluster = new_cluster(servers=3, coordinators=1, etcd=1)
     ballast = Ballast(cluster, (0, 16383), RECORDS, VALUE_BYTES)
+    cluster.wait_saved()
     for turn in range(10):
         # The disks end at different moments, with deletions between them.
         keys = [f"churn:{i}" for i in range(2000)]

@@ -9,7 +9,7 @@ import urllib.parse
 
 from .ports import PortBlock
 from .process import GIMBAL, PATIENCE, Host, Process, wait_until
-from .resp import SLOTS, Client, Connection
+from .resp import SLOTS, Client, Connection, key_in
 
 COPIES = 3
 
@@ -245,6 +245,14 @@ class Cluster:
         return self.wait_for(
             lambda status: status["healthy"] and all(t["state"] == "ok" for t in status["tablets"]),
             "the cluster to settle")
+
+    def wait_saved(self):
+        """Until every member's disk has its tablets, with all that has been written to them."""
+        for tablet in self.wait_settled()["tablets"]:
+            key = key_in(tablet["slots"][0], "saved")
+            with self.connect(tablet["owner"]) as owner:
+                replies = owner.pipeline([("SET", key, 1), ("DEL", key), ("WAITAOF", 1, 2, 0)])
+            assert replies == ["OK", 1, [1, 2]], replies
 
     def server_status(self, name):
         return next(server for server in self.status()["servers"] if server["name"] == name)

@@ -26,6 +26,7 @@ def only_etcd(new_cluster):
 
 def serve(cluster, crashed):
     if crashed:
+        cluster.wait_admitted()
         cluster.wait_for(lambda status: len(servers_up(status)) == SERVERS, "the servers to join")
         cluster.admin("recover")
     cluster.wait_settled()
