@@ -232,7 +232,10 @@ Executor::Result Executor::PullMissedKeys(const Call& call, const Attempt& attem
   const auto& missed = transaction_.missed();
   // Each of a script's keys may name the next, and each then takes a round trip and another run.
   constexpr uint32_t kKeyWaitsMax = 32;
-  if (call.key_waits >= kKeyWaitsMax) tablets_.LiftRateCap(tablets_.slots()[slot].replica->ref());
+  if (call.key_waits >= kKeyWaitsMax &&
+      transaction_.hits() + transaction_.misses() >= kKeyWaitsMax) {
+    tablets_.LiftRateCap(tablets_.slots()[slot].replica->ref());
+  }
   // Several keys may come in different turns, and a write may yet have to wait for room.
   const bool is_last = missed.size() == 1 && missed.front().key().space != KeySpace::kPage;
   const auto use = is_last && !route.writes ? KeyPuller::Use::kOnce : KeyPuller::Use::kLasting;

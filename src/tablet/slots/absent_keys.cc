@@ -1,12 +1,22 @@
 #include "tablet/slots/absent_keys.h"
 
+#include <fmt/format.h>
+
 #include <optional>
+#include <string>
 #include <utility>
 
 #include "wire/timing.h"
 
 namespace gimbal {
 namespace {
+
+// A user's key belongs to one slot, but every slot has a floor of the same name, for example.
+Key Distinct(uint64_t copy, const Key& key, std::string& buffer) {
+  if (key.space == KeySpace::kUser) return key;
+  buffer = fmt::format("{:x}:{}", copy, key.bytes);
+  return {buffer, key.space};
+}
 
 bool Has(const SlotStore* generation, uint64_t copy, const Key& key) {
   if (generation == nullptr) return false;
@@ -23,13 +33,16 @@ void AbsentKeys::Add(uint64_t copy, const Key& key, size_t generation_bytes) {
     newer_ = store_.Create();
     newer_->KeepTombstones(true);
   }
-  // ONCE records of different slots can have the same key, and the higher id would win.
-  if (key.space != KeySpace::kUser) newer_->Erase(key);
-  newer_->Merge({.key = key, .version = Version{copy}, .type = ValueType::kTombstone});
+  std::string buffer;
+  newer_->Merge({.key = Distinct(copy, key, buffer),
+                 .version = Version{copy},
+                 .type = ValueType::kTombstone});
 }
 
 bool AbsentKeys::Contains(uint64_t copy, const Key& key) const {
-  return Has(newer_.get(), copy, key) || Has(older_.get(), copy, key);
+  std::string buffer;
+  const Key distinct = Distinct(copy, key, buffer);
+  return Has(newer_.get(), copy, distinct) || Has(older_.get(), copy, distinct);
 }
 
 void AbsentKeys::Clear() {

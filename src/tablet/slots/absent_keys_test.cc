@@ -24,5 +24,14 @@ TEST(AbsentKeysTest, KeysAgeOnlyWhileNoMoreAreAdded) {
   EXPECT_FALSE(keys.Contains(1, {"9"}));
 }
 
+TEST(AbsentKeysTest, SlotsDoNotDisplaceEachOthersKeysOfTheSameName) {
+  MemoryPool pool(64 * kMiB, MemoryPool::Backing::kHeap);
+  Store store(pool);
+  AbsentKeys keys(store);
+  const Key floor{"floor", KeySpace::kOnce};
+  for (const uint64_t copy : {2, 1, 3}) keys.Add(copy, floor, kMiB);
+  for (const uint64_t copy : {1, 2, 3, 4}) EXPECT_EQ(keys.Contains(copy, floor), copy < 4);
+}
+
 }  // namespace
 }  // namespace gimbal
