@@ -12,7 +12,7 @@ import shutil
 import sys
 from pathlib import Path
 
-from . import (auctions, broken_move, bulk, connections, disk, failover, handover, hostile,
+from . import (auctions, broken_move, bulk, connections, disk, failover, handover, hostile, hot_key,
                libraries, memory, move, priority_pulls, saturation, share, steady, tls, writes)
 from .bad_day import one_machine as bad_day
 from .rig import table
@@ -26,6 +26,7 @@ BENCHMARKS = {
     "saturation": saturation,
     "connections": connections,
     "hostile": hostile,
+    "hot-key": hot_key,
     "libraries": libraries,
     "share": share,
     "tls": tls,

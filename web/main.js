@@ -4,6 +4,7 @@ import {NeedsToken, Standby, call} from './api.js';
 import {askForToken, askToCancel, askToDrain, askToMove} from './dialogs.js';
 import {showEvents} from './events.js';
 import {onOrderChosen, showFlights} from './flights.js';
+import {showHotKeys} from './hot_keys.js';
 import {showLatency} from './latency.js';
 import {onDrainChosen, showServers} from './servers.js';
 import {$, element, update} from './show.js';
@@ -21,6 +22,7 @@ async function refresh() {
   status = fresh;
   showSummary(status, seconds);
   showStrip(status);
+  showHotKeys(status);
   showLatency(seconds);
   showFlights(status, moves);
   showServers(status);

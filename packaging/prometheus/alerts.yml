@@ -108,6 +108,13 @@ groups:
         annotations:
           summary: "p99 inside {{ $labels.instance }} is over 3 ms"
 
+      - alert: GimbalHotKey
+        expr: avg_over_time(gimbal_server_hot_key_saturated[1m]) > 0.5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A hot key's shard on {{ $labels.server }} is saturated; gimbal status names the key"
+
       - alert: GimbalStalls
         expr: >
           rate(gimbal_background_slice_duration_seconds_count[2m])

@@ -109,6 +109,17 @@ struct TabletStatus {
   bool all_on_disks = false;
 };
 
+struct HotKeyStatus {
+  // Escaped as in C. A long one is cut, and ends with its digest.
+  std::string key;
+  Slot slot = 0;
+  std::string owner;
+  // At all its copies, estimated from a sample.
+  Traffic traffic;
+  // Of the shard that owns it.
+  bool owner_saturated = false;
+};
+
 struct ClusterStatus {
   // Every tablet has three complete copies on live servers. False before init.
   bool replicated = false;
@@ -124,6 +135,8 @@ struct ClusterStatus {
   // By name.
   std::vector<ServerStatus> servers;
   std::vector<TabletStatus> tablets;
+  // Busiest first.
+  std::vector<HotKeyStatus> hot_keys;
 };
 
 // Who owns a range while its target fills. See docs/moves.md.

@@ -18,6 +18,10 @@ constexpr Duration kSilenceMax = 2s;
 // A peer complains after five of its own ticks, and one that is heard has a tick in each kUnheard.
 constexpr Duration kComplaintWithin = 5 * kUnheard;
 
+// Requests a second, which is a few hundredths of a thread.
+constexpr double kHotKeyRateMin = 1000;
+constexpr size_t kHotKeysShownMax = 10;
+
 // A loss is shown as soon as it is known; what is done about it, only when that is recorded.
 bool IsLost(const Context& context, ServerId id) {
   const ServerVerdict verdict = context.detector.VerdictOn(id);
@@ -209,6 +213,27 @@ TabletStatus DescribeTablet(const Context& context, const Tablet& tablet) {
   return status;
 }
 
+std::vector<HotKeyStatus> DescribeHotKeys(const Context& context) {
+  std::map<std::pair<Slot, std::string>, Traffic> sums;
+  for (const ShardsHotKey& key : context.latencies.HotKeys(Latencies::kKeptFor)) {
+    Traffic& sum = sums[{key.slot, key.name}];
+    sum.reads += key.traffic.reads;
+    sum.writes += key.traffic.writes;
+  }
+  std::vector<HotKeyStatus> keys;
+  for (const auto& [key, traffic] : sums) {
+    const Tablet* tablet = context.map().FindTablet(key.first);
+    if (tablet == nullptr || traffic.reads + traffic.writes < kHotKeyRateMin) continue;
+    keys.push_back({key.second, key.first, context.Server(tablet->Owner().server).name, traffic,
+                    context.latencies.IsSaturated(tablet->Owner())});
+  }
+  std::ranges::stable_sort(keys, std::greater(), [](const HotKeyStatus& key) {
+    return key.traffic.reads + key.traffic.writes;
+  });
+  keys.resize(std::min(keys.size(), kHotKeysShownMax));
+  return keys;
+}
+
 // A server that has been told to stop is draining, but is expected back.
 bool KnowsThreeMachines(const Context& context) {
   Nodes leavers;
@@ -270,6 +295,7 @@ ClusterStatus DescribeCluster(const Context& context) {
   }
   status.healthy =
       status.replicated && std::ranges::none_of(status.tablets, &TabletStatus::shares_a_machine);
+  status.hot_keys = DescribeHotKeys(context);
   for (auto& [name, server] : servers) status.servers.push_back(std::move(server));
   return status;
 }

@@ -210,7 +210,8 @@ void Executor::Count(const Call& call, Args args, SlotState& state) {
     key_counts_.misses += transaction_.misses();
   }
   if (sampler_.TakesThisRequest() && call.route.key_at != 0) {
-    hot_keys_.Add(args[call.route.key_at], context_.clock.Now());
+    hot_keys_.Add(*call.route.slot, args[call.route.key_at], transaction_.wrote(),
+                  context_.clock.Now());
   }
   TabletTraffic& traffic = state.replica->traffic();
   transaction_.wrote() ? ++state.writes : ++state.shared.reads;

@@ -36,12 +36,13 @@ constexpr double kOverloadedShare = 0.25;
 }  // namespace
 
 Reporter::Reporter(Context& context, Tablets& tablets, const Meters& meters,
-                   const Scheduler& scheduler, ShardDisk* disk, const ServerInfo& server,
-                   uint16_t coordinators, KernelCounts* kernel)
+                   const Scheduler& scheduler, HotKeys& hot_keys, ShardDisk* disk,
+                   const ServerInfo& server, uint16_t coordinators, KernelCounts* kernel)
     : context_(context),
       tablets_(tablets),
       meters_(meters),
       scheduler_(scheduler),
+      hot_keys_(hot_keys),
       disk_(disk),
       server_(server),
       coordinators_(coordinators),
@@ -213,7 +214,8 @@ void Reporter::SendLatency(Instant now) {
                        .period = period,
                        .load = std::clamp(Seconds(busy) / Seconds(period), 0.0, 1.0),
                        .replicated = since_last(&LatencyReport::replicated, meters_.replicated),
-                       .held = since_last(&LatencyReport::held, meters_.held)};
+                       .held = since_last(&LatencyReport::held, meters_.held),
+                       .hot_keys = hot_keys_.TakeBusiest(period)};
   for (Replica& replica : tablets_.replicas().All()) {
     TabletTraffic traffic = replica.TakeTraffic();
     if (traffic.reads == 0 && traffic.writes == 0 && traffic.misses == 0) continue;

@@ -7,6 +7,7 @@
 
 #include "disk/shard_disk.h"
 #include "scheduler/scheduler.h"
+#include "shard/hot_keys.h"
 #include "shard/kernel_counts.h"
 #include "shard/meters.h"
 #include "tablet/tablets.h"
@@ -18,7 +19,8 @@ namespace gimbal {
 class Reporter {
  public:
   Reporter(Context& context, Tablets& tablets, const Meters& meters, const Scheduler& scheduler,
-           ShardDisk* disk, const ServerInfo& server, uint16_t coordinators, KernelCounts* kernel);
+           HotKeys& hot_keys, ShardDisk* disk, const ServerInfo& server, uint16_t coordinators,
+           KernelCounts* kernel);
 
   void OnNews() { has_news_ = true; }
   void OnSweep(Sweep sweep);
@@ -44,6 +46,7 @@ class Reporter {
   Tablets& tablets_;
   const Meters& meters_;
   const Scheduler& scheduler_;
+  HotKeys& hot_keys_;
   // Null without one.
   ShardDisk* disk_;
   const ServerInfo& server_;

@@ -19,7 +19,8 @@ SharedReader::Outcome SharedReader::TryRead(uint16_t shard, const Call& call, Ar
   if (outcome != Outcome::kAnswered) {
     reply.Discard();
   } else if (sampler_.TakesThisRequest() && call.route.key_at != 0) {
-    group_.hot_keys(shard).Add(args[call.route.key_at], context_.clock.Now());
+    group_.hot_keys(shard).Add(*call.route.slot, args[call.route.key_at], /*is_write=*/false,
+                               context_.clock.Now());
   }
   return outcome;
 }

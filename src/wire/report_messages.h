@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <map>
+#include <string>
 #include <vector>
 
 #include "base/fields.h"
@@ -159,6 +160,21 @@ struct TabletTraffic {
   GIMBAL_FIELDS(slots, reads, writes, skipping, exposed, misses)
 };
 
+// An estimate of the requests that one member has run for one key.
+struct KeyTraffic {
+  static constexpr size_t kKeyBytesMax = 64;
+
+  Slot slot = 0;
+  std::string key;
+  // Of the whole key, if it was longer and has been cut. Otherwise 0.
+  uint64_t digest = 0;
+  uint32_t reads = 0;
+  uint32_t writes = 0;
+  GIMBAL_FIELDS(slot, key, digest, reads, writes)
+
+  bool Valid() const { return slot < kSlotCount && key.size() <= kKeyBytesMax; }
+};
+
 // Shard to every coordinator while it has requests: those since the last report. It is sent a few
 // times a second, and each kMoveReportInterval while some of them are for a tablet that is moving.
 struct LatencyReport {
@@ -170,7 +186,8 @@ struct LatencyReport {
   LatencyCounts replicated;
   LatencyCounts held;
   std::vector<TabletTraffic> tablets;
-  GIMBAL_FIELDS(requests, period, load, replicated, held, kRetired, tablets)
+  std::vector<KeyTraffic> hot_keys;
+  GIMBAL_FIELDS(requests, period, load, replicated, held, kRetired, tablets, hot_keys)
 
   bool Valid() const { return load >= 0 && load <= 1; }
 };

@@ -1,8 +1,12 @@
 """The dashboard, used as an operator would, on a real cluster."""
 
+import re
+
 import pytest
 
 from harness import SecureCluster, load, wait_until
+from harness.background import repeating
+from harness.http import get
 
 from .browser import Browser
 
@@ -88,3 +92,22 @@ def test_it_asks_for_the_token_and_then_works_over_tls(new_cluster, browser):
     browser.find("[data-server=s2]").click()
     browser.find("#drain-dialog [type=submit]").click()
     browser.await_text("#events", "s2 is draining")
+
+
+def test_a_hot_key_shows_here_in_the_status_and_in_the_metrics_while_it_is_hot(new_cluster, browser):
+    cluster = new_cluster(servers=3)
+    client, key, shown = cluster.client(), "<b>viral\x1b[2J", "<b>viral\\x1b[2J"
+    browser.open(cluster["c1"])
+
+    def is_in_the_metrics():
+        page = get(cluster["c1"].port, "/metrics").text
+        assert "viral" not in page
+        return re.search(r'^gimbal_server_hot_keys{server="s."} 1$', page, re.M)
+
+    with repeating(lambda: client.pipeline([("INCR", key), ("GET", key)] * 1000)):
+        wait_until(lambda: [hot["key"] for hot in cluster.status()["hot_keys"]
+                            if hot["reads_per_second"] and hot["writes_per_second"]] == [shown], "the status")
+        wait_until(lambda: shown in cluster.gimbal("status").stdout, "its table")
+        wait_until(is_in_the_metrics, "the metrics")
+        browser.await_text("#hot-keys", shown)
+    wait_until(lambda: not browser.find("#hot-keys-card").is_displayed(), "the key to cool")

@@ -47,6 +47,19 @@ std::string ShowTablets(const Json& tablets) {
   return ShowTable(rows);
 }
 
+std::string ShowHotKeys(const Json& keys) {
+  if (keys.empty()) return "";
+  std::vector<std::vector<std::string>> rows = {
+      {"HOT KEY", "SLOT", "OWNER", "READS/S", "WRITES/S"}};
+  for (const Json& key : keys) {
+    std::string owner = key["owner"];
+    if (key["owner_saturated"]) owner += ", saturated";
+    rows.push_back({key["key"], key["slot"].dump(), owner, ShowCount(key["reads_per_second"]),
+                    ShowCount(key["writes_per_second"])});
+  }
+  return ShowTable(rows) + "\n\n";
+}
+
 // Only what an operator should act on.
 std::string ShowDisks(const Json& status) {
   std::vector<std::vector<std::string>> rows = {
@@ -160,6 +173,7 @@ std::string ShowOperations(const Json& operations) {
 std::string Describe(const Json& status) {
   std::string text = ShowServers(status["servers"]) + "\n\n";
   if (!status["tablets"].empty()) text += ShowTablets(status["tablets"]) + "\n\n";
+  text += ShowHotKeys(status.value("hot_keys", Json::array()));
   text += ShowOperations(status.value("operations", Json::array()));
   text += ShowLoneCoordinator(status["servers"]);
   text += ShowDisks(status) + ShowWrongClocks(status) + ShowSharedMachines(status) +

@@ -38,7 +38,19 @@ void Balancer::Trigger::Observe(const Levels& levels, Instant now) {
   }
 }
 
+// It copies nothing, and so need not yield to a repair.
+void Balancer::RelieveOfHotKeys() {
+  if (!hot_key_relief_.Observe() || !context_.map().balancer_on() ||
+      context_.detector.network() >= NetworkState::kDisrupted) {
+    return;
+  }
+  Plan plan(context_, context_.operations->Pinned(), Plan::Pace::kLimited);
+  hot_key_relief_.AddTo(plan);
+  plan.CarryOut(moves_);
+}
+
 void Balancer::Review() {
+  RelieveOfHotKeys();
   const Instant now = context_.clock.Now();
   // At every call: a small repair can begin and end between two rounds.
   const bool repairing =
@@ -69,6 +81,7 @@ void Balancer::Review() {
   }
 
   Plan plan(context_, context_.operations->Pinned(), Plan::Pace::kLimited);
+  hot_key_relief_.KeepFreeIn(plan);
   if (makes_room) PlanRoomForRepairs(plan);
   PlanParting(plan);
   if (gives_room_back && !HasARepairThatWaitsForMemory()) PlanRoomToServe(plan);

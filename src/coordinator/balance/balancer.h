@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/balance/hot_key_relief.h"
 #include "coordinator/balance/levels.h"
 #include "coordinator/balance/plan.h"
 #include "coordinator/decide/context.h"
@@ -41,6 +42,7 @@ class Balancer {
     void Observe(const Levels& levels, Instant now);
   };
 
+  void RelieveOfHotKeys();
   void PlanUnpausedDrains(Plan& plan) const;
   void PlanLevels(Plan& plan);
   void PlanOnlyRelief(Plan& plan);
@@ -58,6 +60,7 @@ class Balancer {
   const Context& context_;
   Roster& roster_;
   Moves& moves_;
+  HotKeyRelief hot_key_relief_{context_};
   Instant last_round_;
   Instant next_round_;
   // CountMoving(), as of the last call of Review().

@@ -102,8 +102,13 @@ void Plan::CountBorder(const Nodes& one, const Nodes& other, int sign) {
 }
 
 // Operators keep some room for their own splits.
-bool Plan::MaySplit() const {
-  return MayStep() && context_.map().tablets().size() + steps_.size() < tablets_max_ * 7 / 8;
+bool Plan::HasRoomForATablet() const {
+  return context_.map().tablets().size() + steps_.size() < tablets_max_ * 7 / 8;
+}
+
+bool Plan::MayTakeMore(ServerId server) const {
+  return !kept_free_.contains(server) &&
+         std::ranges::binary_search(willing_, server, {}, &ServerInfo::id);
 }
 
 bool Plan::MayStep() const {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -71,7 +72,11 @@ class Plan {
   void Spend(size_t effort) { effort_ += effort; }
   bool MayStep() const;
   // Also false if the map has too many tablets.
-  bool MaySplit() const;
+  bool MaySplit() const { return MayStep() && HasRoomForATablet(); }
+  bool HasRoomForATablet() const;
+  // From now on the server is given nothing for the sake of evenness.
+  void KeepFree(ServerId server) { kept_free_.insert(server); }
+  bool MayTakeMore(ServerId server) const;
   // Whether a step may give these slots those members. False if a newcomer would not have the
   // memory.
   bool MayCopy(const Stock& stock, SlotRange slots, const Nodes& members, bool urgent) const;
@@ -92,6 +97,7 @@ class Plan {
   const Pace pace_;
   Placement placement_;
   std::vector<const ServerInfo*> willing_;
+  std::set<ServerId> kept_free_;
   std::deque<Stock> stocks_;
   std::map<ServerId, std::vector<Stock*>> stocks_by_server_;
   std::map<Slot, size_t> target_ending_at_;

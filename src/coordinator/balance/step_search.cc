@@ -219,11 +219,12 @@ std::vector<Nodes> StepSearch::TargetsFor(const Run& run, const std::vector<Node
 
 bool StepSearch::IsAllowed(const Run& run, const Nodes& to) const {
   const Nodes newcomers = NotIn(run.units, to);
-  const auto is_unwilling = [&](NodeId unit) { return levels_[kWork].Find(unit) == nullptr; };
   const auto is_unfit = [&](NodeId unit) {
-    return is_unwilling(unit) || context_.detector.IsShaky(unit.server);
+    return (within_ == nullptr && !plan_.MayTakeMore(unit.server)) ||
+           context_.detector.IsShaky(unit.server);
   };
-  if (to.front() != run.units.front() && is_unwilling(to.front())) return false;
+  const ServerId owner = to.front().server;
+  if (owner != run.units.front().server && !plan_.MayTakeMore(owner)) return false;
   if (std::ranges::any_of(newcomers, is_unfit)) return false;
   if (within_ != nullptr || newcomers.empty()) return true;
 

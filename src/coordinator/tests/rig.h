@@ -143,6 +143,8 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     double reads_per_slot = 0;
     double load_of_a_read = 0;
     bool skip_filling = false;
+    // Reads a second besides, of one key in each of these slots.
+    std::map<Slot, double> hot_keys;
   } clients_;
 
   std::map<ServerId, Server> servers_;

@@ -240,7 +240,15 @@ void Rig::SendLatency(Server& server) {
     LatencyReport report{.period = kMoveReportInterval, .load = server.load};
     for (const Tablet& tablet : MapOf(server).tablets()) {
       if (tablet.Owner() != self) continue;
-      const double rate = clients_.reads_per_slot * static_cast<double>(tablet.slots.Size());
+      double rate = clients_.reads_per_slot * static_cast<double>(tablet.slots.Size());
+      for (const auto& [slot, of_key] : clients_.hot_keys) {
+        if (!tablet.slots.Contains(slot)) continue;
+        rate += of_key;
+        report.hot_keys.push_back(
+            {.slot = slot,
+             .key = "hot\n",
+             .reads = static_cast<uint32_t>(of_key * Seconds(report.period))});
+      }
       const auto reads = static_cast<uint32_t>(rate * Seconds(report.period));
       const uint32_t exposed = clients_.skip_filling ? 0 : reads;
       const uint32_t misses = Includes(tablet.filling, self) ? exposed : 0;

@@ -1,5 +1,8 @@
 #include "coordinator/watch/latencies.h"
 
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <ranges>
@@ -11,8 +14,10 @@ namespace {
 
 // Twice what a shard sends in that time, in case its reports were held up.
 constexpr size_t kReportsKeptMax = 2 * Latencies::kKeptFor / kMoveReportInterval;
-// A load is averaged over about this long, so that it shows a sudden overload or relief.
-constexpr Duration kLoadWindow = 200ms;
+// A shard that has sent no report for this long has had no requests.
+constexpr Duration kIdleAfter = 600ms;
+// The rest of a saturated shard's time goes to background work and to polling.
+constexpr double kSaturatedFrom = 0.85;
 // A histogram counts in whole numbers, so a request weighs this much.
 constexpr double kWeightOfARequest = 1024;
 
@@ -52,6 +57,12 @@ Sample Apportion(const LatencyReport& report, const Counts& part, const Counts& 
   return sample;
 }
 
+std::string PrintableName(const KeyTraffic& key) {
+  std::string name = absl::CHexEscape(key.key);
+  if (key.digest != 0) name += fmt::format("...#{:016x}", key.digest);
+  return name;
+}
+
 }  // namespace
 
 void Sample::Add(const Sample& other) {
@@ -81,17 +92,48 @@ void Latencies::ForgetTheOld() {
 }
 
 ShardSample Latencies::OfShard(NodeId shard, Instant since) const {
-  ShardSample sample{SampleOf(shard, nullptr, since)};
+  return {SampleOf(shard, nullptr, since), LoadSince(shard, since)};
+}
+
+double Latencies::LoadSince(NodeId shard, Instant since) const {
   const auto found = shards_.find(shard);
-  if (found == shards_.end()) return sample;
+  if (found == shards_.end()) return 0;
+  double load = 0;
   double seconds = 0;
   for (const auto& [at, report] : found->second | std::views::reverse) {
-    if (at <= since) break;
-    if (seconds >= Seconds(kLoadWindow)) continue;
+    if (at <= since || seconds >= Seconds(kLoadWindow)) break;
     seconds += Seconds(report.period);
-    sample.load += (report.load - sample.load) * Seconds(report.period) / seconds;
+    load += (report.load - load) * Seconds(report.period) / seconds;
   }
-  return sample;
+  return load;
+}
+
+double Latencies::LoadOf(NodeId shard) const { return LoadSince(shard, clock_.Now() - kIdleAfter); }
+
+bool Latencies::IsSaturated(NodeId shard) const { return LoadOf(shard) >= kSaturatedFrom; }
+
+std::vector<ShardsHotKey> Latencies::HotKeys(Duration window) const {
+  std::vector<ShardsHotKey> keys;
+  const Instant idle_before = clock_.Now() - kIdleAfter;
+  for (const auto& [shard, arrivals] : shards_) {
+    if (arrivals.back().at <= idle_before) continue;
+    std::map<std::pair<Slot, std::string>, Traffic> counts;
+    double seconds = 0;
+    for (const auto& [at, report] : arrivals | std::views::reverse) {
+      if (seconds >= Seconds(window)) break;
+      seconds += Seconds(report.period);
+      for (const KeyTraffic& key : report.hot_keys) {
+        Traffic& count = counts[{key.slot, PrintableName(key)}];
+        count.reads += key.reads;
+        count.writes += key.writes;
+      }
+    }
+    for (const auto& [key, count] : counts) {
+      keys.push_back(
+          {shard, key.first, key.second, {count.reads / seconds, count.writes / seconds}});
+    }
+  }
+  return keys;
 }
 
 Sample Latencies::OfSlots(SlotRange slots, std::span<const NodeId> shards, Instant since) const {

@@ -3,6 +3,8 @@
 #include <deque>
 #include <map>
 #include <span>
+#include <string>
+#include <vector>
 
 #include "base/latency_counts.h"
 #include "base/time.h"
@@ -32,6 +34,15 @@ struct ShardSample {
   double load = 0;
 };
 
+// What one shard serves of a hot key.
+struct ShardsHotKey {
+  NodeId shard;
+  Slot slot = 0;
+  // Printable, and different for each key.
+  std::string name;
+  Traffic traffic;
+};
+
 // Keeps the last second of each shard's latency reports. Standbys do this too.
 //
 // A shard times its requests together, and only counts them by tablet. That loses little: all of
@@ -39,6 +50,8 @@ struct ShardSample {
 class Latencies {
  public:
   static constexpr Duration kKeptFor = 1s;
+  // A load is averaged over about this long, so that it shows a sudden overload or relief.
+  static constexpr Duration kLoadWindow = 200ms;
 
   Latencies(const Clock& clock, const Load& load) : clock_(clock), load_(load) {}
 
@@ -49,12 +62,19 @@ class Latencies {
   ShardSample OfShard(NodeId shard, Instant since) const;
   Sample OfSlots(SlotRange slots, std::span<const NodeId> shards, Instant since) const;
 
+  // The present share of its time that the shard spends on requests.
+  double LoadOf(NodeId shard) const;
+  bool IsSaturated(NodeId shard) const;
+  // The rates are averages over each shard's latest reports that cover `window`.
+  std::vector<ShardsHotKey> HotKeys(Duration window) const;
+
  private:
   struct Arrival {
     Instant at;
     LatencyReport report;
   };
 
+  double LoadSince(NodeId shard, Instant since) const;
   // Without `slots`, all of the shard's requests count.
   Sample SampleOf(NodeId shard, const SlotRange* slots, Instant since) const;
   // The share of a tablet's requests that are for some of its slots.

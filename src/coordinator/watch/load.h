@@ -10,6 +10,10 @@
 
 namespace gimbal::coordination {
 
+// Work is counted in reads. A write costs about six, half of that at its owner. See
+// journal/balancing-by-work.md.
+inline double WorkAtOwner(const Traffic& traffic) { return traffic.reads + 3 * traffic.writes; }
+
 // Of one copy of some slots.
 struct Usage {
   Traffic traffic;

@@ -84,6 +84,15 @@ void to_json(Json& json, const TabletStatus& tablet) {
           {"writes_per_second", tablet.traffic.writes}};
 }
 
+void to_json(Json& json, const HotKeyStatus& key) {
+  json = {{"key", key.key},
+          {"slot", key.slot},
+          {"owner", key.owner},
+          {"owner_saturated", key.owner_saturated},
+          {"reads_per_second", key.traffic.reads},
+          {"writes_per_second", key.traffic.writes}};
+}
+
 void to_json(Json& json, const ClusterStatus& cluster) {
   json = {{"healthy", cluster.healthy},
           {"replicated", cluster.replicated},
@@ -93,7 +102,8 @@ void to_json(Json& json, const ClusterStatus& cluster) {
           {"balancer", cluster.balancer_on},
           {"repairable_crashes", cluster.repairable_crashes},
           {"servers", cluster.servers},
-          {"tablets", cluster.tablets}};
+          {"tablets", cluster.tablets},
+          {"hot_keys", cluster.hot_keys}};
 }
 
 Way WayNamed(std::string_view name) {

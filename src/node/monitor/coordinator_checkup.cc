@@ -62,6 +62,26 @@ void AddTablets(Metrics& out, const std::vector<TabletStatus>& tablets) {
           std::ranges::count_if(tablets, &TabletStatus::shares_a_machine));
 }
 
+// By server, since metrics show no keys.
+void AddHotKeys(Metrics& out, const ClusterStatus& cluster) {
+  for (const ServerStatus& server : cluster.servers) {
+    int keys = 0;
+    double requests = 0;
+    bool saturated = false;
+    for (const HotKeyStatus& key : cluster.hot_keys) {
+      if (key.owner != server.info.name) continue;
+      ++keys;
+      requests += key.traffic.reads + key.traffic.writes;
+      saturated |= key.owner_saturated;
+    }
+    const Metrics::Labels labels{{"server", server.info.name}};
+    out.Add("server_hot_keys", "How many of the hot keys in the status it owns.", keys, labels);
+    out.Add("server_hot_key_requests_per_second", "For those keys.", requests, labels);
+    out.Add("server_hot_key_saturated", "1 if the shard of one of them is saturated.", saturated,
+            labels);
+  }
+}
+
 // Summed, because a series for each move would pile up without end.
 void AddMoves(Metrics& out, const std::vector<OperationStatus>& moves) {
   uint64_t running = 0;
@@ -147,6 +167,7 @@ absl::StatusOr<Checkup> CheckUpCoordinator(const std::string& name, CoordinatorT
             cluster->repairable_crashes);
     AddServers(out, cluster->servers);
     AddTablets(out, cluster->tablets);
+    AddHotKeys(out, *cluster);
     AddMoves(out, snapshot.moves);
     AddWays(out, snapshot.moves);
     AddOperations(out, snapshot.operations);

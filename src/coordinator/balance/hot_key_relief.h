@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "coordinator/balance/plan.h"
+#include "coordinator/decide/context.h"
+
+namespace gimbal::coordination {
+
+// A key that saturates one server would saturate any other, so it stays where it is. The server
+// hands its other slots to their backups, which copies nothing. This goes by the latest latency
+// reports, since the smoothed load takes seconds to show a key. See journal/hot-keys.md.
+class HotKeyRelief {
+ public:
+  explicit HotKeyRelief(const Context& context) : context_(context) {}
+
+  // Returns whether some server is due for relief. It is cheap enough for every turn.
+  bool Observe();
+  void AddTo(Plan& plan);
+  // Keeps the other goals from giving the slots back.
+  void KeepFreeIn(Plan& plan) const;
+
+ private:
+  // What a server owns of hot keys.
+  struct Heat {
+    Slot hottest = 0;
+    // By slot, for the hottest and those that come near it.
+    std::map<Slot, double> work;
+    std::set<uint16_t> saturated_shards;
+  };
+  class Shedding;
+
+  std::map<ServerId, Heat> FindHeat() const;
+  bool IsDue(ServerId id) const;
+
+  const Context& context_;
+  Instant next_look_;
+  std::map<ServerId, Heat> heat_;
+  // Both have only servers that are in `heat_`.
+  std::map<ServerId, Instant> tried_at_;
+  std::map<ServerId, Instant> relieved_at_;
+};
+
+}  // namespace gimbal::coordination
