@@ -95,6 +95,9 @@ void AReturnedErrorIsAnOutcome(Story& s) {
 void AFailedScriptStillLogsAnExpiry(Story& s) {
   const Command require = Eval("if not redis.call('get', KEYS[1]) then error('absent') end");
   const Nodes members = s.tablet().members;
+  // The workload's keys would live too long by a clock that is so wrong, so they end first.
+  s.traffic.Hush();
+  s.RunFor(2s);
   // By the backups' time the key lives on, so only a logged deletion ends it there.
   const auto early = s.MisleadAboutTime(members[0], 300ms);
   s.RunFor(500ms);
