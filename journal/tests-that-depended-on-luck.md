@@ -1,0 +1,36 @@
+# Tests that depended on luck
+
+Each of several full runs failed in one to three of 800 process tests, and never in the same ones. We read every test, ran them in a loop on a crowded machine, and kept the logs of those that passed too.
+
+## One was a bug in the product
+
+A fault test found half of its move finished after 60 ms, where `--max-rate` allowed 4 s. Our first guess was that a tablet of unknown size had been given a share of zero, which means no cap. It had not.
+The cap gives way to a script that waits for 32 keys in turn, and there was no script.
+
+Every `ONCE` write reads its slot's [floor](a-floor-under-forgotten-outcomes.md), which a young slot lacks. A filling owner caches absences by the key's name, and every slot's floor has the same name.
+So each reply left room for one slot, and the writes to the others pulled again. With the proxy and the library writing to 171 moving slots:
+
+| | runs | runs in which a write waited for a key 6 times or more | most waits |
+|---|---|---|---|
+| one entry for each name | 24 | 24 | 32 |
+| one for each name and copy | 12 | 0 | under 6 |
+
+The cap now also gives way only to a run that has looked up 32 keys. That alone would have mended the test, and hidden the bug.
+
+## The others
+
+| kind | example | what we did |
+|---|---|---|
+| It demanded that something goes badly. | Two crashes had to make auctions late, until a failover took 30 ms. | The test stalls every server, which no client can avoid. |
+| It demanded that one side wins a race. | A backup had to outrun an unthrottled writer. | The writer keeps pace with the backup's steps, at nine tenths of what a step can take. |
+| Its premise could be false. | Two stalls were each within a timeout, but one read could be in flight through both. | It awaits the reads of the first. |
+| Its set-up did not wait. | `status` calls a tablet unavailable before the servers that were killed are given up. | `wait_admitted()` and `wait_saved()`. |
+| It needs its share of a core. | The largest `RPUSH` is charged 30 ms, and took 114 ms of CPU time on a machine at load 90. After 300 ms of silence a server is down. | `./dev test` runs the simulator first. The estimate is unchanged. |
+
+The unit tests that use threads or real time passed 10 to 41 times each while they were stopped at random for 2 to 40 ms.
+
+## Seeds
+
+Of 440 stories, two failed for some of 17 further seeds. One misled an owner about the time while the judged workload was setting expiries.
+Of 211 planted bugs, 16 were caught by only 2 to 7 seeds of 8, so any change of the protocol could make three seeds miss one. We could have rewritten 16 stories, but the next would be written the same way.
+The check now goes on for up to 40 seeds, and runs the seed that fails without the bug as well. A rule that is really broken fails that run, so no less is demanded.
