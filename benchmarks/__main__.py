@@ -13,7 +13,8 @@ import sys
 from pathlib import Path
 
 from . import (auctions, broken_move, bulk, connections, disk, failover, handover, hostile, hot_key,
-               libraries, memory, move, priority_pulls, saturation, share, steady, tls, writes)
+               libraries, loader, memory, move, overload, priority_pulls, saturation, share, steady,
+               tls, writes)
 from .bad_day import one_machine as bad_day
 from .rig import table
 from .rig.generator import GENERATOR
@@ -25,6 +26,8 @@ BENCHMARKS = {
     "steady": steady,
     "saturation": saturation,
     "connections": connections,
+    "overload": overload,
+    "loader": loader,
     "hostile": hostile,
     "hot-key": hot_key,
     "libraries": libraries,

@@ -50,6 +50,12 @@ def gimbal_cluster(args, cores, folder, memory, flags_of=lambda name: [], before
             shutil.rmtree(cluster.folder / process.name, ignore_errors=True)
 
 
+def owned_ranges(cluster: Cluster, server: str, keys: int, skipped_slots: int = 0) -> list[str]:
+    """For `gimbal bench`: that many keys in each of the server's tablets. Other slots give other keys."""
+    owned = [tablet["slots"] for tablet in cluster.status()["tablets"] if tablet["owner"] == server]
+    return [word for first, last in owned for word in ("--range", f"{first + skipped_slots}-{last},keys={keys}")]
+
+
 def _await(cluster, *condition):
     return shell(sys.executable, Path(__file__).with_name("await_cluster.py"), GIMBAL, cluster.at, *condition)
 

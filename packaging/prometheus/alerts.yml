@@ -99,6 +99,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has completed no slot in five minutes"
 
+      - alert: GimbalOverloaded
+        expr: rate(gimbal_requests_shed_total[2m]) > 0.01 * rate(gimbal_requests_total[2m])
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is overloaded, and makes some of its clients wait"
+
       - alert: GimbalSlowRequests
         expr: >
           histogram_quantile(0.99,

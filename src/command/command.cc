@@ -215,9 +215,11 @@ Route Check(Args args, Caller caller, Reply& reply, const Route* carrier) {
 }
 
 // Calls `run` with a metered reply. If the meter stops it, calls `undo` and discards what it
-// replied.
+// replied. `cost_max_ms` is as in Route.
 template <typename Run, typename Undo>
-MeteredRun RunMetered(WorkMeter& meter, WorkBudget budget, const Reply& reply, Run run, Undo undo) {
+MeteredRun RunMetered(WorkMeter& meter, WorkBudget budget, uint8_t cost_max_ms, const Reply& reply, Run run, Undo undo) {
+  const Duration work_max = cost_max_ms == 0 ? kRequestWorkMax : cost_max_ms * 1ms;
+  budget.time = std::min(budget.time, work_max);
   meter = WorkMeter(budget);
   Reply own = reply.Continued(nullptr);
   try {
@@ -234,9 +236,9 @@ MeteredRun RunMetered(WorkMeter& meter, WorkBudget budget, const Reply& reply, R
       own.Error("LARGE the request needs more than this connection allows");
       return {std::min(meter.used(), budget.time)};
     }
-    if (budget.time < kRequestWorkMax) return {std::min(meter.used(), budget.time), true};
+    if (budget.time < work_max) return {std::min(meter.used(), budget.time), true};
     if (!exhausted.reply_too_large) {
-      own.Error(kTooMuchWork);
+      own.Error(cost_max_ms == 0 ? kTooMuchWork : "ERR the request would take longer than this user's max-cost-ms: split it up");
     } else if (budget.reply_bytes < kReplyBytesMax) {
       own.Error("OOM the reply would exceed the memory that is left for it: split the request up");
     } else {
@@ -354,6 +356,7 @@ Route Commands::Resolve(Args& args, ClientState& client, Reply& reply) {
     route.command->on_node(call);
     return {};
   }
+  if (client.user != nullptr) route.cost_max_ms = client.user->cost_max_ms;
   route.deadline = client.writes_deadline;
   route.clock_doubted_at = client.clock_doubted_at;
   return route;
@@ -393,7 +396,7 @@ MeteredRun Commands::RunOnSlot(const Route& route, Args args, Transaction& trans
                                Reply& reply, WorkBudget budget) {
   WorkMeter& meter = transaction.meter();
   return RunMetered(
-      meter, budget, reply,
+      meter, budget, route.cost_max_ms, reply,
       [&](Reply metered) {
         meter.ChargeArguments(args.size());
         if (route.procedure != nullptr) {
@@ -410,8 +413,10 @@ MeteredRun Commands::RunOnSlot(const Route& route, Args args, Transaction& trans
 MeteredRun Commands::RunOnNode(const Command& command, Args args, ClientState& client,
                                std::string& out, WorkBudget budget) {
   WorkMeter meter;
+  // The cost of the others, such as the map's, is not the client's choice.
+  const bool is_limited = command.needs_right_to_scripts && client.user != nullptr;
   return RunMetered(
-      meter, budget, Reply(out, client.protocol),
+      meter, budget, is_limited ? client.user->cost_max_ms : 0, Reply(out, client.protocol),
       [&](Reply metered) {
         NodeCall call{args,         node_,
                       users_,       client,
@@ -432,7 +437,7 @@ std::vector<Slot> Commands::NextRound(ClientState& client, const Procedure::Roun
   std::vector<Slot> slots;
   Reply reply(out, client.protocol);
   RunMetered(
-      meter, {}, reply, [&](Reply metered) { slots = client.procedure->NextRound(last, metered); },
+      meter, {}, 0, reply, [&](Reply metered) { slots = client.procedure->NextRound(last, metered); },
       [] {});
   if (reply.Written().empty()) return slots;
   client.procedure.reset();

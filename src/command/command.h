@@ -53,6 +53,8 @@ struct ClientState {
   bool takes_map_changes = false;
   // It has sent CLIENT CAPA KEEPS-WATCH.
   bool keeps_watch = false;
+  // It has sent CLIENT CAPA BATCH.
+  bool is_batch = false;
   // It has sent GIMBAL MULTIPLEX.
   bool multiplexed = false;
   // It is the proxy's, which splits the commands that can be by slot.
@@ -68,6 +70,8 @@ struct ClientState {
   // Whom it has logged in as, if anyone, and which list of users that was last checked against.
   uint32_t users_version = 0;
   std::unique_ptr<const User> user;
+  // Null unless that user has a `rate_max`.
+  RateLimit* rate_limit = nullptr;
   // Close once the replies so far are sent.
   bool quit = false;
   // It has closed its connection, or the sending half.
@@ -195,6 +199,8 @@ struct Route {
   const Command* counted_as = nullptr;
   // Which argument is its first key, or 0.
   uint8_t key_at = 0;
+  // Its user's, or 0.
+  uint8_t cost_max_ms = 0;
   // A write must not run after this.
   Instant deadline = Instant::max();
   // A read must not rest on promises from before this.

@@ -243,7 +243,8 @@ constexpr Command kConnection[] = {
          "SKIP-FILLING: the client reads from complete members during a move. "
          "LARGE-APART: it sends large requests on another multiplexed connection. "
          "MAP-CHANGES: see GIMBAL MAP. "
-         "KEEPS-WATCH: it sends EXEC on the connection of its WATCH."),
+         "KEEPS-WATCH: it sends EXEC on the connection of its WATCH. "
+         "BATCH: its requests can wait for all others."),
     Node("client|info", 2, h::ClientInfo, "Describes the connection.", "Has fewer fields."),
     Reaching(Reach::kEverything,
              Node("client|list [TYPE NORMAL|ID id...]", -2, h::ListClients,

@@ -16,7 +16,13 @@ struct User {
   bool may_run_scripts = false;
   // It may use only keys that match one of these. With none, it may use any.
   std::vector<std::string> key_patterns;
+  // Its requests yield to all others.
+  bool is_batch = false;
+  // Commands on keys a second, at each server, and the estimated time of one. Zero is no limit.
+  uint32_t rate_max = 0;
+  uint8_t cost_max_ms = 0;
 
+  bool HasLimits() const { return is_batch || rate_max != 0 || cost_max_ms != 0; }
   bool IsConfined() const { return !key_patterns.empty(); }
   bool operator==(const User&) const = default;
 };

@@ -6,11 +6,19 @@
 #include <algorithm>
 #include <span>
 
+#include "command/arguments.h"
 #include "command/glob.h"
 #include "node/typed_file.h"
+#include "tablet/work_meter.h"
 
 namespace gimbal {
 namespace {
+
+// The number in NAME=N, or 0 if it is not one from 1 to `most`.
+uint32_t LimitIn(std::string_view word, uint32_t most) {
+  const uint32_t limit = ParseInteger<uint32_t>(word.substr(word.find('=') + 1)).value_or(0);
+  return limit <= most ? limit : 0;
+}
 
 absl::StatusOr<User> UserIn(const TypedLine& line, std::span<const std::string> words) {
   if (words.size() < 3 || (words[1] != "read-only" && words[1] != "read-write")) {
@@ -24,10 +32,20 @@ absl::StatusOr<User> UserIn(const TypedLine& line, std::span<const std::string> 
   for (const std::string& word : words.subspan(3)) {
     if (word == "+@scripting") {
       user.may_run_scripts = true;
+    } else if (word == "batch") {
+      user.is_batch = true;
+    } else if (word.starts_with("max-rate=")) {
+      user.rate_max = LimitIn(word, 10'000'000);
+      if (user.rate_max == 0) return line.Mistake("needs a max-rate from 1 to 10000000");
+    } else if (word.starts_with("max-cost-ms=")) {
+      user.cost_max_ms = LimitIn(word, kRequestWorkMax / 1ms);
+      if (user.cost_max_ms == 0) {
+        return line.Mistake(fmt::format("needs a max-cost-ms from 1 to {}", kRequestWorkMax / 1ms));
+      }
     } else if (word.size() > 1 && word.starts_with('~')) {
       pattern_bytes += user.key_patterns.emplace_back(word.substr(1)).size();
     } else {
-      return line.Mistake("is not NAME read-only|read-write PASSWORD [+@scripting] [~PATTERN...]");
+      return line.Mistake("is not NAME read-only|read-write PASSWORD [+@scripting] [~PATTERN...] [batch] [max-rate=N] [max-cost-ms=N]");
     }
   }
   if (pattern_bytes > kPatternBytesMax) return line.Mistake("has over 1024 bytes of patterns");
@@ -51,7 +69,7 @@ absl::Status Credentials::Reload() {
   const auto fresh_token =
       files.token.empty() ? token.Get() : ReadSecret(files.token, kSecretBytesMin);
   if (!fresh_token.ok()) return fresh_token.status();
-  const auto fresh_users = files.users.empty() ? Users() : ReadUsers(files.users);
+  const auto fresh_users = files.users.empty() ? Users() : ReadUsers(files.users, has_peers);
   if (!fresh_users.ok()) return fresh_users.status();
   const TlsContext fresh_tls(files.tls);
   if (!fresh_tls.error().empty()) return absl::InvalidArgumentError(fresh_tls.error());
@@ -79,7 +97,7 @@ absl::StatusOr<std::string> ReadSecret(const std::string& path, size_t bytes_min
   return first.Mistake(fmt::format("must have at least {} characters", bytes_min));
 }
 
-absl::StatusOr<Users> ReadUsers(const std::string& path) {
+absl::StatusOr<Users> ReadUsers(const std::string& path, bool is_for_a_server) {
   const auto lines = ReadTypedFile(path);
   if (!lines.ok()) return lines.status();
   Users users;
@@ -90,6 +108,9 @@ absl::StatusOr<Users> ReadUsers(const std::string& path) {
     if (absl::Status visible = CheckVisible(line); !visible.ok()) return visible;
     const absl::StatusOr<User> user = UserIn(line, words);
     if (!user.ok()) return user.status();
+    if (user->HasLimits() && !is_for_a_server) {
+      return line.Mistake("has batch, max-rate or max-cost-ms, which only servers apply: give them to the proxy's --cluster-user");
+    }
     users.push_back(*user);
   }
   if (users.empty()) return absl::InvalidArgumentError("cannot read any user from " + path);

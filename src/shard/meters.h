@@ -26,6 +26,7 @@ struct Meters {
     input_arrived = arrived;
     oldest_input = std::min(oldest_input, arrived);
   }
+  void NoteUnreadInput(Instant arrived) { oldest_input = std::min(oldest_input, arrived); }
   void EndInput() {
     const Instant arrived = *std::exchange(input_arrived, std::nullopt);
     if (answered_this_turn == 0) return;

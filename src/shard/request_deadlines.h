@@ -27,7 +27,17 @@ class RequestDeadlines {
   void NoteInput(Instant arrived, Instant now) {
     unread_for_ = now - std::clamp(arrived, std::min(offered_at_, now), now);
   }
-  void NoteOffered(Instant now) { offered_at_ = now; }
+  void NoteOffered(Instant now) {
+    offered_at_ = now;
+    unread_for_ = std::max(unread_for_, put_off_ - LagAt(now));
+  }
+  // The input that is offered next was left unread on purpose, for this long in all.
+  void NotePutOff(Duration time) { put_off_ = time; }
+
+  // Its input has used so much of its time behind earlier requests that it must not be put off too.
+  bool IsOverdue(const Clock& clock) const {
+    return lag_ >= kOverdueLag && clock.Now() < lag_ends_at_;
+  }
 
   // This reads the clock only when the state changes.
   void SetBlocked(bool blocked, const Clock& clock) {
@@ -63,6 +73,7 @@ class RequestDeadlines {
   }
 
  private:
+  static constexpr Duration kOverdueLag = kHoldMax / 3;
   // To read what piled up during a block.
   static constexpr Duration kBacklogTime = 200ms;
 
@@ -70,6 +81,7 @@ class RequestDeadlines {
 
   Duration lag_{};
   Duration unread_for_{};
+  Duration put_off_{};
   Instant offered_at_;
   Instant lag_ends_at_;
   Instant blocked_at_;

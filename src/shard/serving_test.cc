@@ -153,6 +153,16 @@ TEST_F(ServingTest, InputThatWaitedBehindItsOwnPipelineIsHeldInFull) {
   EXPECT_EQ(client.output, "+PONG\r\n+OK\r\n");
 }
 
+TEST_F(ServingTest, InputThatWasLeftUnreadOnPurposeIsHeldThatMuchLess) {
+  Client& client = Connect("");
+  client.NotePutOff(1s);
+  SendAfter(1s, client, "PING\r\n");
+  backups_acknowledge_ = false;
+  SendAfter(1s, client, "SET k v\r\n");
+  Turns(60, 10ms);
+  EXPECT_THAT(client.output, StartsWith("+PONG\r\n-UNCERTAIN"));
+}
+
 TEST_F(ServingTest, TheTimeThatAShardHasBeenCutOffCountsAgainstTheHold) {
   is_cut_off_ = true;
   Turns(100, 10ms);

@@ -47,6 +47,7 @@ class Client final : private ClientLink {
     Reoffer();
   }
 
+  void NotePutOff(Duration time) { session_->NotePutOff(time); }
   bool MayBeRead() const { return session_->Ready(); }
 
   size_t MemoryBytes() const { return session_->MemoryBytes(); }

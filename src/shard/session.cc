@@ -183,6 +183,7 @@ void Session::Dispatch(Args args) {
   std::string& out = replies_.Begin(link_.Output());
   const size_t begin = out.size();
   Reply reply(out, client_.protocol);
+  const size_t queued = client_.multi.queued_count;
   Call call{.route = services_.commands.Resolve(args, client_, reply),
             .protocol = client_.protocol,
             .backups_may_read = client_.read_only,
@@ -190,7 +191,7 @@ void Session::Dispatch(Args args) {
             .small_only = client_.multiplexed && client_.keeps_large_apart,
             .keeps_order = !client_.multiplexed};
   call.may_be_relayed = services_.read_relay.IsExpected(client_, call.route);
-  if (call.route.command == nullptr) {
+  if (call.route.command == nullptr || IsRefusedForItsRate(call.route, queued, reply)) {
     services_.run_queue.Charge({});
   } else if (call.route.slot) {
     if (call.route.writes) ChooseHaste(call);
@@ -209,6 +210,16 @@ void Session::Dispatch(Args args) {
   }
   procedure_deadline_ = DeadlineAt(services_.clock.Now());
   AdvanceProcedure();
+}
+
+// Commands without keys are free, so that a client can always read the map and the clock.
+bool Session::IsRefusedForItsRate(const Route& route, size_t queued, Reply& reply) {
+  if (client_.rate_limit == nullptr || !route.slot ||
+      client_.rate_limit->Take(std::max<size_t>(queued, 1), client_.user->rate_max, received_at_)) {
+    return false;
+  }
+  ReplyTryAgain(reply, "this user has passed its max-rate");
+  return true;
 }
 
 void Session::ChooseHaste(Call& write) {

@@ -60,6 +60,13 @@ class Session final : private Requester, private RunQueue::Task {
   // took. The transport keeps the rest, and offers it again with what follows.
   size_t Receive(std::string_view input);
 
+  // Before Receive(): the transport has left that input unread for this long, to serve others.
+  void NotePutOff(Duration time) { deadlines_.NotePutOff(time); }
+  bool IsOverdue() const { return deadlines_.IsOverdue(services_.clock); }
+  bool IsBatch() const { return client_.is_batch || (client_.user && client_.user->is_batch); }
+  bool IsMultiplexed() const { return client_.multiplexed; }
+  uint64_t requests() const { return client_.requests; }
+
   // The transport has taken replies from the output.
   void NoteOutputTaken();
 
@@ -120,6 +127,7 @@ class Session final : private Requester, private RunQueue::Task {
   void Dispatch(Args args);
   // These return whether the reply is in `out`. If not, the request has a place among the replies.
   bool StartOnNode(const Call& call, Args args, std::string& out);
+  bool IsRefusedForItsRate(const Route& route, size_t queued, Reply& reply);
   bool IsRefusedForLateness(const Call& call, std::string& out);
   bool StartOnSlot(Call& call, Args args, std::string& out);
   bool StartHere(const Call& call, Args args, std::string& out);

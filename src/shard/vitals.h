@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "command/command.h"
+#include "scheduler/input_queue.h"
 #include "shard/client_memory.h"
 #include "shard/meters.h"
 #include "wire/cluster_map.h"
@@ -25,6 +26,8 @@ struct Vitals {
   size_t clients = 0;
   ClientMemory::Usage client_memory;
   uint64_t requests = 0;
+  // The transport fills these in.
+  InputQueue::Counts input;
   KeyCounts key_counts;
   RequestCounts::Errors errors;
   size_t requests_waiting = 0;

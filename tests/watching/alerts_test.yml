@@ -77,6 +77,8 @@ tests:
       - {series: gimbal_server_disk_alarms, values: 0x10 1x20}
       - {series: gimbal_server_clock_ahead_seconds, values: 0.5x10 -2x20}
       - {series: gimbal_server_hot_key_saturated, values: 0x10 1x20}
+      - {series: gimbal_requests_total, values: 0+1000x30}
+      - {series: gimbal_requests_shed_total, values: 0+1x10 100+100x20}
       - {series: gimbal_slots_incomplete, values: 200-10x10 100x20}
       - {series: 'gimbal_request_duration_seconds_bucket{le="0.001"}', values: 0+1000x10 11000+500x20}
       - {series: 'gimbal_request_duration_seconds_bucket{le="0.01"}', values: 0+1000x30}
@@ -95,5 +97,6 @@ tests:
           - {labels: '{alertname="GimbalClockSkew"}', value: 1}
           - {labels: '{alertname="GimbalHotKey"}', value: 1}
           - {labels: '{alertname="GimbalFillStuck"}', value: 1}
+          - {labels: '{alertname="GimbalOverloaded"}', value: 1}
           - {labels: '{alertname="GimbalSlowRequests"}', value: 1}
           - {labels: '{alertname="GimbalStalls"}', value: 1}

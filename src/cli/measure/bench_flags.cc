@@ -58,6 +58,8 @@ void BenchPlanFlags::DefineClient(CLI::App& app) {
       ->check(kFraction);
   app.add_option("--zone", plan_.client.zone,
                  "Have Gimbal's client read from the copies in this zone");
+  // Off for the reasons that Options::is_batch is.
+  app.add_flag("--yield", plan_.client.is_batch, "Mark the connections as those of a batch job");
   // It shows what gathering is worth, and gains nothing else, which is why it is off. Turn it on
   // for that comparison; journal/fuller-packets.md has one.
   app.add_flag("!--no-gather", plan_.client.gather,

@@ -41,6 +41,7 @@ RemoteSettings SettingsFor(const Options& options, const RoutingPolicy& policy) 
   if (const auto auth = AuthCommand(options.login); !auth.empty()) {
     AppendWords(auth, settings.login);
   }
+  if (options.is_batch) AppendCommand({"CLIENT", "CAPA", "BATCH"}, settings.greeting.emplace_back());
   policy.Configure(settings);
   return settings;
 }

@@ -47,6 +47,8 @@ bool Authenticate(std::string_view name, std::string_view password, NodeCall& ca
     if (!SecretsMatch(password, user.password)) continue;
     call.client.rights = user.rights;
     call.client.user = std::make_unique<const User>(user);
+    call.client.rate_limit =
+        user.rate_max == 0 ? nullptr : &call.commands.shared().rate_limits.Of(user.name);
     return true;
   }
   // So that the time taken does not tell which names exist.
@@ -198,6 +200,7 @@ void ClientCapa(NodeCall& call) {
     call.client.keeps_large_apart |= IsWord(call.args[i], "large-apart");
     call.client.takes_map_changes |= IsWord(call.args[i], "map-changes");
     call.client.keeps_watch |= IsWord(call.args[i], "keeps-watch");
+    call.client.is_batch |= IsWord(call.args[i], "batch");
   }
   call.reply.Ok();
 }
@@ -233,6 +236,8 @@ void Reset(NodeCall& call) {
   client.writes_deadline = Instant::max();
   client.name.clear();
   client.user.reset();
+  client.rate_limit = nullptr;
+  client.is_batch = false;
   client.rights = call.commands.FirstRights();
   call.reply.Simple("RESET");
 }

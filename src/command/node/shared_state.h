@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "command/node/map_replies.h"
+#include "command/node/rate_limits.h"
 #include "command/node/slow_log.h"
 #include "command/script/script_cache.h"
 
@@ -31,6 +32,7 @@ class SharedMaximum {
 struct SharedNodeState {
   ScriptCache scripts;
   SlowLog slow_log;
+  RateLimits rate_limits;
   LatestMapReplies map_replies;
   std::atomic<uint64_t> last_client_id = 0;
   // The newest map by which any thread has swept.

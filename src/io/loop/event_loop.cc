@@ -55,7 +55,13 @@ void EventLoop::Watch(int fd, Watcher& watcher, Readiness wanted, Priority prior
 
 void EventLoop::Want(int fd, Readiness wanted) {
   if (std::exchange(watched_[fd].wanted, wanted) != wanted) {
-    PollerOf(fd).Change(fd, TokenOf(fd), wanted);
+    PollerOf(fd).Change(fd, TokenOf(fd), watched_[fd].Polled());
+  }
+}
+
+void EventLoop::Mute(int fd, bool muted) {
+  if (std::exchange(watched_[fd].muted, muted) != muted) {
+    PollerOf(fd).Change(fd, TokenOf(fd), watched_[fd].Polled());
   }
 }
 
@@ -64,7 +70,7 @@ void EventLoop::SetPriority(int fd, Priority priority) {
   Rank(fd, priority);
   if (&PollerOf(fd) == &former) return;
   former.Remove(fd);
-  PollerOf(fd).Add(fd, TokenOf(fd), watched_[fd].wanted);
+  PollerOf(fd).Add(fd, TokenOf(fd), watched_[fd].Polled());
 }
 
 void EventLoop::Rank(int fd, Priority priority) {

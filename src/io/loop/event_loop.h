@@ -36,6 +36,8 @@ class EventLoop final : private Watcher {
   void Watch(int fd, Watcher& watcher, Readiness wanted, Priority priority = Priority::kOrdinary);
   // Costs nothing if `wanted` is as before.
   void Want(int fd, Readiness wanted);
+  // While it is muted, a descriptor that wants to read is told only that the other end has hung up.
+  void Mute(int fd, bool muted);
   void SetPriority(int fd, Priority priority);
   void Forget(int fd);
 
@@ -61,6 +63,7 @@ class EventLoop final : private Watcher {
   // Converts a Socket::received_at() to this clock. It is for measuring only, since the wall clock
   // may be set at any time. Without a plausible stamp the answer is woke_at().
   Instant ArrivalOf(Duration stamp) const;
+  const Clock& clock() const { return clock_; }
   Instant Now() const { return clock_.Now(); }
 
  private:
@@ -70,6 +73,11 @@ class EventLoop final : private Watcher {
     uint32_t generation = 0;
     Readiness wanted;
     Priority priority = Priority::kOrdinary;
+    bool muted = false;
+
+    Readiness Polled() const {
+      return {.read = wanted.read && !muted, .write = wanted.write, .hung_up = wanted.read && muted};
+    }
   };
 
   uint64_t TokenOf(int fd) const;

@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/socket.h>
 
+#include <array>
 #include <list>
 #include <thread>
 
@@ -54,6 +56,28 @@ TEST(EventLoopTest, BackgroundDescriptorsAreServedButLeaveItIdle) {
   EXPECT_EQ(background.runs, 1);
   const Busy request(loop, Priority::kOrdinary, [] {});
   EXPECT_TRUE(loop.Poll(Instant{}));
+}
+
+TEST(EventLoopTest, AMutedSocketTellsOnlyOfAHangUp) {
+  struct Listener final : Watcher {
+    void OnReady(Readiness ready) override { heard = ready; }
+    Readiness heard;
+  } listener;
+  std::array<int, 2> ends{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
+  const Descriptor near(ends[0]);
+  const Descriptor far(ends[1]);
+  EventLoop loop;
+  loop.Watch(near.get(), listener, {.read = true});
+  loop.Mute(near.get(), true);
+  ASSERT_EQ(send(far.get(), "x", 1, 0), 1);
+  EXPECT_FALSE(loop.Poll(Instant{}));
+  shutdown(far.get(), SHUT_WR);
+  loop.Poll(Instant{});
+  EXPECT_EQ(listener.heard, Readiness{.hung_up = true});
+  loop.Mute(near.get(), false);
+  loop.Poll(Instant{});
+  EXPECT_EQ(listener.heard, Readiness{.read = true});
 }
 
 TEST(EventLoopTest, SleepsUntilTheDeadline) {

@@ -14,6 +14,8 @@ struct Readiness {
   bool write = false;
   // The connection has broken. Reported whether or not it was asked for.
   bool failed = false;
+  // The other end will send no more.
+  bool hung_up = false;
 
   bool operator==(const Readiness&) const = default;
 };

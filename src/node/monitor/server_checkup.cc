@@ -43,6 +43,15 @@ void AddShard(Metrics& out, size_t index, const Vitals& shard) {
     out.Add(name, help, value, {{"shard", std::to_string(index)}});
   };
   add("requests_total", "Requests read.", shard.requests);
+  for (size_t work = 0; work < kWorkClassNames.size(); ++work) {
+    out.Add("class_requests_total", "Clients' requests, by their class of work.",
+            shard.input.requests[work],
+            {{"shard", std::to_string(index)}, {"class", kWorkClassNames[work]}});
+  }
+  add("requests_shed_total", "Short requests that an overload left unread for over 10 ms.",
+      shard.input.requests_shed);
+  add("overloaded_seconds_total", "Time in which it had to choose among its clients.",
+      shard.input.overloaded_time);
   add("requests_waiting", "Requests that have been read and not answered.", shard.requests_waiting);
   add("keyspace_hits_total", "Keys that reads have found.", shard.key_counts.hits);
   add("keyspace_misses_total", "Keys that reads have not found.", shard.key_counts.misses);

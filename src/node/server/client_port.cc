@@ -6,14 +6,18 @@
 #include <tuple>
 
 #include "base/check.h"
+#include "base/keyed_hash.h"
 #include "io/net/read_ahead.h"
 #include "io/peer/handshake.h"
+#include "scheduler/bursts.h"
 
 namespace gimbal {
 namespace {
 
 // What a connection has read and not yet run stays in its buffer, so this keeps the buffer small.
 constexpr size_t kReadBytesMax = size_t{16} * 1024;
+// A short request waits behind one such read of a batch job's.
+constexpr size_t kBatchReadBytesMax = size_t{4} * 1024;
 
 // Input this short is a request or two. It waits for that of a few other connections in the same
 // turn, so that their records are fetched side by side as a pipeline's are.
@@ -38,6 +42,11 @@ Socket Listening(Socket bound) {
   return bound;
 }
 
+// The same at every server.
+uint32_t HashOfHost(std::string_view address) {
+  return static_cast<uint32_t>(HashWith({}, address.substr(0, address.rfind(':'))));
+}
+
 enum class Caller : uint8_t { kUnknown, kClient, kPeer };
 
 // A request starts with text. A peer starts with the length of its Hello, low byte first, so its
@@ -53,6 +62,7 @@ Caller WhoSends(std::string_view first_bytes) {
 
 class ClientPort::Connection final : private Watcher,
                                      private ClientLink,
+                                     private InputQueue::Reader,
                                      private ClientMemory::Holder {
  public:
   Connection(ClientPort& port, PortOffset offset, Socket socket)
@@ -70,6 +80,7 @@ class ClientPort::Connection final : private Watcher,
   }
 
   ~Connection() override {
+    port_.unread_.Remove(*this);
     port_.strangers_.Remove(stranger_);
     if (was_dealt_) port_.spread_->NoteClosed(port_.shard_.id().shard);
   }
@@ -80,17 +91,7 @@ class ClientPort::Connection final : private Watcher,
     AskForFlush();
   }
 
-  void Resume() {
-    if (IsOutOfMemory()) return AskForFlush();
-    const auto receive = [this](std::string_view input) { return Receive(input); };
-    if (std::exchange(input_.stalled, false)) {
-      stream_.Reoffer(receive);
-    } else {
-      Read(receive);
-    }
-    Recount();
-    AskForFlush();
-  }
+  void Resume() { ReadInTurn({}, port_.TurnBegan()); }
 
   void ReviewReadAhead() {
     if (stream_.BytesAhead() > 0) AskForFlush();
@@ -126,7 +127,8 @@ class ClientPort::Connection final : private Watcher,
     }
 
     const bool ready = !finished && session_->Ready();
-    if (ready && (input_.stalled || stream_.BytesAhead() > 0)) port_.resumable_.push_back(this);
+    if (ready) AskToGoOn();
+    if (!IsQueued()) port_.loop_.Mute(stream_.socket().fd(), false);
     // A session that is not ready is still offered one read, so that it knows that input waits.
     stream_.SetReading(ready || !input_.stalled ? !input_.ended : ShouldReadAhead());
     woken_ = resumed_ = false;
@@ -142,6 +144,8 @@ class ClientPort::Connection final : private Watcher,
     bool ended = false;
     // The same, but found by reading ahead: there is input left to run.
     bool ends_ahead = false;
+    // The same, but found while it was left unread.
+    bool hung_up = false;
   };
 
   bool IsKnown() const {
@@ -167,27 +171,95 @@ class ClientPort::Connection final : private Watcher,
     if (!std::exchange(woken_, true)) port_.woken_.push_back(this);
   }
 
+  WorkClass ClassOfWork() const {
+    if (session_->IsBatch()) return WorkClass::kBatch;
+    return bursts_.IsDeep() ? WorkClass::kPipelined : WorkClass::kShort;
+  }
+
+  // A stranger may be a peer, and has little time to log in. Clients that have given up would use
+  // up the descriptors.
+  bool MustQueue() const {
+    return port_.unread_.MustQueue(ClassOfWork()) && account_.admitted() && !input_.hung_up &&
+           !session_->IsOverdue();
+  }
+
+  void Queue(bool is_rest_of_burst) {
+    port_.unread_.Add(*this, ClassOfWork(), rank_,
+                      is_rest_of_burst ? bursts_.since() : port_.loop_.woke_at());
+  }
+
+  void AskToGoOn() {
+    if (IsQueued()) return;
+    const bool has_read_some = input_.stalled || stream_.BytesAhead() > 0;
+    if ((has_read_some || bursts_.has_more()) && MustQueue()) {
+      Queue(/*is_rest_of_burst=*/true);
+    } else if (has_read_some) {
+      port_.resumable_.push_back(this);
+    }
+  }
+
+  // Returns whether the input is left for a later turn. Most that is queued is read in the same
+  // one, so the socket is muted only once the poller has told of it twice.
+  bool LeaveUnread() {
+    if (IsQueued()) {
+      port_.loop_.Mute(stream_.socket().fd(), true);
+    } else if (!input_.stalled && MustQueue()) {
+      Queue(bursts_.has_more());
+    }
+    return IsQueued();
+  }
+
+  void ReadInTurn(Duration waited, Instant now) override {
+    if (IsOutOfMemory()) return AskForFlush();
+    const auto receive = [this](std::string_view input) { return Receive(input); };
+    if (std::exchange(input_.stalled, false)) {
+      bursts_.NoteWait(waited, now);
+      stream_.Reoffer(receive);
+    } else {
+      Read(receive, waited, now);
+    }
+    Recount();
+    AskForFlush();
+  }
+
   void OnReady(Readiness ready) override {
+    if (ready.hung_up) {
+      input_.hung_up = true;
+      port_.unread_.Remove(*this);
+    }
+    if (ready.read && LeaveUnread()) {
+      if (!ready.write && !ready.failed) return;
+      ready.read = false;
+    }
     broken_ |= ready.failed;
     writable_ |= ready.write;
     // The poller will tell of this input again, after Flush() has made room for it.
     shut_out_ = ready.read && IsOutOfMemory();
     ready.read &= !shut_out_;
     if (ready.read && !input_.stalled) {
-      Read([this](std::string_view input) { return ReceiveOrGather(input); });
+      const Instant now = port_.TurnBegan();
+      Read([this](std::string_view input) { return ReceiveOrGather(input); }, {}, now);
+      port_.unread_.NoteReadAtOnce(LastArrival(), now);
     } else if (ready.read && ShouldReadAhead()) {
       input_.ends_ahead = !stream_.ReadAhead();
     }
     Recount();
     AskForFlush();
-    if (port_.resumable_.size() >= kGatheredMax) port_.Resume();
+    if (port_.resumable_.size() >= kGatheredMax) port_.ResumeRead();
   }
 
-  void Read(Stream::Consumer consume) {
+  void Read(Stream::Consumer consume, Duration waited, Instant now) {
+    const size_t usual_max = session_->IsBatch() ? kBatchReadBytesMax : kReadBytesMax;
+    const uint64_t before = stream_.BytesMoved();
+    bursts_.BeginRead();
+    bursts_.NoteWait(waited, now);
     // The rest of one large request may come in larger pieces.
-    const size_t bytes_max = std::max(kReadBytesMax, stream_.Unconsumed().size());
-    input_.ended = !stream_.Read(consume, bytes_max);
+    input_.ended = !stream_.Read(consume, std::max(usual_max, stream_.Unconsumed().size()));
+    const size_t bytes = stream_.BytesMoved() - before;
+    bursts_.EndRead(bytes, /*has_more=*/bytes >= usual_max && !input_.ended, LastArrival(), now);
   }
+
+  Instant LastArrival() { return port_.loop_.ArrivalOf(stream_.socket().received_at()); }
 
   // Input is set aside unparsed, which is cheaper than keeping its replies.
   bool ShouldReadAhead() {
@@ -209,9 +281,15 @@ class ClientPort::Connection final : private Watcher,
     if (caller_ == Caller::kUnknown) caller_ = WhoSends(input);
     if (caller_ != Caller::kClient) return 0;
     Meters& meters = port_.shard_.meters();
-    meters.BeginInput(port_.loop_.ArrivalOf(stream_.socket().received_at()));
+    const Duration put_off = bursts_.put_off();
+    const uint64_t before = session_->requests();
+    meters.BeginInput(std::min(LastArrival(), port_.TurnBegan() - put_off));
+    session_->NotePutOff(put_off);
     const size_t taken = session_->Receive(input);
     meters.EndInput();
+    const uint64_t requests = session_->requests() - before;
+    port_.unread_.CountRequests(ClassOfWork(), requests, put_off);
+    bursts_.NoteRequests(requests, session_->IsMultiplexed());
     input_.stalled = taken < input.size() && !session_->Ready();
     return taken;
   }
@@ -259,7 +337,8 @@ class ClientPort::Connection final : private Watcher,
     const bool busy = !answered || !stream_.Unconsumed().empty() ||
                       session_->HasOpenTransaction() || !account_.admitted();
     account_.NoteTurn(busy, stream_.BytesMoved(), now);
-    if (session_->AwaitsTheShard() && !stream_.Blocked()) account_.NoteKeptWaiting(now);
+    const bool is_kept_waiting = IsQueued() || session_->AwaitsTheShard();
+    if (is_kept_waiting && !stream_.Blocked()) account_.NoteKeptWaiting(now);
   }
 
   void ReleaseSpareMemory() override {
@@ -291,6 +370,8 @@ class ClientPort::Connection final : private Watcher,
   // Since the last flush, a request that had to wait has been answered.
   bool resumed_ = false;
   Input input_;
+  Bursts bursts_;
+  const InputQueue::Rank rank_{HashOfHost(stream_.socket().PeerAddress()), ++port_.accepted_};
   ReadAhead read_ahead_;
   // It is among the port's `woken_` or `gathering_`.
   bool woken_ = false;
@@ -341,6 +422,12 @@ bool ClientPort::TakesAReservedDescriptor(const Socket& socket) const {
 ClientPort::~ClientPort() { spread_->SetTaker(shard_.id().shard, nullptr); }
 
 void ClientPort::Resume() {
+  ResumeRead();
+  unread_.Serve(TurnBegan());
+  if (!unread_.IsEmpty()) shard_.meters().NoteUnreadInput(unread_.OldestInput());
+}
+
+void ClientPort::ResumeRead() {
   for (Connection* connection : resumable_) connection->Resume();
   resumable_.clear();
 }
@@ -361,6 +448,8 @@ void ClientPort::Flush(bool gathers) {
   }
   FlushWoken(gathers, now);
   if (shard_.client_memory().Reclaim(now) > 0) FlushWoken(/*gathers=*/false, now);
+  unread_.EndTurn();
+  flushed_at_ = now;
 }
 
 void ClientPort::FlushWoken(bool gathers, Instant now) {

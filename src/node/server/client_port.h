@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <string_view>
@@ -12,12 +13,14 @@
 #include "io/net/stream.h"
 #include "node/server/client_spread.h"
 #include "node/server/strangers.h"
+#include "scheduler/input_queue.h"
 #include "shard/shard.h"
 
 namespace gimbal {
 
 // A shard's client connections. Requests run inside EventLoop::Poll(), or in the Resume() after it;
-// replies wait for Flush(), so that a batch of requests costs one read and one write.
+// replies wait for Flush(), so that a batch of requests costs one read and one write. Input that
+// should yield to others is left in its socket, until the InputQueue gives it a turn.
 //
 // The backup's address is also the shard's port for peers. Those who dial it are taken for clients
 // until their first bytes show otherwise, and are then passed on.
@@ -37,9 +40,10 @@ class ClientPort {
   ~ClientPort();
 
   // Runs requests that were read and have not run: gathered, or more than their session could take.
+  // Then it reads some of the input that was left unread.
   void Resume();
   // Resume() or Flush() has more to do, whether or not a socket becomes ready.
-  bool CanResume() const { return !resumable_.empty() || !woken_.empty(); }
+  bool CanResume() const { return !resumable_.empty() || !woken_.empty() || !unread_.IsEmpty(); }
   // The last Flush() kept some replies back.
   bool HasGathered() const { return !gathering_.empty(); }
 
@@ -47,10 +51,15 @@ class ClientPort {
   // expects more replies soon keeps those that it has, briefly, so that one send carries them all.
   void Flush(bool gathers);
 
+  const InputQueue::Counts& counts() const { return unread_.counts(); }
+
  private:
   class Connection;
 
   void Accept(PortOffset offset, Socket socket);
+  void ResumeRead();
+  // Saves reading the clock for each request.
+  Instant TurnBegan() const { return std::max(loop_.woke_at(), flushed_at_); }
   void FlushWoken(bool gathers, Instant now);
   // Whether its descriptor is among those that are kept for peers, probes and files.
   bool TakesAReservedDescriptor(const Socket& socket) const;
@@ -67,6 +76,9 @@ class ClientPort {
   std::vector<Connection*> gathering_;
   std::vector<Connection*> flushing_;
   std::vector<Connection*> resumable_;
+  InputQueue unread_{loop_.clock()};
+  uint64_t accepted_ = 0;
+  Instant flushed_at_;
   Strangers<Connection> strangers_;
   Instant next_warning_at_;
   // Of the connections that have been refused to read ahead.

@@ -106,7 +106,11 @@ void ShardThread::Stop() {
 std::future<Vitals> ShardThread::AskForVitals() {
   auto answer = std::make_shared<std::promise<Vitals>>();
   std::future<Vitals> future = answer->get_future();
-  loop_.Post([this, answer] { answer->set_value(shard_.TakeVitals()); });
+  loop_.Post([this, answer] {
+    Vitals vitals = shard_.TakeVitals();
+    vitals.input = clients_.counts();
+    answer->set_value(std::move(vitals));
+  });
   return future;
 }
 

@@ -63,6 +63,10 @@ struct Options {
   // The client's zone, as servers name theirs with --zone. A read then goes to a copy in that zone,
   // unless that is slow, missing or still being filled. Only with Gimbal's policy.
   std::string zone;
+  // Servers run this client's requests when they have no others, which keeps a bulk job out of
+  // others' latency. It is off because it slows the client; turn it on for loads and exports. See
+  // journal/leaving-sockets-unread.md.
+  bool is_batch = false;
 };
 
 enum class Outcome : uint8_t {

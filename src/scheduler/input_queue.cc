@@ -1,0 +1,150 @@
+#include "scheduler/input_queue.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "base/check.h"
+#include "scheduler/scheduler.h"
+
+namespace gimbal {
+namespace {
+
+// A queue stands once most reads have waited for the first of these, throughout the second. The
+// queue behind a short stall is better served in order, since none of it need be late.
+constexpr Duration kStandingDelay = 4ms;
+constexpr Duration kStandingTime = 50ms;
+constexpr int kLatenessMax = 64;
+
+// Against 1 for the short requests that are read at once or by rank.
+struct Weights {
+  double least;
+  double most;
+};
+constexpr std::array<Weights, 4> kWeights{{{1, 1}, {1.0 / 16, 16}, {1.0 / 8, 2}, {1.0 / 32, 1}}};
+// A line's weight begins to double when its oldest input is this old.
+constexpr Duration kPatience = 700ms;
+constexpr Duration kDoublingTime = 100ms;
+// A stream that is always seconds ahead must not keep others waiting for as long.
+constexpr Duration kAgeWhenAddedMax = 1300ms;
+
+// A longer turn has lost its CPU meanwhile.
+constexpr Duration kChargeMax = 1ms;
+// So that lines take turns even on a clock that stands still.
+constexpr Duration kChargeMin = 1us;
+
+// Each host is at the top once in this time. Servers whose clocks are a second apart then disagree
+// about one host in 65.
+constexpr int kRotationMsBits = 16;
+
+}  // namespace
+
+void InputQueue::NoteReadAtOnce(Instant arrived, Instant now) {
+  has_read_at_once_ = true;
+  if (lateness_ == 0) late_since_ = now;
+  lateness_ = std::clamp(lateness_ + (now - arrived >= kStandingDelay ? 1 : -1), 0, kLatenessMax);
+  if (lateness_ < kLatenessMax || now - late_since_ < kStandingTime) return;
+  overloaded_ = true;
+  overload_counted_at_ = now;
+  lateness_ = 0;
+}
+
+void InputQueue::Add(Reader& reader, WorkClass work, Rank rank, Instant since) {
+  CHECK(!reader.IsQueued());
+  const Instant now = clock_.Now();
+  Waiting& waiting = waiting_[static_cast<size_t>(work)];
+  if (work != WorkClass::kShort) rank = {.serial = ++added_};
+  const auto [place, is_unique] = waiting.in_order.emplace(rank, &reader);
+  CHECK(is_unique);
+  reader.in_order_ = place;
+  reader.by_age_ = waiting.by_age.emplace(std::clamp(since, now - kAgeWhenAddedMax, now), &reader);
+  reader.class_ = work;
+  reader.queued_at_ = now;
+  ++size_;
+}
+
+void InputQueue::Remove(Reader& reader) {
+  const std::optional<WorkClass> work = std::exchange(reader.class_, std::nullopt);
+  if (!work) return;
+  Waiting& waiting = waiting_[static_cast<size_t>(*work)];
+  waiting.in_order.erase(reader.in_order_);
+  waiting.by_age.erase(reader.by_age_);
+  --size_;
+}
+
+void InputQueue::Serve(Instant turn_began) {
+  const bool has_read_at_once = std::exchange(has_read_at_once_, false);
+  if (!has_read_at_once && WaitingIn(kRanked).in_order.empty()) overloaded_ = false;
+  if (IsEmpty()) return;
+  const Instant now = clock_.Now();
+  if (overloaded_) counts_.overloaded_time += now - std::exchange(overload_counted_at_, now);
+  if (has_read_at_once) Charge(kRanked, now - turn_began, 1);
+  const std::optional<Line> line = NextLine(has_read_at_once);
+  if (!line || WaitingIn(*line).in_order.empty()) return;
+  turn_ = {*line, now, WeightOf(*line, now)};
+  Read(*line, now);
+}
+
+void InputQueue::EndTurn() {
+  if (const std::optional<Turn> turn = std::exchange(turn_, std::nullopt)) {
+    Charge(turn->line, clock_.Now() - turn->began, turn->weight);
+  }
+}
+
+InputQueue::Waiting& InputQueue::WaitingIn(Line line) {
+  constexpr std::array kClasses{WorkClass::kShort, WorkClass::kShort, WorkClass::kPipelined,
+                                WorkClass::kBatch};
+  return waiting_[static_cast<size_t>(kClasses[line])];
+}
+
+double InputQueue::WeightOf(Line line, Instant now) {
+  const Duration overdue = now - WaitingIn(line).by_age.begin()->first - kPatience;
+  const auto [least, most] = kWeights[line];
+  return std::clamp(least * std::exp2(Seconds(overdue) / Seconds(kDoublingTime)), least, most);
+}
+
+std::optional<InputQueue::Line> InputQueue::NextLine(bool has_read_at_once) {
+  std::optional<Line> next;
+  for (const Line line : {kRanked, kShed, kPipelines, kBatches}) {
+    virtual_times_[line] = std::max(virtual_times_[line], virtual_now_);
+    const bool has_input =
+        !WaitingIn(line).in_order.empty() || (line == kRanked && has_read_at_once);
+    if (has_input && (!next || virtual_times_[line] < virtual_times_[*next])) next = line;
+  }
+  return next;
+}
+
+void InputQueue::Charge(Line line, Duration took, double weight) {
+  virtual_now_ = std::max(virtual_times_[line], virtual_now_);
+  virtual_times_[line] = virtual_now_ + std::chrono::duration_cast<Duration>(
+                                            std::clamp(took, kChargeMin, kChargeMax) / weight);
+}
+
+void InputQueue::Read(Line line, Instant now) {
+  Waiting& waiting = WaitingIn(line);
+  const Rank top{static_cast<uint32_t>(clock_.WallNow()) << (32 - kRotationMsBits)};
+  const Instant until = now + Scheduler::kTurnBudget;
+  do {
+    const auto next = waiting.in_order.lower_bound(top);
+    Reader* reader = (next == waiting.in_order.end() ? waiting.in_order.begin() : next)->second;
+    if (line == kShed) reader = waiting.by_age.begin()->second;
+    Remove(*reader);
+    reader->ReadInTurn(now - reader->queued_at_, now);
+    now = clock_.Now();
+  } while (line != kBatches && now < until && !waiting.in_order.empty());
+}
+
+void InputQueue::CountRequests(WorkClass work, uint64_t count, Duration put_off) {
+  counts_.requests[static_cast<size_t>(work)] += count;
+  if (work == WorkClass::kShort && put_off > kShedAfter) counts_.requests_shed += count;
+}
+
+Instant InputQueue::OldestInput() const {
+  Instant oldest = Instant::max();
+  for (const Waiting& waiting : waiting_) {
+    if (!waiting.by_age.empty()) oldest = std::min(oldest, waiting.by_age.begin()->first);
+  }
+  return oldest;
+}
+
+}  // namespace gimbal

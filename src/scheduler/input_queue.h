@@ -1,0 +1,129 @@
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <optional>
+
+#include "base/time.h"
+
+namespace gimbal {
+
+enum class WorkClass : uint8_t { kShort, kPipelined, kBatch };
+inline constexpr std::array kWorkClassNames{"short", "pipelined", "batch"};
+
+// Decides which clients' sockets a shard reads, and which it leaves unread for now. A refusal costs
+// the same packets as an answer, while input that waits in its socket costs nothing and is later
+// answered in one send. It does no I/O. See journal/leaving-sockets-unread.md.
+//
+// - Short requests are read as they arrive, and pass the queue by.
+// - Deep pipelines and batch jobs are read in the turns that have no short requests. Otherwise each
+//   of the two classes gets a small share of the time, however many connections it has.
+// - Once short requests have a standing queue the shard is overloaded, until none of them waits. It
+//   then reads them by their clients' rank, which is the same at every server, so that some clients
+//   get all their answers in time. The others share a little of the time, the oldest input first.
+// - Each of those shares grows steeply when input has waited long, so that it is answered in 2 s.
+class InputQueue {
+ public:
+  // Hosts take turns at the top, by the wall clock. Among one host's connections the oldest is
+  // first, since a process opens those to all servers at about the same time.
+  struct Rank {
+    uint32_t host_hash = 0;
+    uint64_t serial = 0;
+
+    auto operator<=>(const Rank&) const = default;
+  };
+
+  // A connection. It must be removed before it is destroyed.
+  class Reader {
+   public:
+    // Reads once, and runs what it has read. It must not change the queue.
+    virtual void ReadInTurn(Duration waited, Instant now) = 0;
+    bool IsQueued() const { return class_.has_value(); }
+
+   protected:
+    ~Reader() = default;
+
+   private:
+    friend class InputQueue;
+    std::optional<WorkClass> class_;
+    Instant queued_at_;
+    std::map<Rank, Reader*>::iterator in_order_;
+    std::multimap<Instant, Reader*>::iterator by_age_;
+  };
+
+  struct Counts {
+    std::array<uint64_t, kWorkClassNames.size()> requests{};
+    // Short ones that were left unread for over kShedAfter.
+    uint64_t requests_shed = 0;
+    Duration overloaded_time{};
+  };
+
+  // An auction's whole budget.
+  static constexpr Duration kShedAfter = 10ms;
+
+  explicit InputQueue(const Clock& clock) : clock_(clock) {}
+
+  // If not, the caller reads at once and calls NoteReadAtOnce().
+  bool MustQueue(WorkClass work) const { return work != WorkClass::kShort || overloaded_; }
+  void NoteReadAtOnce(Instant arrived, Instant now);
+
+  // Its oldest unread request arrived at about `since`.
+  void Add(Reader& reader, WorkClass work, Rank rank, Instant since);
+  void Remove(Reader& reader);
+  bool IsEmpty() const { return size_ == 0; }
+
+  // A turn calls the first after it has polled, and the second after it has sent its replies.
+  void Serve(Instant turn_began);
+  void EndTurn();
+
+  // `put_off` is how long they were kept in this queue.
+  void CountRequests(WorkClass work, uint64_t count, Duration put_off);
+  const Counts& counts() const { return counts_; }
+  bool overloaded() const { return overloaded_; }
+  // When the oldest input that waits arrived, or Instant::max().
+  Instant OldestInput() const;
+
+ private:
+  struct Waiting {
+    // By rank for short requests, and otherwise in the order in which they were added.
+    std::map<Rank, Reader*> in_order;
+    std::multimap<Instant, Reader*> by_age;
+  };
+  // What a turn can be given to. The first two are both of short requests.
+  enum Line : uint8_t { kRanked, kShed, kPipelines, kBatches, kLines };
+
+  Waiting& WaitingIn(Line line);
+  double WeightOf(Line line, Instant now);
+  std::optional<Line> NextLine(bool has_read_at_once);
+  void Charge(Line line, Duration took, double weight);
+  void Read(Line line, Instant now);
+
+  const Clock& clock_;
+  std::array<Waiting, kWorkClassNames.size()> waiting_;
+  size_t size_ = 0;
+  uint64_t added_ = 0;
+
+  bool overloaded_ = false;
+  Instant overload_counted_at_;
+  // Late reads less timely ones, within bounds, and since when that has been positive.
+  int lateness_ = 0;
+  Instant late_since_;
+  bool has_read_at_once_ = false;
+
+  // The time that each line has had, divided by its weight. The line with the least goes next, and
+  // one that had no input starts again from `virtual_now_`.
+  std::array<Duration, kLines> virtual_times_{};
+  Duration virtual_now_{};
+  struct Turn {
+    Line line;
+    Instant began;
+    double weight;
+  };
+  std::optional<Turn> turn_;
+  Counts counts_;
+};
+
+}  // namespace gimbal
