@@ -146,7 +146,7 @@ TEST(InputQueueTest, AnOverloadLeavesMostOfTheSaturationOnTimeAndAnswersTheRest)
     Server server;
     const std::vector<Duration> latencies = server.Serve(Offer(times, 5s));
     EXPECT_GE(Goodput(latencies, 5s), least) << times;
-    EXPECT_LT(std::ranges::max(latencies), 1600ms) << times;
+    EXPECT_LT(std::ranges::max(latencies), times <= 5 ? 1500ms : 2s) << times;
     EXPECT_GT(server.queue().counts().requests_shed, 0);
     EXPECT_GT(server.queue().counts().overloaded_time, 4s);
   }

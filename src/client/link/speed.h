@@ -20,6 +20,8 @@ class Speed {
   Duration Queueing(Duration round_trip) const { return round_trip - std::min(least_, round_trip); }
   Duration LatestQueueing() const { return Queueing(latest_); }
   bool AnsweredSince(Instant when) const { return answered_at_ >= when; }
+  // It has lately answered as late as an overloaded server does for the clients that it puts off.
+  bool PutsOff(Instant now) const { return now < put_off_at_ + kPutOffMemory; }
   size_t reads_in_flight() const { return reads_in_flight_; }
 
   void NoteReadSent(Instant now) {
@@ -38,6 +40,7 @@ class Speed {
     latest_ = round_trip;
     NoteLinkIsWithin(round_trip);
     measured_at_ = answered_at_ = now;
+    if (Queueing(round_trip) > kPutOffAfter) put_off_at_ = now;
   }
 
   void NoteBroken(Instant now) {
@@ -73,12 +76,15 @@ class Speed {
   static constexpr Duration kForgivenByHalfIn = 100ms;
   // So that a long pause is forgiven as soon as a short one.
   static constexpr Duration kRoundTripMax = 200ms;
+  static constexpr Duration kPutOffAfter = 100ms;
+  static constexpr Duration kPutOffMemory = 3s;
 
   Duration round_trip_{};
   Duration latest_{};
   Duration least_ = Duration::max();
   Instant measured_at_;
   Instant answered_at_;
+  Instant put_off_at_ = Instant::min();
   Instant waiting_since_ = Instant::max();
   size_t reads_in_flight_ = 0;
   bool probing_ = false;

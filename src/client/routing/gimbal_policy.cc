@@ -33,6 +33,8 @@ constexpr Duration kProbeInterval = 150ms;
 constexpr int kIntervalsToForgiveWithoutAPing = 4;
 // A read that has been in queues for half of an auction's time is a sign of overload.
 constexpr Duration kTimelyQueueingMax = 5ms;
+// Overloaded servers leave the same clients unread, for about this long.
+constexpr Duration kSilenceMaxInOverload = 1200ms;
 
 class GimbalPolicy final : public NamingPolicy {
  public:
@@ -164,8 +166,11 @@ class GimbalPolicy final : public NamingPolicy {
       return IsSlow(*asked) && Expected(*asked) > 2 * expected;
     };
     const auto seems_gone = [&](Remote* asked) {
-      return asked->speed().Silence(environment().polled_at()) >
-             std::max(kSilenceMax, 8 * expected);
+      const Instant now = environment().polled_at();
+      const bool is_overload =
+          budget_.IsSpent() && asked->speed().PutsOff(now) && other.speed().PutsOff(now);
+      return asked->speed().Silence(now) >
+             std::max(is_overload ? kSilenceMaxInOverload : kSilenceMax, 8 * expected);
     };
     if (std::ranges::all_of(read.awaited, seems_gone)) return true;
     const bool leaves = std::ranges::all_of(read.awaited, is_slower);

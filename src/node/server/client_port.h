@@ -51,7 +51,7 @@ class ClientPort {
   // expects more replies soon keeps those that it has, briefly, so that one send carries them all.
   void Flush(bool gathers);
 
-  const InputQueue::Counts& counts() const { return unread_.counts(); }
+  const InputQueue& input_queue() const { return unread_; }
 
  private:
   class Connection;

@@ -26,7 +26,10 @@ void PauseBetweenPolls() {
   PauseCpu(kPauses);
 }
 
-Mesh::Ticks LinkTicks(const Scheduler& scheduler) {
+Mesh::Ticks LinkTicks(const Scheduler& scheduler, const InputQueue& input) {
+  // Writes that were left unread come in bunches, and would all seem to be in a hurry.
+  constexpr Duration kTickInOverload = 1200us;
+  if (input.overloaded()) return {kTickInOverload, kTickInOverload};
   // See journal/gathering-entries.md.
   constexpr Duration kGatheringMax = 400us;
   return {.can_wait = scheduler.LinkTick(),
@@ -108,7 +111,7 @@ std::future<Vitals> ShardThread::AskForVitals() {
   std::future<Vitals> future = answer->get_future();
   loop_.Post([this, answer] {
     Vitals vitals = shard_.TakeVitals();
-    vitals.input = clients_.counts();
+    vitals.input = clients_.input_queue().counts();
     answer->set_value(std::move(vitals));
   });
   return future;
@@ -150,7 +153,7 @@ void ShardThread::CloseDisk() {
 void ShardThread::Turn() {
   const bool had_queued = shard_.RunQueuedRequests();
   const bool has_input = had_queued || mesh_.HasOwn() || clients_.CanResume();
-  const Instant next_flush = mesh_.NextFlush(LinkTicks(shard_.scheduler()));
+  const Instant next_flush = mesh_.NextFlush(LinkTicks(shard_.scheduler(), clients_.input_queue()));
   const bool has_output = next_flush == Instant{} || clients_.HasGathered();
   const bool stays_awake =
       has_input || has_output || shard_.scheduler().StaysAwake() || !shard_.inbox().BeginSleep();
@@ -178,7 +181,7 @@ void ShardThread::NoteCpuWait(Duration total) {
 
 // Peers go before clients, since a write still has their round trip ahead of it.
 void ShardThread::SendAll() {
-  mesh_.Flush(LinkTicks(shard_.scheduler()));
+  mesh_.Flush(LinkTicks(shard_.scheduler(), clients_.input_queue()));
   clients_.Flush(shard_.scheduler().GathersOutput());
 }
 
