@@ -12,24 +12,22 @@ namespace gimbal {
 // A burst is all that is read until the socket is found empty.
 class Bursts {
  public:
-  // Before each read, and before input that was left over is run. `waited` is its time in the
-  // InputQueue.
+  // Before input that was left over is run. `waited` is its time in the InputQueue.
   void NoteWait(Duration waited, Instant now) {
     put_off_ = std::max(std::min(put_off_ + waited, now - since_), waited);
   }
 
-  // Before NoteWait(), if the socket is about to be read.
-  void BeginRead() {
-    if (has_more_) return;
+  void BeginRead(Duration waited, Instant now) {
+    if (has_more_) return NoteWait(waited, now);
     last_was_deep_ = IsDeepSoFar();
     requests_ = bytes_ = 0;
-    put_off_ = {};
+    put_off_ = waited;
+    allowance_ = 1 + waited / kAllowanceTime;
   }
   // The last of the bytes reached this machine at `arrived`.
   void EndRead(size_t bytes, bool has_more, Instant arrived, Instant now) {
     if (!has_more_) {
       since_ = std::min(arrived, now - put_off_);
-      allowance_ = 1 + put_off_ / kAllowanceTime;
     } else if ((bytes_ + bytes) / kSentTogetherBytes != bytes_ / kSentTogetherBytes) {
       since_ = arrived;
     }
@@ -43,6 +41,8 @@ class Bursts {
 
   // The end of a pipeline may arrive by itself, so one shallow burst does not undo a deep one.
   bool IsDeep() const { return last_was_deep_ || IsDeepSoFar(); }
+  // During a read of that many bytes.
+  bool TurnsDeep(size_t bytes) const { return !IsDeep() && IsDeepSoFar(bytes); }
   // The last read filled its buffer.
   bool has_more() const { return has_more_; }
   // When the oldest request that is left of this burst may have been sent.
@@ -53,7 +53,7 @@ class Bursts {
  private:
   // More than an auction's keys, even if one server has them all.
   static constexpr uint64_t kDeepRequests = 64;
-  static constexpr uint64_t kDeepBytes = uint64_t{64} * 1024;
+  static constexpr uint64_t kDeepBytes = uint64_t{16} * 1024;
   // A multiplexed connection carries the short requests of many callers.
   static constexpr uint64_t kMultiplexedFactor = 8;
   // Requests that piled up while they were left unread are no pipeline, up to a burst in this time.
@@ -61,9 +61,9 @@ class Bursts {
   // So much may have waited at the client for room in the socket, and be older than its stamps say.
   static constexpr uint64_t kSentTogetherBytes = uint64_t{256} * 1024;
 
-  bool IsDeepSoFar() const {
+  bool IsDeepSoFar(size_t more_bytes = 0) const {
     const uint64_t factor = allowance_ * (multiplexed_ ? kMultiplexedFactor : 1);
-    return requests_ >= kDeepRequests * factor || bytes_ >= kDeepBytes * factor;
+    return requests_ >= kDeepRequests * factor || bytes_ + more_bytes >= kDeepBytes * factor;
   }
 
   uint64_t requests_ = 0;

@@ -225,8 +225,7 @@ class BurstsTest : public testing::Test {
  protected:
   void Read(uint64_t requests, size_t bytes, Duration waited = {}, bool multiplexed = false) {
     now_ += waited;
-    bursts_.BeginRead();
-    bursts_.NoteWait(waited, now_);
+    bursts_.BeginRead(waited, now_);
     bursts_.NoteRequests(requests, multiplexed);
     bursts_.EndRead(bytes, /*has_more=*/bytes == kFull, now_, now_);
   }
@@ -239,6 +238,7 @@ class BurstsTest : public testing::Test {
 TEST_F(BurstsTest, APipelineIsDeepUntilTwoBurstsAreNot) {
   for (int auction = 0; auction < 10; ++auction) Read(40, 1600);
   EXPECT_FALSE(bursts_.IsDeep());
+  EXPECT_TRUE(bursts_.TurnsDeep(kFull));
   Read(60, kFull);
   Read(60, 15'000);
   EXPECT_TRUE(bursts_.IsDeep());

@@ -251,10 +251,14 @@ class ClientPort::Connection final : private Watcher,
   void Read(Stream::Consumer consume, Duration waited, Instant now) {
     const size_t usual_max = session_->IsBatch() ? kBatchReadBytesMax : kReadBytesMax;
     const uint64_t before = stream_.BytesMoved();
-    bursts_.BeginRead();
-    bursts_.NoteWait(waited, now);
+    bursts_.BeginRead(waited, now);
+    const auto consume_unless_deep = [&](std::string_view input) -> size_t {
+      // A job's connections all begin at once, so even their first reads must yield.
+      input_.stalled = bursts_.TurnsDeep(input.size()) && account_.admitted() && session_->Ready();
+      return input_.stalled ? 0 : consume(input);
+    };
     // The rest of one large request may come in larger pieces.
-    input_.ended = !stream_.Read(consume, std::max(usual_max, stream_.Unconsumed().size()));
+    input_.ended = !stream_.Read(consume_unless_deep, std::max(usual_max, stream_.Unconsumed().size()));
     const size_t bytes = stream_.BytesMoved() - before;
     bursts_.EndRead(bytes, /*has_more=*/bytes >= usual_max && !input_.ended, LastArrival(), now);
   }
