@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <cstdlib>
 #include <utility>
 
 #include "base/check.h"
@@ -55,9 +54,6 @@ void InputQueue::Add(Reader& reader, WorkClass work, Rank rank, Instant since) {
   const Instant now = clock_.Now();
   Waiting& waiting = waiting_[static_cast<size_t>(work)];
   if (work != WorkClass::kShort) rank = {.serial = ++added_};
-  // An experiment: the connection that became ready last goes first, whatever its rank.
-  static const bool newest_first = std::getenv("GIMBAL_NEWEST_FIRST") != nullptr;
-  if (work == WorkClass::kShort && newest_first) rank = {.serial = ~++added_};
   const auto [place, is_unique] = waiting.in_order.emplace(rank, &reader);
   CHECK(is_unique);
   reader.in_order_ = place;
