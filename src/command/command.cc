@@ -217,7 +217,8 @@ Route Check(Args args, Caller caller, Reply& reply, const Route* carrier) {
 // Calls `run` with a metered reply. If the meter stops it, calls `undo` and discards what it
 // replied. `cost_max_ms` is as in Route.
 template <typename Run, typename Undo>
-MeteredRun RunMetered(WorkMeter& meter, WorkBudget budget, uint8_t cost_max_ms, const Reply& reply, Run run, Undo undo) {
+MeteredRun RunMetered(WorkMeter& meter, WorkBudget budget, uint8_t cost_max_ms, const Reply& reply,
+                      Run run, Undo undo) {
   const Duration work_max = cost_max_ms == 0 ? kRequestWorkMax : cost_max_ms * 1ms;
   budget.time = std::min(budget.time, work_max);
   meter = WorkMeter(budget);
@@ -238,7 +239,10 @@ MeteredRun RunMetered(WorkMeter& meter, WorkBudget budget, uint8_t cost_max_ms, 
     }
     if (budget.time < work_max) return {std::min(meter.used(), budget.time), true};
     if (!exhausted.reply_too_large) {
-      own.Error(cost_max_ms == 0 ? kTooMuchWork : "ERR the request would take longer than this user's max-cost-ms: split it up");
+      own.Error(
+          cost_max_ms == 0
+              ? kTooMuchWork
+              : "ERR the request would take longer than this user's max-cost-ms: split it up");
     } else if (budget.reply_bytes < kReplyBytesMax) {
       own.Error("OOM the reply would exceed the memory that is left for it: split the request up");
     } else {
@@ -437,8 +441,8 @@ std::vector<Slot> Commands::NextRound(ClientState& client, const Procedure::Roun
   std::vector<Slot> slots;
   Reply reply(out, client.protocol);
   RunMetered(
-      meter, {}, 0, reply, [&](Reply metered) { slots = client.procedure->NextRound(last, metered); },
-      [] {});
+      meter, {}, 0, reply,
+      [&](Reply metered) { slots = client.procedure->NextRound(last, metered); }, [] {});
   if (reply.Written().empty()) return slots;
   client.procedure.reset();
   if (client.hides_keys) HideForeignKeys(*client.user, reply);

@@ -45,7 +45,9 @@ absl::StatusOr<User> UserIn(const TypedLine& line, std::span<const std::string> 
     } else if (word.size() > 1 && word.starts_with('~')) {
       pattern_bytes += user.key_patterns.emplace_back(word.substr(1)).size();
     } else {
-      return line.Mistake("is not NAME read-only|read-write PASSWORD [+@scripting] [~PATTERN...] [batch] [max-rate=N] [max-cost-ms=N]");
+      return line.Mistake(
+          "is not NAME read-only|read-write PASSWORD [+@scripting] [~PATTERN...] [batch] "
+          "[max-rate=N] [max-cost-ms=N]");
     }
   }
   if (pattern_bytes > kPatternBytesMax) return line.Mistake("has over 1024 bytes of patterns");
@@ -109,7 +111,9 @@ absl::StatusOr<Users> ReadUsers(const std::string& path, bool is_for_a_server) {
     const absl::StatusOr<User> user = UserIn(line, words);
     if (!user.ok()) return user.status();
     if (user->HasLimits() && !is_for_a_server) {
-      return line.Mistake("has batch, max-rate or max-cost-ms, which only servers apply: give them to the proxy's --cluster-user");
+      return line.Mistake(
+          "has batch, max-rate or max-cost-ms, which only servers apply: give them to the proxy's "
+          "--cluster-user");
     }
     users.push_back(*user);
   }

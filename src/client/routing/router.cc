@@ -41,7 +41,8 @@ RemoteSettings SettingsFor(const Options& options, const RoutingPolicy& policy) 
   if (const auto auth = AuthCommand(options.login); !auth.empty()) {
     AppendWords(auth, settings.login);
   }
-  if (options.is_batch) AppendCommand({"CLIENT", "CAPA", "BATCH"}, settings.greeting.emplace_back());
+  if (options.is_batch)
+    AppendCommand({"CLIENT", "CAPA", "BATCH"}, settings.greeting.emplace_back());
   policy.Configure(settings);
   return settings;
 }

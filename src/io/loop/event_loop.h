@@ -76,7 +76,8 @@ class EventLoop final : private Watcher {
     bool muted = false;
 
     Readiness Polled() const {
-      return {.read = wanted.read && !muted, .write = wanted.write, .hung_up = wanted.read && muted};
+      return {
+          .read = wanted.read && !muted, .write = wanted.write, .hung_up = wanted.read && muted};
     }
   };
 

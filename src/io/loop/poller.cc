@@ -15,7 +15,8 @@ namespace {
 constexpr size_t kEventsMax = 256;
 
 void Control(int epoll, int operation, int fd, uint64_t token, Readiness wanted) {
-  epoll_event event{.events = (wanted.read ? EPOLLIN : 0U) | (wanted.write ? EPOLLOUT : 0U) | (wanted.hung_up ? EPOLLRDHUP : 0U),
+  epoll_event event{.events = (wanted.read ? EPOLLIN : 0U) | (wanted.write ? EPOLLOUT : 0U) |
+                              (wanted.hung_up ? EPOLLRDHUP : 0U),
                     .data = {.u64 = token}};
   CHECK(epoll_ctl(epoll, operation, fd, &event) == 0);
 }
@@ -53,7 +54,7 @@ void Poller::Wait(Duration timeout, std::vector<Event>& events, size_t count_max
                       {.read = (flags & EPOLLIN) != 0,
                        .write = (flags & EPOLLOUT) != 0,
                        .failed = (flags & (EPOLLERR | EPOLLHUP)) != 0,
-.hung_up = (flags & EPOLLRDHUP) != 0}});
+                       .hung_up = (flags & EPOLLRDHUP) != 0}});
   }
 }
 

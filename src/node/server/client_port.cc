@@ -104,7 +104,8 @@ class ClientPort::Connection final : private Watcher,
         broken_ || !session_->ExpectsRepliesSoon()) {
       return false;
     }
-    if (!send_by_) send_by_ = now + kGatheringTimeMax;
+    const bool is_late_anyway = bursts_.put_off() > InputQueue::kShedAfter;
+    if (!send_by_) send_by_ = now + (is_late_anyway ? InputQueue::kShedAfter : kGatheringTimeMax);
     return now < *send_by_;
   }
 
@@ -258,7 +259,8 @@ class ClientPort::Connection final : private Watcher,
       return input_.stalled ? 0 : consume(input);
     };
     // The rest of one large request may come in larger pieces.
-    input_.ended = !stream_.Read(consume_unless_deep, std::max(usual_max, stream_.Unconsumed().size()));
+    input_.ended =
+        !stream_.Read(consume_unless_deep, std::max(usual_max, stream_.Unconsumed().size()));
     const size_t bytes = stream_.BytesMoved() - before;
     bursts_.EndRead(bytes, /*has_more=*/bytes >= usual_max && !input_.ended, LastArrival(), now);
   }

@@ -1,0 +1,49 @@
+# Leaving sockets unread
+
+**Problem.** At twice its saturation a shard answered everything, and 9% of the saturation within 10 ms. A loader with 200 pipelines made nine lookups in ten late.
+Both came from serving connections in turn: each waits for all the others.
+
+**Design.** A server pays for packets, not for requests, so a refusal saves nothing. The only cheap thing to do with a request is to leave it in its socket, where it is joined
+by others, and to answer them all in one send. So one `InputQueue`, in front of the run queue, decides which sockets are read. Its header has the rules. At an ordinary load short
+requests pass it by, and cost no further system call. Nothing is refused, so order, ordered writes and the commands that must not be turned away needed no rule of their own.
+
+## Who goes first
+
+Three runs each, in turn, with up to seven clusters at once on a virtual machine of 32 cores. Lookups are 4,000 stock clients of one shard, with 10 µs added to each packet.
+Auctions are `./dev bench overload --case auctions`.
+
+| on time, % of saturation | lookups at 1.2x | at 2x | at 5x | whole auctions at 2x: stock; Gimbal's client |
+|---|---|---|---|---|
+| in turn, as before | 8, 7, 7 | 9, 9, 9 | 17, 15, 16 | not run |
+| the connection that became ready last | not run | 70, 74, 89 | 58, 78, 80 | 17, 15, 15; 40, 39, 46 |
+| **by rank** | 89, 87, 92 | 76, 73, 80 | 75, 80, 83 | 104; 100 (one run, with four servers, on a shared machine) |
+
+Newest first is the usual advice, and is as good for single requests. But each server then picks other winners, and an auction needs all of its servers. Its code is in the history.
+
+A server knows little of a client that another server knows too. The host's address is one thing. Among one host's connections we use their age, since a process connects
+to all servers at about the same time. That also sends a client that times out and reconnects to the back. It does not hold for pools that connect lazily, so on the one host at the margin those fare as under newest first.
+
+## What failed
+
+- **A loader's first read.** A connection was known for a pipeline only after it had run 16 KiB, so 200 that began together all ran ahead of the lookups. A full read now yields before it runs.
+- **Gimbal's client fled from servers that put it off**, to others that did the same: 1.35 attempts for a read. The last answer of a batch is a fresh one, so each server looked quick just after its turn.
+  The client now remembers very late answers, and waits 1.2 s before it leaves one such server for another: 1.04.
+- **We blamed replication** for the missing fifth at 2x, since writes that come in a bunch seem to be in a hurry. A longer link tick in an overload showed no gain for lookups on a noisy machine (58 and 59%).
+  With 60 µs a packet, stock clients' auctions went from 91 to 104%, in one run each. Most of that fifth goes on answering 2,500 clients once a second.
+
+## What it costs
+
+- The clients that are put off wait about a second, where all used to wait 0.2 s. A closed loop with enough connections to queue for 4 ms is an overload too.
+- Clients that close a connection after 0.1 s gain nothing: 47 to 51% at 2x, against 44 to 78% before. A hang-up is served at once, or such clients would use up the descriptors.
+- A client that is put off waits for the map too, since a server cannot know what a socket holds without reading it.
+- The promise of an answer within 2 s outranks the classes. A job that keeps more than 0.7 s of work in the sockets takes time from short requests.
+
+## Classes
+
+One shard, with 20,000 lookups a second. Their p99 without a loader wandered from 0.4 to 3.9 ms.
+
+| pipelines of 1,000 writes | lookups' p99 before, ms | now | loader before, thousands a second | now |
+|---|---|---|---|---|
+| 1 | 7.0, 3.3, 1.5 | 3.3, 3.9, 0.9 | 106, 120, 136 | 88, 90, 120 |
+| 16 | 13, 14, 11 | 2.1, 1.6, 1.1 | 194, 184, 190 | 150, 156, 200 |
+| 200 | 76, 75 | 1.3, 2.6, 1.2 | 220, 239 | 212, 182, 172 |
