@@ -4,8 +4,8 @@ lookups   4,000 stock clients send single requests to one server.
 auctions  500 clients run auctions of 40 keys on all servers.
 storm     The same at 85% of saturation, with a surge of one second.
 
-Saturation is the most that stock clients get on time as their rate rises. Packets are made to cost the
-servers more CPU time, so that the generator can keep up.
+Saturation is the most that stock clients get on time as their rate rises. Packets are made to
+cost the servers more CPU time, so that the generator can keep up.
 """
 
 import argparse
@@ -51,7 +51,8 @@ CASES = {
 
 
 def define(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--case", nargs="+", choices=CASES, default=list(CASES), help="which to run")
+    parser.add_argument("--case", nargs="+", choices=CASES, default=list(CASES),
+                        help="which to run")
     parser.add_argument("--packet-us", type=int, help="in place of the case's own")
     parser.set_defaults(servers=6, threads=1, generators=8)
 
@@ -60,7 +61,8 @@ def define(parser: argparse.ArgumentParser) -> None:
 def with_costly_packets(args: argparse.Namespace, cores: Cores, folder: Path,
                         microseconds: int) -> Iterator[Cluster]:
     library = (folder / f"packet_cost_{microseconds}.so").resolve()
-    subprocess.run(["gcc", "-O2", "-shared", "-fPIC", f"-DPACKET_NS={microseconds * 1000}", "-o", library,
+    subprocess.run(["gcc", "-O2", "-shared", "-fPIC",
+                    f"-DPACKET_NS={microseconds * 1000}", "-o", library,
                     Path(__file__).parent / "rig/packet_cost.c"], check=True)
 
     def kind(*shape: Any) -> Cluster:
@@ -90,16 +92,19 @@ def saturation(generator: Generator, name: str, case: Case) -> float:
     while True:
         steps = offer(generator, f"{name}-ramp", "stock", rates)
         if late_share(steps[-1]) > LATE_SHARE_MAX:
-            timely = [rate for rate, step in zip(rates, steps) if late_share(step) <= LATE_SHARE_MAX]
+            timely = [rate for rate, step in zip(rates, steps)
+                      if late_share(step) <= LATE_SHARE_MAX]
             if not timely:
-                raise SystemExit(f"{name}: requests were late at every rate; the machine is too busy")
+                raise SystemExit(f"{name}: late at every rate; the machine is too busy")
             return max(timely)
         rates = [rate * 1.12**8 for rate in rates]
 
 
-def surge(generator: Generator, name: str, case: Case, kind: str, most: float, times: float) -> Row:
+def surge(generator: Generator, name: str, case: Case, kind: str, most: float,
+          times: float) -> Row:
     calm, length = [most * case.calm] * 4, int(case.surge_seconds / STEP_SECONDS)
-    steps = offer(generator, f"{name}-{kind}-{times}", kind, calm + [most * times] * length + calm * 2)
+    rates = calm + [most * times] * length + calm * 2
+    steps = offer(generator, f"{name}-{kind}-{times}", kind, rates)
     during, after = steps[len(calm):][:length], steps[len(calm) + length:]
     unwell = [count for count, step in enumerate(after, 1) if late_share(step) > LATE_SHARE_MAX]
     reads = sum(step["reads"]["count"] for step in during)
@@ -120,7 +125,7 @@ def run(args: argparse.Namespace, folder: Path) -> list[Row]:
     for name in args.case:
         case = CASES[name]
         with with_costly_packets(args, cores, folder, args.packet_us or case.packet_us) as cluster:
-            keys = owned_ranges(cluster, "s1", 10_000) if case.auction == 1 else ["--keys", 100_000]
+            keys = owned_ranges(cluster, "s1", 10_000) if case.auction == 1 else ["--keys=100000"]
             generator = Generator(args, cores, folder, cluster["s1"].address, *keys,
                                   connections=case.clients * args.threads)
             generator.load()
@@ -129,5 +134,6 @@ def run(args: argparse.Namespace, folder: Path) -> list[Row]:
             for kind in case.kinds:
                 for times in case.surges:
                     rows.append(surge(generator, name, case, kind, most, times))
-                    rows[-1]["servers blamed"] = len(cluster.events("is down") + cluster.events("is limping"))
+                    blamed = cluster.events("is down") + cluster.events("is limping")
+                    rows[-1]["servers blamed"] = len(blamed)
     return rows
