@@ -220,7 +220,8 @@ void Witness::NoteLostDisk() {
 }
 
 void Witness::NoteLoaded() {
-  for (const auto& [slot, stock] : TakeStock()) {
+  loaded_ = TakeStock();
+  for (const auto& [slot, stock] : loaded_) {
     const auto ids = stock.records | std::views::keys;
     histories_.at(slot).NoteLoaded({ids.begin(), ids.end()});
   }
@@ -237,6 +238,10 @@ void Witness::BeginEra(const Stocks& stocks, Salvage salvage) {
     Holdings holdings{.whole_copies = stock.whole_copies};
     for (const auto& [id, records] : stock.records) {
       holdings.held.insert(id);
+      if (std::ranges::all_of(records, is_salvaged)) holdings.salvaged.insert(id);
+    }
+    for (const auto& [id, records] : loaded_[slot].records) {
+      if (holdings.held.contains(id)) continue;
       if (std::ranges::all_of(records, is_salvaged)) holdings.salvaged.insert(id);
     }
     histories_.at(slot).BeginEra(holdings);

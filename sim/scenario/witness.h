@@ -56,6 +56,8 @@ class Witness {
   const SlotRange slots_;
   Client client_;
   std::map<Slot, SlotHistory> histories_;
+  // What the disks last brought. An entry that a new epoch has inherited is in no copy for a while.
+  Stocks loaded_;
 };
 
 }  // namespace gimbal::sim

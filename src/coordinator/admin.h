@@ -242,6 +242,8 @@ struct Cut {
   Version version{};
   // That is an entry which was not known to have committed.
   bool is_pending = false;
+  // The log is known to have no write of these slots after the cut, up to here.
+  Version unwritten_through{};
   // Otherwise no chain begins at 0, and the slots go on empty.
   bool has_copy = false;
   // The newest epoch in the chain.

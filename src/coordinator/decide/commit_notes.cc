@@ -103,7 +103,7 @@ void CommitNotes::LowerTo(std::span<const Cut> cuts) {
 void CommitNotes::Measure(Cut& cut) const {
   cut.noted_at = slots_[cut.slots.first].noted_at;
   // A backup hears of an epoch's start only with its first write.
-  const Version reached = std::max(cut.version, StartOf(cut.installed));
+  const Version reached = std::max({cut.version, cut.unwritten_through, StartOf(cut.installed)});
   for (const Slot slot : cut.slots.Each()) {
     cut.is_behind |= reached < slots_[slot].due;
     cut.noted_at = std::min(cut.noted_at, slots_[slot].noted_at);

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <ranges>
+#include <tuple>
 
 #include "base/check.h"
 #include "base/marks.h"
@@ -61,6 +62,21 @@ void AddOnce(NodeId node, Nodes& nodes) {
   if (!Includes(nodes, node)) nodes.push_back(node);
 }
 
+// Names a log as one shard has it. A tablet's slots share their log, which has no holes; so an entry
+// that is pending for one slot shows that the others, at the same commit point, have missed none.
+using LogName = std::tuple<NodeId, Epoch, Version, Slot>;
+
+std::optional<LogName> LogOf(const Tablet& tablet, const HeldSpan& held, Slot slot) {
+  const Span& span = held.span;
+  if (span.is_void || span.since != Version{}) return std::nullopt;
+  for (const Membership& epoch : tablet.history) {
+    if (epoch.epoch != span.installed || !epoch.slots.Contains(slot)) continue;
+    return LogName{held.node, span.installed, span.through, epoch.slots.first};
+  }
+  if (tablet.epoch != span.installed) return std::nullopt;
+  return LogName{held.node, span.installed, span.through, tablet.slots.first};
+}
+
 // `spans` are those of one slot, in the order of their `since`.
 Cut ChooseCut(Slot slot, const Spans& spans, Epoch recovered) {
   Cut cut{.slots = {slot, slot}};
@@ -87,7 +103,12 @@ Cut ChooseCut(Slot slot, const Spans& spans, Epoch recovered) {
   std::ranges::stable_sort(chain, std::greater(), [](const HeldSpan* held) {
     return std::pair(held->span.through, held->span.saved_at);
   });
-  if (cut.has_copy && chain.front()->span.saved_at != 0) {
+  // A server that was cut off still runs, but knows nothing of the epochs since.
+  const auto is_current = [&](const HeldSpan* held) {
+    return held->span.saved_at == 0 && held->span.installed == cut.installed;
+  };
+  if (cut.has_copy &&
+      (chain.front()->span.saved_at != 0 || std::ranges::none_of(chain, is_current))) {
     for (const HeldSpan* held : chain) cut.saved_at = std::max(cut.saved_at, held->span.saved_at);
   }
   cut.was_closed = std::ranges::all_of(chain, [&](const HeldSpan* held) {
@@ -113,8 +134,13 @@ Cut ChooseCut(Slot slot, const Spans& spans, Epoch recovered) {
 std::vector<Cut> ChooseCuts(const Tablet& tablet, std::span<const HeldSpan> spans) {
   const Slot first = tablet.slots.first;
   std::vector<Spans> by_slot(tablet.slots.Size());
+  std::map<LogName, Version> log_ends;
   for (const HeldSpan& held : spans) {
     CHECK(tablet.slots.Contains(held.span.slots));
+    const std::optional<LogName> log = LogOf(tablet, held, held.span.slots.first);
+    if (log && EpochOf(held.span.log_end) == held.span.installed) {
+      log_ends[*log] = std::max(log_ends[*log], held.span.log_end);
+    }
     for (const Slot slot : held.span.slots.Each()) by_slot[slot - first].push_back(&held);
   }
   const std::vector<Epoch> recovered = LastRecoveries(tablet.voids, tablet.slots);
@@ -122,7 +148,13 @@ std::vector<Cut> ChooseCuts(const Tablet& tablet, std::span<const HeldSpan> span
   for (const Slot slot : tablet.slots.Each()) {
     Spans& own = by_slot[slot - first];
     std::ranges::stable_sort(own, {}, [](const HeldSpan* held) { return held->span.since; });
-    Append(ChooseCut(slot, own, recovered[slot - first]), cuts);
+    Cut cut = ChooseCut(slot, own, recovered[slot - first]);
+    for (const HeldSpan* held : own) {
+      const std::optional<LogName> log = LogOf(tablet, *held, slot);
+      if (!log || held->span.log_end > cut.version) continue;
+      cut.unwritten_through = std::max(cut.unwritten_through, log_ends[*log]);
+    }
+    Append(std::move(cut), cuts);
   }
   return cuts;
 }
