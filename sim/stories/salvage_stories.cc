@@ -230,6 +230,25 @@ void ABackupNotesNoCommitThatMayBeStale(Story& s) {
   RecoverAndCheckTheDate(s, acknowledged_at);
 }
 
+// The owner is cut off with a write that has reached one backup. Only the other's disk works.
+void AWriteThatOneBackupLacksIsNotMissed(Story& s) {
+  s.See("SET k old", "+OK");
+  LetTheDisksCatchUp(s);
+  const Nodes members = s.tablet().members;
+  SetHealthOfMembersDisks(s, FakeFolder::Health::kHung);
+  SetHealth(s.cluster.disk(NumberOf(members[2])), FakeFolder::Health::kSound);
+  auto maps = s.Lose<MapUpdate>();
+  s.faults.Cut(NumberOf(members[0]), NumberOf(members[2]));
+  s.Begin("SET k unacknowledged");
+  s.RunFor(10ms);
+  s.faults.Isolate(NumberOf(members[0]));
+  s.RunFor(8s);
+  CutPower(s);
+  maps.Lift();
+  Recover(s);
+  s.See("GET k", "old");
+}
+
 // A new member is paused before it reads its install, and resumes after it has been replaced.
 void ALateInstallDoesNotDateACopy(Story& s) {
   s.losses = Losses::kBeyondPromise;
@@ -342,6 +361,8 @@ std::vector<Script> SalvageStories() {
            WritesOnTopOfACrashedDonorsDiskAreKept, kWithDisks},
           {"a-backups-disk-is-not-dated-after-a-write-that-it-lacks",
            ABackupsDiskIsNotDatedAfterAWriteThatItLacks, kWithDisks},
+          {"a-write-that-one-backup-lacks-is-not-missed", AWriteThatOneBackupLacksIsNotMissed,
+           kWithDisks},
           {"a-backup-notes-no-commit-that-may-be-stale", ABackupNotesNoCommitThatMayBeStale,
            kWithDisks},
           {"a-late-install-does-not-date-a-copy", ALateInstallDoesNotDateACopy, kWithDisks},

@@ -154,6 +154,7 @@ void Reporter::AddCommits(const Replica& replica, SlotRange slots, LoadReport& l
       if (slots.Contains(entry.slot)) log_ends[entry.slot] = entry.version;
     }
     for (const auto& [slot, end] : log_ends) load.commits.push_back({{slot, slot}, end});
+    load.log_ends.push_back({replica.ref().slots.Intersect(slots), replica.last()});
   } else if (backup != nullptr && !backup->KnowsCommitsAsOf(load.commits_at) &&
              !Planted("loss.notes_a_stale_commit")) {
     return;

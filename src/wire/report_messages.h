@@ -142,7 +142,9 @@ struct LoadReport {
   // Of two for one slot, the first counts.
   std::vector<CommitPoint> commits;
   WallMs commits_at = 0;
-  GIMBAL_FIELDS(period, slots, commits, commits_at)
+  // From a backup that has lost its owner. Nothing later has committed in that epoch.
+  std::vector<CommitPoint> log_ends;
+  GIMBAL_FIELDS(period, slots, commits, commits_at, log_ends)
 };
 
 // The requests that one member has run for one tablet.

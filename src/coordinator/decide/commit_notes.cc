@@ -55,6 +55,14 @@ void CommitNotes::Take(NodeId from, const LoadReport& report) {
       }
     }
   }
+  // Another backup may have reported pending entries that this one never got.
+  for (const auto& [slots, end] : report.log_ends) {
+    for (const Slot slot : slots.Each()) {
+      for (Sample& sample : slots_[slot].recent) {
+        if (EpochOf(sample.commit) == EpochOf(end)) sample.commit = std::min(sample.commit, end);
+      }
+    }
+  }
 }
 
 void CommitNotes::Add(const Sample& latest, SlotNote& note) {
