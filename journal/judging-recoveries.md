@@ -47,8 +47,17 @@ At 1d060537, 50,000 fresh seeds with few slots took 1,670 s of CPU. None lost a 
 In each a gap had been accepted, and within 25 ms the power failed and etcd was emptied, so nothing recorded the acceptance. The refusal was right, and the swarm now allows it in the first second after such an acceptance.
 
 Another 50,000, at 780a83b5, had four failures. In seed 2022809 a block ended between two slots' inherited entries and claimed the new epoch for both, so the copies differed
-after a recovery; `no-block-claims-an-inherited-entry-of-the-next` now guards that. In 2017104, 2039898 and 2040333 `gimbal recover` refused needlessly, which is open. Each has two hung
-disks and stalled writes, and the notes seem to count a write that was never acknowledged.
+after a recovery; `no-block-claims-an-inherited-entry-of-the-next` now guards that. In 2017104, 2039898 and 2040333 `gimbal recover` refused needlessly. Each has two hung
+disks and stalled writes.
+
+The next 50,000 had five failures, of four kinds.
+
+| seeds | what happened | now |
+|---|---|---|
+| 3004980, 3039528 | The note had the tablet's commit point. The one sound disk had that entry as pending, so every *other* slot seemed one write behind. | A log has no holes, so a pending entry vouches for the slots that share its log and its commit point. |
+| 3031929 | A backup that had lost its owner reported writes that the other backup never got. | Each also reports where its log ends, which caps the notes. |
+| 3002186 | A server that had been cut off still ran, with a copy of an older epoch. It passed for the newest, so the operator was told that nothing was lost, though the last write before the crash was. | A running copy counts as current only in the newest epoch. |
+| 3020674 | The judge's fault. An inherited entry was in no copy when it took stock, so it did not look for it in the salvage file, which had it. | It also looks for what the disks brought. |
 
 ## Seed 505244, and three more holes
 

@@ -45,7 +45,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [Recoveries and rebalancing crawl on starved cores](bug-recoveries-and-rebalancing-crawl-on-starved-cores.md) | partly fixed | between throttled servers a move now builds a queue on a slow link, which a tester saw peak at 86 to 316 ms on links of 8 to 16 Mbit/s, against 8 to 214 before; the effect on requests is unmeasured. In a recovery, a tablet whose decider has not finished gets its other copies after the other repairs; that is unmeasured too |
 |  | [Room that was made bit by bit on a full disk went to the server's own files](bug-room-made-bit-by-bit-was-eaten.md) | partly fixed | availability. After a failed write a disk stays stale until it has free space for 1.25 times the memory that the server's data takes, though somewhat less might have done |
 |  | [On saturated cores the check sees outages of over 2 s with no fault near](bug-saturated-cores-give-outages-of-over-2-s.md) | open | none |
-|  | [Standbys depose each other over a large map](bug-standbys-depose-each-other-over-a-large-map.md) | open | none |
+|  | [Standbys depose each other over a large map](bug-standbys-depose-each-other-over-a-large-map.md) | fixed | none |
 |  | [Spells of stolen CPU time pass for limping](bug-stolen-cpu-time-passes-for-limping.md) | fixed | a server that limps for good is copied later |
 |  | [The proxy sends one key's writes singly](bug-the-proxy-sends-one-keys-writes-singly.md) | open | none |
 |  | [Two faults during a move cost over 2 s](bug-two-faults-in-a-move-cost-over-2-s.md) | open | none |

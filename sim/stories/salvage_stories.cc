@@ -237,14 +237,14 @@ void AWriteThatOneBackupLacksIsNotMissed(Story& s) {
   const Nodes members = s.tablet().members;
   SetHealthOfMembersDisks(s, FakeFolder::Health::kHung);
   SetHealth(s.cluster.disk(NumberOf(members[2])), FakeFolder::Health::kSound);
-  auto maps = s.Lose<MapUpdate>();
+  auto reports = s.Lose<Report>();
   s.faults.Cut(NumberOf(members[0]), NumberOf(members[2]));
   s.Begin("SET k unacknowledged");
   s.RunFor(10ms);
   s.faults.Isolate(NumberOf(members[0]));
   s.RunFor(8s);
   CutPower(s);
-  maps.Lift();
+  reports.Lift();
   Recover(s);
   s.See("GET k", "old");
 }

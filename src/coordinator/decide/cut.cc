@@ -62,8 +62,9 @@ void AddOnce(NodeId node, Nodes& nodes) {
   if (!Includes(nodes, node)) nodes.push_back(node);
 }
 
-// Names a log as one shard has it. A tablet's slots share their log, which has no holes; so an entry
-// that is pending for one slot shows that the others, at the same commit point, have missed none.
+// Names a log as one shard has it. A tablet's slots share their log, which has no holes; so an
+// entry that is pending for one slot shows that the others, at the same commit point, have missed
+// none.
 using LogName = std::tuple<NodeId, Epoch, Version, Slot>;
 
 std::optional<LogName> LogOf(const Tablet& tablet, const HeldSpan& held, Slot slot) {

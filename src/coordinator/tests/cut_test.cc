@@ -18,7 +18,9 @@ TEST(Cuts, ARunningServerOfAnOlderEpochDoesNotMakeDisksCurrent) {
   const Tablet tablet{.slots = {0, 0}, .epoch = Epoch{3}};
   const HeldSpan spans[] = {
       CopyAt(1, {.slots = {0, 0}, .installed = Epoch{2}, .through = VersionIn(2, 0)}),
-      CopyAt(2, {.slots = {0, 0}, .installed = Epoch{3}, .through = VersionIn(1, 5), .saved_at = 1000})};
+      CopyAt(
+          2,
+          {.slots = {0, 0}, .installed = Epoch{3}, .through = VersionIn(1, 5), .saved_at = 1000})};
   const std::vector<Cut> cuts = ChooseCuts(tablet, spans);
   ASSERT_EQ(cuts.size(), 1);
   EXPECT_EQ(cuts[0].version, VersionIn(2, 0));
@@ -26,9 +28,8 @@ TEST(Cuts, ARunningServerOfAnOlderEpochDoesNotMakeDisksCurrent) {
 }
 
 TEST(Cuts, AnEntryPendingForOneSlotShowsThatTheOthersOfItsLogMissedNothing) {
-  const Tablet tablet{.slots = {0, 3},
-                      .epoch = Epoch{3},
-                      .history = {{{0, 2}, Epoch{2}}, {{3, 3}, Epoch{2}}}};
+  const Tablet tablet{
+      .slots = {0, 3}, .epoch = Epoch{3}, .history = {{{0, 2}, Epoch{2}}, {{3, 3}, Epoch{2}}}};
   const auto copy = [](Slot slot, uint64_t commit, Version log_end = {}) {
     return CopyAt(1, {.slots = {slot, slot},
                       .installed = Epoch{2},
