@@ -236,9 +236,9 @@ void AWriteThatOneBackupLacksIsNotMissed(Story& s) {
   LetTheDisksCatchUp(s);
   const Nodes members = s.tablet().members;
   SetHealthOfMembersDisks(s, FakeFolder::Health::kHung);
-  SetHealth(s.cluster.disk(NumberOf(members[2])), FakeFolder::Health::kSound);
+  SetHealth(s.cluster.disk(NumberOf(members[1])), FakeFolder::Health::kSound);
   auto reports = s.Lose<Report>();
-  s.faults.Cut(NumberOf(members[0]), NumberOf(members[2]));
+  s.faults.Cut(NumberOf(members[0]), NumberOf(members[1]));
   s.Begin("SET k unacknowledged");
   s.RunFor(10ms);
   s.faults.Isolate(NumberOf(members[0]));
