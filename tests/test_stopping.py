@@ -109,7 +109,9 @@ def test_stopping_again_at_every_stage_of_a_restart(new_cluster):
     for life in (0, 0.02, 0.05, 0.1, 0.2, 0.4):
         loads = [server.log().count(" loaded ") for server in cluster.servers]
         start(cluster.servers)
-        wait_until(lambda: all(s.log().count(" loaded ") > n for s, n in zip(cluster.servers, loads)), "the loads")
+        # One that managed to hand everything over has nothing to load.
+        wait_until(lambda: all(s.log().count(" loaded ") > n or cluster.is_admitted(s)
+                               for s, n in zip(cluster.servers, loads)), "the loads")
         time.sleep(life)
         terminate(cluster.servers)
     start(cluster.servers)

@@ -50,12 +50,9 @@ def test_they_outlive_a_move_a_crash_and_a_shutdown_and_only_their_keys_show(new
     cluster.wait_for(lambda status: status["tablets"][0]["owner"] == target, "the handover")
     assert_filled(cluster.client(), size)
     cluster[target].restart()
-    cluster.wait_for(
-        lambda status: status["healthy"] and status["tablets"][0]["owner"] != target, "the repair"
-    )
     # A server that joins after the shutdown has begun is not told to stop.
-    wait_until(lambda: cluster.server_status(target)["state"] == "up", "the target to join again")
-
+    cluster.wait_admitted()
+    cluster.wait_healthy()
     cluster.admin("shutdown")
     for server in cluster.servers:
         assert server.wait() == 0

@@ -150,8 +150,7 @@ def test_sweeps_span_a_restart_with_fewer_threads(new_cluster):
     server.kill()
     server.command[server.command.index("--threads") + 1] = "1"
     server.start()
-    cluster.wait_for(lambda status: [s["state"] for s in status["servers"]] == ["up"] * 5 and
-                     all(tablet["owner"] != "s5" for tablet in status["tablets"]), "the restart")
+    wait_until(lambda: len(cluster.events("s5 has joined")) == 2, "the restart")
     cluster.wait_settled()
     assert set(found + scan(*late)) == set(records)
     assert flush(*late) == ["OK", "OK"]

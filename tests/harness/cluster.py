@@ -231,9 +231,9 @@ class Cluster:
     def wait_admitted(self, servers=None):
         """Until the map has each server's present incarnation. Before that, `status` may still
         call the cluster healthy on the strength of one that has been killed."""
-        wait_until(lambda: all(map(self._is_serving, servers or self.servers)), "every server to be admitted")
+        wait_until(lambda: all(map(self.is_admitted, servers or self.servers)), "every server to be admitted")
 
-    def _is_serving(self, server):
+    def is_admitted(self, server):
         try:
             address = f"{server.host.address}:{self.http_port(server.name)}"
             return self.request(address, "GET", "/servingz", timeout=5)[0].status == 200
