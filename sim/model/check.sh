@@ -1,10 +1,16 @@
 #!/usr/bin/env bash
-# Checks membership.pml exhaustively, or that a planted bug in it is found.
+# Checks a model exhaustively, or that a planted bug in it is found.
 #   check.sh holds|fails [-DBUG=NAME] [-DEPOCHS=4 -DNO_READS] [-DWIDE] [-DLOSS] [-DFIRST=WAY -DTHEN=WAY]
+#   check.sh holds|fails silence.pml [-DBUG=NAME] [-DPROMISES]
 set -euo pipefail
 expected=$1
 shift
-model=$(realpath "$(dirname "$0")/membership.pml")
+name=membership.pml
+if [[ ${1-} == *.pml ]]; then
+  name=$1
+  shift
+fi
+model=$(realpath "$(dirname "$0")/$name")
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 cd "$work"

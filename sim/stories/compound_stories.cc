@@ -83,6 +83,7 @@ void AScanWaitsForAFillingSlot(Story& s) {
 
 // The new owner has the key's tombstone in its store, and its acknowledged successor only pending.
 void AScanSeesAnInheritedKeyAboveItsTombstone(Story& s) {
+  s.LengthenPromises(s.tablet().Owner());
   s.See("SET k old", "+OK");
   const Tablet before = s.tablet();
   const auto bulk = s.Lose<SlotPull>();

@@ -52,6 +52,7 @@ void UnreplicatedWriteIsNeverShown(Story& s) {
 }
 
 void BackupWaitsForAPendingEntry(Story& s) {
+  const auto queries = s.Lose<CommitQuery>();
   s.See("SET k old", "+OK");
   s.RunFor(200ms);
   const Nodes members = s.tablet().members;
@@ -68,6 +69,7 @@ void BackupWaitsForAPendingEntry(Story& s) {
 
 // The entry is from two epochs back by the time that the backup hears of any commit.
 void AReadOfAnInheritedEntryOutlivesTheNextMove(Story& s) {
+  const auto queries = s.Lose<CommitQuery>();
   const Nodes members = s.tablet().members;
   auto acks = s.Lose<Ack>(To(members[0]));
   s.SeeWaiting(s.Begin("SET k new"));
@@ -94,6 +96,7 @@ void PausedOwnerWakesToNothing(Story& s) {
 
 // The owner hears of no change, and its pings are still answered.
 void DeafOwnerIsWaitedOut(Story& s) {
+  s.LengthenPromises(s.tablet().Owner());
   s.See("SET k old", "+OK");
   const Tablet before = s.tablet();
   const auto seals = s.Lose<Seal>(To(before.Owner()));
@@ -107,6 +110,7 @@ void DeafOwnerIsWaitedOut(Story& s) {
 }
 
 void PromisesCountFromTheAsking(Story& s) {
+  s.LengthenPromises(s.tablet().Owner());
   s.See("SET k old", "+OK");
   const Tablet before = s.tablet();
   const auto pongs = s.Hold<Pong>(600ms, To(before.Owner()));
@@ -120,6 +124,7 @@ void PromisesCountFromTheAsking(Story& s) {
 // The source is cut off before its seal, and a backup crashes after its own: two changes then
 // follow each other within one promise.
 void TheWaitPassesToTheNextEpoch(Story& s) {
+  s.LengthenPromises(s.tablet().Owner());
   s.See("SET k old", "+OK");
   const Tablet before = s.tablet();
   const auto seals = s.Lose<Seal>(To(before.Owner()));
@@ -238,6 +243,7 @@ void AnInstallReplacesPendingEntries(Story& s) {
 
 // The old owner acknowledged it, and the backups do not know that yet.
 void InheritedEntryIsNotReadPast(Story& s) {
+  s.LengthenPromises(s.tablet().Owner());
   s.See("SET k old", "+OK");
   s.RunFor(200ms);
   const Tablet before = s.tablet();
@@ -383,6 +389,10 @@ void ABackupThatGetsNoAnswerAboutAKeySendsTheReadToTheOwner(Story& s) {
 // Between the install and the start, while the paused member's promises run out.
 template <size_t kPaused>
 void ReadsPassTheOwnersOwnWritesInAFailover(Story& s) {
+  // With no reads at the backups, the owner does not guard its entries.
+  s.traffic.Hush();
+  s.RunFor(7s);
+  s.LengthenPromises(s.tablet().members[kPaused]);
   s.See("SET k old", "+OK");
   s.RunFor(200ms);
   const Tablet before = s.tablet();
@@ -400,6 +410,7 @@ void ReadsPassTheOwnersOwnWritesInAFailover(Story& s) {
 
 // The target finds the source silent, and waits out its promises, in one and the same time.
 void AMoveAcrossAnUnnoticedCutWaitsOnlyForAPromise(Story& s) {
+  s.LengthenPromises(s.tablet().Owner());
   const ServerNumber target = s.Outsider();
   s.faults.Cut(target, NumberOf(s.tablet().Owner()));
   s.Move({.slots = Story::kSlots, .to = NameOf(target)});

@@ -26,6 +26,7 @@ std::vector<Script> IslandStories();
 std::vector<Script> SalvageStories();
 std::vector<Script> DeathStories();
 std::vector<Script> PaceStories();
+std::vector<Script> SilenceStories();
 std::vector<Script> SnapshotStories();
 std::vector<Script> StandInStories();
 std::vector<Script> SweepStories();
@@ -42,7 +43,7 @@ std::vector<Case> Stories() {
         GapStories(),     PaceStories(),     AbsenceStories(),     VoidStories(),
         CutStories(),     LuaStories(),      CollectionStories(),  IslandStories(),
         SalvageStories(), DeathStories(),    ClockStories(),       SnapshotStories(),
-        SweepStories(),   ThreadStories(),   DealingStories()}) {
+        SweepStories(),   ThreadStories(),   DealingStories(),     SilenceStories()}) {
     for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
   }
   for (const Script& script : StandInStories()) cases.push_back(CaseOf("story", script));

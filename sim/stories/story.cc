@@ -97,6 +97,18 @@ void Story::Forge(const Envelope& like, Message message) {
   });
 }
 
+void Story::LengthenPromises(NodeId holder) {
+  world.network.AddTap([=, this](Envelope& envelope) {
+    const Ping* ping = envelope.As<Ping>();
+    if (ping == nullptr || envelope.from != holder || ping->term == kPromise) return;
+    Ping longer = *ping;
+    longer.term = kPromise;
+    envelope.lost = true;
+    Forge(envelope, longer);
+  });
+  RunFor(2 * kPingInterval);
+}
+
 Obstacle Story::MisleadAboutTime(NodeId node, Duration ahead) {
   return Lose<Pong>([=, this](const Envelope& envelope) {
     Pong pong = *envelope.As<Pong>();

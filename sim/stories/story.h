@@ -100,6 +100,9 @@ class Story : public Scenario {
   // Sends `message` the same way as the one in the envelope, just after it.
   void Forge(const Envelope& like, Message message);
 
+  // From now on it asks for the longest promises, as on a slow link. They outlast a verdict on it.
+  void LengthenPromises(NodeId holder);
+
   // Until it is lifted, the node hears that its peers' wall clocks are this far ahead.
   Obstacle MisleadAboutTime(NodeId node, Duration ahead);
 

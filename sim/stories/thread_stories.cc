@@ -84,6 +84,7 @@ void AReplicaRelaysAReadOfASlotThatItLacks(Story& s) {
 
 // The backup leaves the tablet between two reads, while the owner still reads past its write.
 void ARelayedReadFollowsAReadOfAPendingEntry(Story& s) {
+  const auto queries = s.Lose<CommitQuery>();
   s.See("SET k old", "+OK");
   const Nodes members = s.tablet().members;
   const Topology topology(s.cluster.map(), s.cluster.server(0).info());

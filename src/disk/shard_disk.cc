@@ -50,8 +50,8 @@ std::vector<Copy*> PutInTable(const Context& context, Loaded& loaded, SlotTable&
   // one in its name makes the next epoch wait them all out.
   const auto promises = std::make_shared<GivenPromises>();
   if (!loaded.heir_of.empty()) {
-    promises->push_back({{loaded.heir_of.front(), context.self.shard},
-                         context.clock.Now() + kPromise + kPromiseMargin});
+    promises->push_back(
+        PromiseTo({loaded.heir_of.front(), context.self.shard}, context.clock.Now(), kPromise));
   }
   std::vector<Copy*> images;
   for (auto& copy : loaded.copies) {

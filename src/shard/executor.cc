@@ -6,6 +6,7 @@
 
 #include "base/marks.h"
 #include "command/table.h"
+#include "scheduler/scheduler.h"
 
 namespace gimbal {
 namespace {
@@ -39,6 +40,23 @@ bool IsTooLate(const Route& route, const Clock& clock) {
 // not wait for a claim, because it may fit in the allowance.
 bool WouldWaitForRoom(const Owner& owner, const Executor::Attempt& attempt) {
   return !owner.CanOrder() || (attempt.budget.time == kRequestWorkMax && owner.AwaitsClaim());
+}
+
+// A scan, a count or a snapshot would depend on ever newer entries. So at an owner it waits for the
+// guarded ones that it found, and passes the rest, which nobody saw before it began.
+bool AwaitsGuardedEntries(const Call& call, const SlotState& state, Version log_end) {
+  const Replica& owner = *state.replica;
+  return owner.IsGuarded(log_end) && owner.commit() < log_end &&
+         (call.route.spans_slots || state.shared.entries_in_doubt > 0) &&
+         !Planted("count.passes_guarded_entries");
+}
+
+bool MaySkipPending(const Call& call, const SlotState& state) {
+  if (!state.replica->IsOwner()) return Planted("read.backup_skips_pending_entries");
+  if (!state.replica->HasStarted())
+    return state.copy->sole_owner || Planted("read.skips_inherited_entries");
+  return state.shared.entries_in_doubt == 0 || !call.ReadsKeys() ||
+         Planted("read.passes_guarded_entries");
 }
 
 // No member of some epoch that may have served is left to say what it committed.
@@ -77,6 +95,21 @@ Executor::Result Executor::Run(const Call& call, Args args, const Attempt& attem
   if (HasNotRun(result.wait) || !attempt.may_wait) out.resize(begin);
   if (!attempt.may_wait) result = ReplyOverloaded(reply);
   return result;
+}
+
+// Its first run has checked the promises.
+std::optional<std::string> Executor::ReadPastPending(Call call, Args args, size_t reply_bytes) {
+  work_ = {};
+  WorkBudget budget = call.Limit({.time = Scheduler::kTurnBudget, .reply_bytes = reply_bytes});
+  // So that it is stopped, and not refused.
+  budget.is_congested = budget.waits_for_room = true;
+  call.small_only = false;
+  std::string reply;
+  if (!Execute(call, args, View::kCommitted, budget, reply) || transaction_.wrote() ||
+      transaction_.missed_slot() || !transaction_.missed().empty()) {
+    return std::nullopt;
+  }
+  return reply;
 }
 
 void Executor::Hurry(Slot slot) {
@@ -133,12 +166,17 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
     return HoldForRoom(slot);
   }
 
-  const bool may_skip_pending = replica.IsOwner()
-                                    ? replica.HasStarted() || state.copy->sole_owner ||
-                                          Planted("read.skips_inherited_entries")
-                                    : Planted("read.backup_skips_pending_entries");
+  if (!call.route.writes && !call.ReadsKeys() && !call.follows && replica.IsOwner()) {
+    const Version log_end =
+        EpochOf(call.log_end) == replica.ref().epoch ? call.log_end : replica.last();
+    if (AwaitsGuardedEntries(call, state, log_end)) {
+      replica.WakeAfterPending();
+      if (attempt.may_wait) Hurry(slot);
+      return {.wait = {Wait::For::kChange, slot}, .log_end = log_end};
+    }
+  }
   // A read must not see an older state than its connection's earlier requests did.
-  const bool latest = call.route.writes || call.follows || !may_skip_pending;
+  const bool latest = call.route.writes || call.follows || !MaySkipPending(call, state);
   if (!Execute(call, args, latest ? View::kLatest : View::kCommitted, attempt.budget, out))
     return {.costly = true};
   if (!latest && transaction_.wrote()) {
@@ -261,8 +299,9 @@ Executor::Result Executor::Order(Owner& owner, Slot slot) {
 
 bool Executor::HoldsPromises(Replica& replica, const Route& route, bool may_wait) {
   Promises& promises = replica.promises();
-  if (!promises.HoldsAll(context_.clock.Now())) return false;
-  if (promises.AreNewerThan(route.clock_doubted_at)) return true;
+  const Instant now = context_.clock.Now();
+  if (promises.Hold(now, route.clock_doubted_at)) return true;
+  if (!promises.Hold(now)) return false;
   Mark("standstill.read_awaited_new_promises");
   if (may_wait && promises.AwaitNewerThan(route.clock_doubted_at)) {
     tablets_.peers().PingSoon(replica.members());

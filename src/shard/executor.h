@@ -46,12 +46,18 @@ class Executor {
     bool awaits_fill = false;
     // For Call::reads_as_of.
     WallMs read_as_of = 0;
+    // For Call::log_end.
+    Version log_end{};
 
     bool IsAnswered() const { return wait.what == Wait::For::kNothing && !costly; }
   };
 
   // Appends the reply to `out`, unless the request is to be held and run again.
   Result Run(const Call& call, Args args, const Attempt& attempt, std::string& out);
+
+  // Runs a read that awaits a commit again, on what has committed so far. Nothing if that needs
+  // more than a look at the store, or gives a reply of more than `reply_bytes`.
+  std::optional<std::string> ReadPastPending(Call call, Args args, size_t reply_bytes);
 
   // For a write that could wait, and now has a reply behind it.
   void Hurry(Slot slot);

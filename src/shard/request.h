@@ -13,8 +13,10 @@
 
 #include "base/time.h"
 #include "command/command.h"
+#include "command/table.h"
 #include "shard/held_args.h"
 #include "shard/run_queue.h"
+#include "wire/log_messages.h"
 
 namespace gimbal {
 
@@ -62,14 +64,21 @@ struct Call {
   // Set once it has waited at a backup for keys to be deleted. An MGET goes on as of that time, or
   // it could for ever meet keys that have expired since.
   WallMs reads_as_of = 0;
+  // Set once it has been held for guarded entries: where the log then ended.
+  Version log_end{};
   // How often it has been held for a key.
   uint32_t key_waits = 0;
   // Its connection is not multiplexed.
   bool keeps_order = true;
   // An earlier request that it may have to follow was unanswered when it was sent to its shard.
   bool follows = false;
+  // One of those was not a read of keys.
+  bool follows_a_write = false;
   // How many others its connection had in flight then.
   uint32_t ahead = 0;
+
+  // It is no write, scan, count or snapshot.
+  bool ReadsKeys() const { return !route.writes && route.procedure == nullptr && !route.command->reads_whole_slot; }
 
   WorkBudget Limit(WorkBudget budget) const {
     constexpr size_t kSmallReplyBytesMax = size_t{64} * 1024;
@@ -130,7 +139,7 @@ struct Request final : RunQueue::Task {
   // When it reached this machine.
   Instant arrived;
   Instant deadline;
-  // Until it has run.
+  // Until it has run, or for a read of keys until it is answered.
   HeldArgs args;
   std::string reply;
   // It needs more than a turn's budget, and so runs only from the run queue's costly lane.
@@ -168,6 +177,9 @@ struct Request final : RunQueue::Task {
     std::optional<std::list<Request*>::iterator> among_held;
     Request* leader = nullptr;
     uint32_t followers = 0;
+    // Its place among the OverdueReads, unless the number is 0.
+    TabletRef read_in;
+    uint64_t read_number = 0;
     // It has an entry in the log, so it can no longer be refused.
     bool ordered = false;
     // It could not run when it arrived.

@@ -7,6 +7,7 @@
 
 #include "base/marks.h"
 #include "shard/forwarder.h"
+#include "shard/overdue_reads.h"
 #include "shard/read_relay.h"
 #include "wire/timing.h"
 
@@ -202,6 +203,7 @@ void RequestRunner::Await(Request& request, const Executor::Result& result) {
   state.awaits_fill = result.awaits_fill;
   state.delayed_by_load |= result.costly || result.lacks_room;
   if (result.read_as_of != 0) request.call.reads_as_of = result.read_as_of;
+  if (result.log_end != Version{}) request.call.log_end = result.log_end;
   request.call.key_waits += result.wait.what == Wait::For::kKey ? 1 : 0;
   request.costly |= result.costly;
   const bool is_relayed = result.wait.what == Wait::For::kRelay;
@@ -210,7 +212,8 @@ void RequestRunner::Await(Request& request, const Executor::Result& result) {
   if (result.wait.what != Wait::For::kCommit) return Hold(request);
   request.state = Request::State::kAwaitingCommit;
   LeaveOrder(request);
-  request.args.Clear();
+  if (!request.call.ReadsKeys()) request.args.Clear();
+  if (!request.call.route.writes) services_.overdue_reads.Add(request);
   Recount(request);
   if (request.costly && request.from->shard == services_.self.shard) {
     request.from->requester.OnCostlyRequestRan(request);
@@ -248,6 +251,7 @@ void RequestRunner::LeaveOrder(Request& request) {
 std::unique_ptr<Request> RequestRunner::Leave(Request& request) {
   LeaveOrder(request);
   services_.run_queue.Remove(request);
+  if (request.at_shard.read_number != 0) services_.overdue_reads.Remove(request);
   std::unique_ptr<Request> left = services_.waitlist.Leave(request);
   if (const size_t freed = left->at_shard.uncharged_bytes; freed > 0) {
     uncharged_bytes_ -= freed;

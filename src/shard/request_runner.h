@@ -39,7 +39,7 @@ class RequestRunner final : public Waiter {
   // It may be the repeat of a named write, which is then somewhere before the commit point.
   std::optional<WrittenSlots::Write> EarlierWrites(Slot slot) const;
 
-  // For a held request that has run elsewhere.
+  // For a waiting read that has got its reply in another way.
   void Answer(Request& request, std::string_view reply);
   void DropClosed();
 

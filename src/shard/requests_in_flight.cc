@@ -14,6 +14,7 @@ bool RequestsInFlight::PrepareBehindOthers(Call& call, uint16_t shard) const {
     return true;
   }
   call.follows = true;
+  call.follows_a_write = earlier->second.count > earlier->second.reads_of_keys;
   return earlier->second.shard == shard;
 }
 
@@ -31,6 +32,7 @@ void RequestsInFlight::NoteSent(Request& request, uint16_t shard) {
   OfSlot& of_slot = by_slot_.try_emplace(*call.route.slot, OfSlot{shard}).first->second;
   CHECK(of_slot.shard == shard);
   ++of_slot.count;
+  if (call.ReadsKeys()) ++of_slot.reads_of_keys;
   spanning_slots_ += call.route.spans_slots ? 1 : 0;
 }
 
@@ -47,6 +49,7 @@ void RequestsInFlight::NoteReturned(const Request& request) {
   if (costly_ == request.at_connection.number) costly_.reset();
   if (!call.keeps_order) return;
   const auto of_slot = by_slot_.find(*call.route.slot);
+  if (call.ReadsKeys()) --of_slot->second.reads_of_keys;
   if (--of_slot->second.count == 0) by_slot_.erase(of_slot);
   spanning_slots_ -= call.route.spans_slots ? 1 : 0;
 }

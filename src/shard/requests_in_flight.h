@@ -22,10 +22,11 @@ namespace gimbal {
 // None of them binds the requests of a multiplexed connection, which keep no order.
 class RequestsInFlight {
  public:
-  // Sets `follows` and `ahead`. Returns false if the request may not go to that shard yet.
+  // Sets `follows`, `follows_a_write` and `ahead`. Returns false if the request may not go to that
+  // shard yet.
   bool Prepare(Call& call, uint16_t shard) const {
     call.ahead = static_cast<uint32_t>(size_);
-    call.follows = false;
+    call.follows = call.follows_a_write = false;
     return size_ == 0 || !call.keeps_order || PrepareBehindOthers(call, shard);
   }
   void NoteSent(Request& request, uint16_t shard);
@@ -54,6 +55,7 @@ class RequestsInFlight {
   struct OfSlot {
     uint16_t shard = 0;
     uint16_t count = 0;
+    uint16_t reads_of_keys = 0;
   };
 
   bool PrepareBehindOthers(Call& call, uint16_t shard) const;

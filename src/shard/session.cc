@@ -319,8 +319,9 @@ bool Session::StartHere(const Call& call, Args args, std::string& out) {
   }
   std::string reply = out.substr(begin);
   out.resize(begin);
-  std::unique_ptr<Request> request =
-      result.wait.what == Wait::For::kCommit ? Reserve(call, args) : ReserveUnrun(call, args);
+  std::unique_ptr<Request> request = result.wait.what == Wait::For::kCommit && !call.ReadsKeys()
+                                         ? Reserve(call, args)
+                                         : ReserveUnrun(call, args);
   request->reply = std::move(reply);
   if (result.costly && (call.keeps_order || !call.route.writes)) in_flight_.NoteCostly(*request);
   in_flight_.NoteSent(*request, services_.self.shard);

@@ -11,6 +11,7 @@ namespace gimbal {
 
 class Executor;
 class Forwarder;
+class OverdueReads;
 class ReadRelay;
 class RequestRunner;
 class RunQueue;
@@ -31,6 +32,7 @@ struct SessionServices {
   RequestRunner& runner;
   Forwarder& forwarder;
   ReadRelay& read_relay;
+  OverdueReads& overdue_reads;
   ShardGroup& group;
   StandstillWatch& standstills;
   SharedReader& reader;

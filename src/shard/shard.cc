@@ -52,13 +52,11 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
       commands_(*this, options.users, group_->node_state()),
       executor_(context_, options_.server, tablets_, map_follower_, expiry_waits_, expirer_,
                 group_->hot_keys(options.index)),
-      services_{context_.self, clock,
-                commands_,     executor_,
-                waitlist_,     run_queue_,
-                meters_,       runner_,
-                forwarder_,    read_relay_,
-                *group_,       standstills_,
-                reader_,       Lookahead(*group_, options.index, tablets_.slots())},
+      services_{context_.self, clock,          commands_,
+                executor_,     waitlist_,      run_queue_,
+                meters_,       runner_,        forwarder_,
+                read_relay_,   overdue_reads_, *group_,
+                standstills_,  reader_,        Lookahead(*group_, options.index, tablets_.slots())},
       forwarder_(services_) {
   context_.disk_counts = &disk_counts_;
   if (options.scripts_are_off) commands_.TurnScriptsOff();
@@ -289,6 +287,7 @@ void Shard::Advance() {
   run_queue_.EndTurn([this] {
     if (!stopped_) tablets_.Flush();
   });
+  overdue_reads_.Advance(now);
   tablets_.key_puller().EndGlimpses(/*requests_are_queued=*/run_queue_.HasAny());
   disk_counts_.Flush();
   if (disk_ != nullptr) disk_->Advance(now);
@@ -315,7 +314,7 @@ Instant Shard::NextDeadline() const {
   return std::min({stopped_ ? Instant::max() : tablets_.NextDeadline(), reporter_.NextDeadline(),
                    scheduler_.NextDeadline(), expiry_waits_.NextDeadline(),
                    map_confirmer_.NextDeadline(), commands_.sweep_relay().NextDeadline(),
-                   disk_counts_.NextDeadline(),
+                   disk_counts_.NextDeadline(), overdue_reads_.NextDeadline(),
                    disk_ == nullptr ? Instant::max() : disk_->NextDeadline()});
 }
 

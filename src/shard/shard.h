@@ -19,6 +19,7 @@
 #include "shard/forwarder.h"
 #include "shard/map_confirmer.h"
 #include "shard/map_follower.h"
+#include "shard/overdue_reads.h"
 #include "shard/read_relay.h"
 #include "shard/reporter.h"
 #include "shard/request_runner.h"
@@ -140,6 +141,7 @@ class Shard : private TabletEvents, private NodeView {
   void On(NodeId /*from*/, const RelayedReply& reply) { read_relay_.OnReply(reply); }
   void On(NodeId from, const StopAnyway& order);
   void On(NodeId from, const Append& append);
+  void On(NodeId from, const CommitReply& reply) { overdue_reads_.OnReply(from, reply); }
   void On(NodeId from, const ExpiryWanted& wanted);
   void On(NodeId from, const ExpiryRefused& refused) { expiry_waits_.OnRefused(from, refused); }
   void On(NodeId from, const Outcome& outcome);
@@ -198,6 +200,7 @@ class Shard : private TabletEvents, private NodeView {
   SessionServices services_;
   Forwarder forwarder_;
   ReadRelay read_relay_{services_, map(), context_.outbox};
+  OverdueReads overdue_reads_{services_, tablets_, context_.outbox};
   MapConfirmer map_confirmer_{context_, options_.coordinators};
   SweepResponder sweep_responder_{services_, *this, context_.outbox};
   uint64_t requests_noted_ = 0;

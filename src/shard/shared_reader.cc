@@ -56,8 +56,7 @@ SharedReader::Outcome SharedReader::RunLatched(SharedSlot& slot, const Call& cal
 bool SharedReader::MayAnswer(const Promises& promises, const Route& route) const {
   const Instant now = context_.clock.Now();
   return (lease_.IsHeld(now) || Planted("shared_read.needs_no_lease")) &&
-         ((promises.HoldsAll(now) && promises.AreNewerThan(route.clock_doubted_at)) ||
-          Planted("shared_read.needs_no_promise"));
+         (promises.Hold(now, route.clock_doubted_at) || Planted("shared_read.needs_no_promise"));
 }
 
 std::optional<Record> SharedReader::DoGet(const Key& key, Version /*since*/) {

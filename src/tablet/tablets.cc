@@ -96,7 +96,18 @@ void Tablets::On(NodeId from, const Append& append) {
 void Tablets::On(NodeId from, const Ack& ack) {
   if (Owner* owner = replicas_.FindOwner(ack.tablet)) {
     owner->OnAck(from, ack);
+    if (owner->ShouldGuard() && fills_.Find(ack.tablet)->slots_incomplete == 0) owner->Guard();
     replicas_.Touch(*owner);
+  }
+}
+
+void Tablets::On(NodeId from, const CommitQuery& query) {
+  Replica* replica = replicas_.Find(query.tablet);
+  if (replica == nullptr || !Includes(replica->members(), from)) return;
+  if (!Planted("query.tells_nothing")) replica->LearnEverywhere(query.everywhere);
+  replicas_.Touch(*replica);
+  if (replica->Consider(from, query) && replica->Everywhere() != Version{}) {
+    context_.outbox.Send(from, CommitReply{query.tablet, query.id, replica->Everywhere()});
   }
 }
 

@@ -38,6 +38,7 @@ class Tablets {
 
   void On(NodeId from, const Append& append);
   void On(NodeId from, const Ack& ack);
+  void On(NodeId from, const CommitQuery& query);
   void On(NodeId from, const Ping& ping) { peers_.OnPing(from, ping); }
   void On(NodeId from, const Pong& pong) {
     peers_.OnPong(from, pong);

@@ -14,6 +14,7 @@
 #include "base/time.h"
 #include "store/record/record.h"
 #include "wire/cluster_map.h"
+#include "wire/timing.h"
 
 namespace gimbal {
 
@@ -73,7 +74,9 @@ struct Append {
   bool wants_ack = false;
   // Nobody is in a hurry for the commit, so this and its Ack may wait for their link's next tick.
   bool can_wait = false;
-  GIMBAL_FIELDS(tablet, commit, previous, entries, claim, wants_ack, can_wait)
+  // If set, the owner does not read past the entries after this, up to the last one here.
+  Version guarded_after{};
+  GIMBAL_FIELDS(tablet, commit, previous, entries, claim, wants_ack, can_wait, guarded_after)
 };
 
 // Backup to owner: it is installed, and has every entry up to `through`.
@@ -89,7 +92,28 @@ struct Ack {
   bool gap = false;
   // As every Append said that it answers.
   bool can_wait = false;
-  GIMBAL_FIELDS(tablet, through, room, granted, wants_commit, gap, can_wait)
+  // Clients have lately read from this backup.
+  bool has_readers = false;
+  GIMBAL_FIELDS(tablet, through, room, granted, wants_commit, gap, can_wait, has_readers)
+};
+
+// A member to the others, when reads have waited too long for a commit.
+struct CommitQuery {
+  TabletRef tablet;
+  uint64_t id = 0;
+  // The sender has the entries up to `last`, and knows that all have those up to `everywhere`.
+  Version last{};
+  Version everywhere{};
+  GIMBAL_FIELDS(tablet, id, last, everywhere)
+};
+
+// Every member has the entries up to `everywhere`, and none had applied a later one when the query
+// was sent.
+struct CommitReply {
+  TabletRef tablet;
+  uint64_t id = 0;
+  Version everywhere{};
+  GIMBAL_FIELDS(tablet, id, everywhere)
 };
 
 // Backup to owner: a read has met this key, which has expired by the backup's wall clock. If it has
@@ -117,7 +141,11 @@ struct Ping {
   std::vector<TabletRef> tablets;
   // As in the sender's reports.
   std::vector<ServerId> silent;
-  GIMBAL_FIELDS(sent_at, map_version, tablets, silent)
+  // For how long the promises are to be fresh.
+  Duration term = kPromise;
+  GIMBAL_FIELDS(sent_at, map_version, tablets, silent, term)
+
+  bool Valid() const { return term > Duration{} && term <= kPromise; }
 };
 
 struct Pong {
@@ -127,7 +155,11 @@ struct Pong {
   std::vector<TabletRef> promised;
   // The sender's own wall clock.
   WallMs wall = 0;
-  GIMBAL_FIELDS(ping_sent_at, map_version, room, promised, wall)
+  // As in the ping.
+  Duration term = kPromise;
+  GIMBAL_FIELDS(ping_sent_at, map_version, room, promised, wall, term)
+
+  bool Valid() const { return term > Duration{} && term <= kPromise; }
 };
 
 // Owner of a proposal to the earlier members: serve no epoch before this one in these slots.
@@ -140,7 +172,12 @@ struct Seal {
 struct OpenPromise {
   NodeId holder;
   Duration remaining{};
-  GIMBAL_FIELDS(holder, remaining)
+  // For so much of that, at its end, the promise is overdue.
+  Duration overdue{};
+  GIMBAL_FIELDS(holder, remaining, overdue)
+
+  bool Valid() const { return remaining >= Duration{} && overdue >= Duration{}; }
+  Duration FreshFor() const { return std::max(remaining - overdue, Duration{}); }
 };
 
 // A member's log, for slots that have the same story.

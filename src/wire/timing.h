@@ -9,10 +9,16 @@ namespace gimbal {
 inline constexpr Duration kPingInterval = 50ms;
 inline constexpr Duration kSuspicion = 200ms;
 
-// Twice the suspicion, so that the survivors' reads do not lapse before a failover.
+// A promise is fresh for its term, which is between these two and grows with the link's round trip.
+// The shortest has ended by the time that its holder is suspected, so a failover need not wait.
+inline constexpr Duration kPromiseMin = 180ms;
 inline constexpr Duration kPromise = 400ms;
 // The giver of a promise allows this much longer, which covers clocks whose rates differ by 2%.
 inline constexpr Duration kPromiseMargin = 20ms;
+// One of a member's promises may be overdue, until it is this old. That outlasts the verdict on a
+// silent giver, also on an unsteady network. It is what a tablet waits that loses two members.
+inline constexpr Duration kOverduePromise = 900ms;
+inline constexpr Duration kOverduePromiseMargin = 50ms;
 
 // A server that is cut off from the coordinators and from most servers stops serving after this
 // long. `gimbal accept-loss` waits for that.

@@ -54,6 +54,7 @@ std::optional<Duration> Track(std::optional<Instant>& since, bool is_so, Instant
 
 void FailureDetector::Take(NodeId from, const Report& report) {
   NoteHeldUp(from.server, reports_.Find(from.server)->shards[from.shard].held_up);
+  if (report.map_version > 0) NoteStall(report.interval);
 
   const Instant now = clock_.Now();
   std::map<ServerId, Complaint> renewed;
@@ -84,6 +85,19 @@ void FailureDetector::NoteHeldUp(ServerId server, Duration held_up) {
   events_.Add("network",
               "the network was silent for {} ms, so silence is now given {} ms longer to end",
               held_up / 1ms, std::max(network_.grace_min, kUnsteadyGrace) / 1ms);
+}
+
+// Each failover for a stall spends epochs, and gains the writes little.
+void FailureDetector::NoteStall(Duration between_reports) {
+  if (between_reports < kUnheard || between_reports >= kUnheard + kUnsteadyGrace) return;
+  const Instant now = clock_.Now();
+  // The shards of a machine wake together.
+  if (stalled_at_ > now - kUnheard) return;
+  if (std::exchange(stalled_at_, now) <= now - kHeldUpCountsFor) return;
+  Mark("coordinator.expects_stalls");
+  if (std::exchange(stalled_again_at_, now) > now - kHeldUpCountsFor) return;
+  events_.Add("network", "servers keep stalling, so silence is now given {} ms longer to end",
+              std::max(network_.grace_min, kUnsteadyGrace) / 1ms);
 }
 
 void FailureDetector::Review(const ClusterMap& map) {
@@ -245,11 +259,12 @@ void FailureDetector::ReviewNetwork(const ClusterMap& map, const SilentServers& 
     events_.Add("network", "the network has been steady for {} minutes", kHeldUpCountsFor / 1min);
   }
   const bool was_congested = network_.state == NetworkState::kCongested;
-  NetworkEvidence evidence{.faults = CountFaults(servers, links),
-                           .long_silences = CountLongSilences(),
-                           .held_up_messages = held_up_at_.has_value(),
-                           .confined = IsSilenceConfined(map, servers),
-                           .was_congested = was_congested};
+  NetworkEvidence evidence{
+      .faults = CountFaults(servers, links),
+      .long_silences = CountLongSilences(),
+      .held_up_messages = held_up_at_ || stalled_again_at_ > now - kHeldUpCountsFor,
+      .confined = IsSilenceConfined(map, servers),
+      .was_congested = was_congested};
   for (const auto& [id, server] : map.servers()) {
     if (server.state == ServerState::kDown) continue;
     ++evidence.servers;

@@ -75,6 +75,7 @@ class FailureDetector {
   using SilentServers = std::map<ServerId, ServerEvidence>;
 
   void NoteHeldUp(ServerId server, Duration held_up);
+  void NoteStall(Duration between_reports);
   void MatchComplaints();
   void AccuseThoseApart(const ClusterMap& map);
   SilentServers FindSilentServers(const ClusterMap& map) const;
@@ -97,6 +98,9 @@ class FailureDetector {
   // When the network last held up a running server's messages, and the longest that it has lately.
   std::optional<Instant> held_up_at_;
   Duration held_up_longest_{};
+  // When a server last stalled and went on, and when that last happened soon after another time.
+  std::optional<Instant> stalled_at_;
+  std::optional<Instant> stalled_again_at_;
   // When each server's latest long silence began or ended.
   std::map<ServerId, Instant> long_silence_at_;
   std::optional<Instant> hears_most_since_;

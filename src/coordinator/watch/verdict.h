@@ -48,7 +48,8 @@ struct NetworkEvidence {
   size_t faults = 0;
   // Servers whose long silence has begun or ended in the last few seconds.
   size_t long_silences = 0;
-  // In the last few minutes a running server's messages were held up, and then arrived.
+  // In the last few minutes a running server's messages were held up, and then arrived; or
+  // servers have stalled repeatedly.
   bool held_up_messages = false;
   // A silence that is confined does not begin a congestion, however many servers it takes.
   bool confined = false;

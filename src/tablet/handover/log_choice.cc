@@ -46,7 +46,27 @@ auto Length(const LogTail& tail) {
   return std::tuple(tail.installed, last, tail.commit);
 }
 
-LogTail Narrow(const LogTail& tail, SlotRange piece, const SealAnswers& answers) {
+// For how long a second member of the chosen log's epoch has fresh promises out to those that were
+// not sealed. Nothing if no second member was sealed.
+std::optional<Duration> FreshAtASecond(const Membership& epoch, const LogTail& chosen, Slot slot,
+                                       const SealAnswers& answers) {
+  if (Planted("handover.one_seal_ends_overdue_promises")) return Duration{};
+  for (const auto& [member, tails] : answers) {
+    const LogTail& tail = TailAt(tails, slot);
+    if (&tail == &chosen || tail.installed != chosen.installed || !Includes(epoch.members, member))
+      continue;
+    Duration longest{};
+    for (const OpenPromise& promise : tail.promises) {
+      if (!answers.contains(promise.holder)) longest = std::max(longest, promise.FreshFor());
+    }
+    return Planted("handover.waits_for_one_giver") ? Duration{} : longest;
+  }
+  return std::nullopt;
+}
+
+// A holder stops reading when one of its promises is over, or when two are overdue.
+LogTail Narrow(const LogTail& tail, SlotRange piece, const SealAnswers& answers,
+               std::optional<Duration> fresh_at_a_second) {
   LogTail narrow{.slots = piece, .installed = tail.installed, .commit = tail.commit};
   for (const Entry& entry : tail.pending) {
     if (piece.Contains(entry.slot) && !Planted("handover.drops_pending_entries")) {
@@ -54,7 +74,10 @@ LogTail Narrow(const LogTail& tail, SlotRange piece, const SealAnswers& answers)
     }
   }
   for (const OpenPromise& promise : tail.promises) {
-    if (!answers.contains(promise.holder)) narrow.promises.push_back(promise);
+    if (answers.contains(promise.holder)) continue;
+    const Duration wait = fresh_at_a_second.value_or(promise.remaining);
+    narrow.promises.push_back(
+        {promise.holder, std::clamp(wait, promise.FreshFor(), promise.remaining)});
   }
   return narrow;
 }
@@ -66,8 +89,9 @@ std::optional<LogTail> TailAtCut(const Tablet& proposal, SlotRange piece) {
       newest_first, [&](const Void& given_up) { return given_up.slots.Contains(piece); });
   if (last == newest_first.end()) return std::nullopt;
   Mark("handover.went_on_from_the_cut");
-  return LogTail{
-      .slots = piece, .commit = last->cut, .promises = {{NodeId{}, kPromise + kPromiseMargin}}};
+  return LogTail{.slots = piece,
+                 .commit = last->cut,
+                 .promises = {{NodeId{}, kOverduePromise + kOverduePromiseMargin}}};
 }
 
 std::optional<LogTail> ChooseForPiece(const Tablet& proposal, SlotRange piece,
@@ -87,7 +111,9 @@ std::optional<LogTail> ChooseForPiece(const Tablet& proposal, SlotRange piece,
         return TailAtCut(proposal, piece);
       return std::nullopt;
     }
-    if (best->installed >= earlier.epoch) return Narrow(*best, piece, answers);
+    if (best->installed >= earlier.epoch) {
+      return Narrow(*best, piece, answers, FreshAtASecond(earlier, *best, piece.first, answers));
+    }
     Mark("handover.fell_back");
   }
   if (proposal.recovery == RecoveryStage::kAtCut) return TailAtCut(proposal, piece);

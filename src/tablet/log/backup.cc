@@ -21,16 +21,33 @@ void Backup::OnAppend(const Append& append) {
   for (const EntryView& entry : append.entries) {
     if (entry.version != Next(last()) || !ref().slots.Contains(entry.slot)) continue;
     Add({entry.slot, entry.version, std::string(entry.records)});
+    guarded_after_ = append.guarded_after;
   }
   // Only news of a commit, with nothing left to acknowledge, goes unanswered.
   if (!append.entries.empty() || append.commit < append.previous || append.wants_ack) {
     ack_can_wait_ = append.can_wait && (ack_can_wait_ || !ack_due_);
     ack_due_ = true;
   }
-  if (append.commit <= last()) commit_due_ = std::max(commit_due_, append.commit);
+  LearnEverywhere(append.commit);
   // The claim no longer covers the entries in a gap, which are still on their way.
   if (append.previous <= last() || Planted("backup.takes_a_claim_past_a_gap"))
     Reserve(append.claim);
+}
+
+void Backup::LearnEverywhere(Version version) {
+  if (version <= last()) commit_due_ = std::max(commit_due_, version);
+}
+
+bool Backup::Consider(NodeId from, const CommitQuery& query) {
+  const Version both_have = std::min(last(), query.last);
+  if (from == members().front() || both_have <= Everywhere()) return true;
+  // The owner may have committed those entries, or may still be reading past them.
+  if (!IsGuarded(Next(Everywhere())) && !Planted("backups.agree_on_unguarded_entries"))
+    return false;
+  Mark("backups.agreed_without_the_owner");
+  agreed_ = both_have;
+  if (Planted("backup.applies_what_it_alone_knows")) LearnEverywhere(agreed_);
+  return true;
 }
 
 void Backup::Hurry() {
@@ -50,7 +67,8 @@ void Backup::Flush() {
                                               .granted = granted(),
                                               .wants_commit = std::exchange(wants_commit_, false),
                                               .gap = std::exchange(gap_, false),
-                                              .can_wait = can_wait});
+                                              .can_wait = can_wait,
+                                              .has_readers = has_readers()});
 }
 
 void Backup::Tick(Instant /*now*/) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "tablet/log/replica.h"
 
 namespace gimbal {
@@ -17,6 +19,10 @@ class Backup final : public Replica {
   // that a write costs.
   void Hurry() override;
 
+  Version Everywhere() const override { return std::max({commit(), commit_due_, agreed_}); }
+  void LearnEverywhere(Version version) override;
+  bool Consider(NodeId from, const CommitQuery& query) override;
+
   // Whether commit() covers every write of this epoch that was acknowledged before then.
   bool KnowsCommitsAsOf(WallMs time) const { return log().empty() || time <= commits_known_at_; }
 
@@ -27,6 +33,9 @@ class Backup final : public Replica {
   Version CommitDue() const override { return commit_due_; }
 
   Version commit_due_{};
+  // It has told the other backup that both have so much. It applies that only when a second member
+  // is sure to know, since a read elsewhere asks just one.
+  Version agreed_{};
   bool ack_due_ = true;
   bool ack_can_wait_ = false;
   bool gap_ = false;

@@ -59,7 +59,7 @@ Admission::Verdict Owner::Admit(Demand demand) {
     return Admission::Verdict::kNoRoom;
   }
   admission_.OnRoom(0, context_.OwnRoom());
-  return admission_.Admit(demand, log().bytes());
+  return admission_.Admit(demand, log().bytes() + unacked_bytes_);
 }
 
 void Owner::OnGranted(size_t member, const RoomClaim& granted) {
@@ -93,6 +93,7 @@ void Owner::OnAck(NodeId from, const Ack& ack) {
   const Instant now = context_.clock.Now();
   admission_.OnRoom(NumberOf(*follower), ack.room);
   OnGranted(NumberOf(*follower), ack.granted);
+  follower->has_readers = ack.has_readers;
   if (ack.through > follower->acked) {
     follower->acked = ack.through;
     follower->sent = std::max(follower->sent, ack.through);
@@ -111,7 +112,21 @@ void Owner::OnAck(NodeId from, const Ack& ack) {
   }
 }
 
-Version Owner::CommitDue() const {
+void Owner::LearnEverywhere(Version version) {
+  if (HasStarted() && version <= last()) learnt_ = std::max(learnt_, version);
+}
+
+bool Owner::BackupsHaveReaders() const {
+  return std::ranges::any_of(followers_, &Follower::has_readers);
+}
+
+// Two backups of three could not tell that every member has an entry.
+bool Owner::ShouldGuard() const {
+  return guarded_after_ == Version{} && BackupsHaveReaders() && HasStarted() &&
+         followers_.size() == 2;
+}
+
+Version Owner::AckedByAll() const {
   Version everywhere = last();
   for (const Follower& follower : followers_) {
     everywhere = std::min(everywhere, follower.acked);
@@ -122,6 +137,8 @@ Version Owner::CommitDue() const {
 
 void Owner::Commit() {
   const Version everywhere = CommitDue();
+  const bool is_acked = everywhere == AckedByAll();
+  if (is_acked) unacked_bytes_ = 0;
   if (everywhere <= commit()) return;
   const bool starting = !HasStarted();
   if (starting && !promises().InheritedHaveRunOut(context_.clock.Now())) {
@@ -129,7 +146,10 @@ void Owner::Commit() {
     return;
   }
   const bool was_full = !CanOrder();
+  const size_t bytes_before = log().bytes();
   CommitThrough(everywhere);
+  if (!is_acked) unacked_bytes_ += bytes_before - log().bytes();
+  if (log().empty() && !BackupsHaveReaders()) guarded_after_ = {};
   if (starting) AnnounceStart();
   draining_ = was_full && log().bytes() > kPendingBytesMax / 2;
   if ((was_full && !draining_) || starting) context_.events.OnChanged(ref().slots);
@@ -169,6 +189,7 @@ void Owner::SendEntries(Follower& follower) {
   append.tablet = ref();
   append.commit = commit();
   append.previous = follower.sent;
+  append.guarded_after = guarded_after_;
   append.claim = admission_.claim();
   append.wants_ack = !admission_.HasAnswered(NumberOf(follower));
   append.can_wait =

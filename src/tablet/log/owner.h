@@ -31,6 +31,16 @@ class Owner final : public Replica {
   void Order(Entry entry) { Add(std::move(entry)); }
   void Hurry() override { hurried_ = last(); }
 
+  Version Everywhere() const override { return HasStarted() ? CommitDue() : Version{}; }
+  void LearnEverywhere(Version version) override;
+  bool Consider(NodeId /*from*/, const CommitQuery& /*query*/) override { return HasStarted(); }
+
+  // Entries are guarded while clients read from the backups, which then need no owner to answer.
+  // Otherwise that would only make the owner's reads wait. Every slot must be complete: a pull
+  // could bring a record that is still pending here.
+  bool ShouldGuard() const;
+  void Guard() { guarded_after_ = last(); }
+
   void OnAck(NodeId from, const Ack& ack);
   void OnRoom(NodeId from, const Room& room);
   void OnPong(NodeId from, Instant ping_sent_at);
@@ -50,6 +60,7 @@ class Owner final : public Replica {
     // It has been asked to acknowledge this much at once.
     Version hurried{};
     bool wants_commit = false;
+    bool has_readers = false;
     uint64_t claim_sent = 0;
     // When it last acknowledged something, had nothing to, or was reminded.
     Instant waiting_since;
@@ -63,13 +74,19 @@ class Owner final : public Replica {
   bool MustHurry(const Follower& follower) const;
   void OnGranted(size_t member, const RoomClaim& granted);
   void SendEntries(Follower& follower);
-  Version CommitDue() const override;
+  bool BackupsHaveReaders() const;
+  Version AckedByAll() const;
+  Version CommitDue() const override { return std::max(AckedByAll(), learnt_); }
   void Commit();
   void AnnounceStart();
 
   absl::InlinedVector<Follower, 3> followers_;
   Admission admission_;
   Version hurried_{};
+  // What the backups have found to be committed. Until they have all acknowledged it, the room that
+  // they told of may not allow for so many bytes.
+  Version learnt_{};
+  size_t unacked_bytes_ = 0;
   // What the map said of this epoch when it had that version.
   MapVersion map_checked_ = 0;
   bool third_machine_is_full_ = false;

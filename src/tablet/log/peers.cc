@@ -87,6 +87,8 @@ void Peers::OnStandstill() {
 
 void Peers::SendPing(NodeId to, Peer& peer, Instant now) {
   Ping ping{.sent_at = now, .map_version = context_.map.version(), .silent = SilentServers()};
+  // A promise is a round trip old when it comes, and a long list is renewed once in each.
+  ping.term = std::min(kPromiseMin + 2 * peer.round_trip, kPromise);
   peer.list_withheld = peer.answered_ping_at < peer.long_list_sent_at;
   if (!peer.list_withheld) {
     ping.tablets = replicas_.SharedWith(to);
@@ -100,6 +102,7 @@ void Peers::OnPing(NodeId from, const Ping& ping) {
   const Instant now = context_.clock.Now();
   Pong pong{ping.sent_at, context_.map.version(), context_.OwnRoom()};
   pong.wall = context_.clock.WallNow();
+  pong.term = ping.term;
   if (const auto found = peers_.find(from); found != peers_.end()) {
     found->second.accuses = ping.silent;
     found->second.accused_at = now;
@@ -114,7 +117,7 @@ void Peers::OnPing(NodeId from, const Ping& ping) {
     }
     // It is unlikely to hear this answer either, and its successor would wait the promise out.
     if (is_silent) continue;
-    replica->promises().Give(from, now);
+    replica->promises().Give(from, now, ping.term);
     pong.promised.push_back(tablet);
     // It has just been installed, perhaps after this shard first asked.
     if (!replica->promises().EverHeldFrom(from)) PingSoon({from});
@@ -137,6 +140,7 @@ void Peers::OnPong(NodeId from, const Pong& pong) {
   if (awaits_a_second_answer && !context_.time.IsKnown()) peer.ping_soon = any_ping_soon_ = true;
   peer.answered_ping_at = std::max(peer.answered_ping_at, pong.ping_sent_at);
   peer.room = pong.room;
+  peer.round_trip = std::max(round_trip, peer.round_trip * 7 / 8);
   if (peer.list_withheld && peer.answered_ping_at >= peer.long_list_sent_at) {
     peer.ping_soon = any_ping_soon_ = true;
   }
@@ -155,8 +159,8 @@ void Peers::OnPong(NodeId from, const Pong& pong) {
     Replica* replica = replicas_.Find(tablet);
     if (replica == nullptr) continue;
     const bool were_awaited = replica->promises().AreAwaited(now);
-    replica->promises().Take(from,
-                             Planted("promise.counted_from_answer") ? now : pong.ping_sent_at);
+    replica->promises().Take(from, Planted("promise.counted_from_answer") ? now : pong.ping_sent_at,
+                             pong.term);
     if (were_awaited) context_.events.OnChanged(tablet.slots);
     if (replica->IsOwner()) static_cast<Owner*>(replica)->OnRoom(from, pong.room);
   }

@@ -51,6 +51,8 @@ class Peers {
     Instant pinged_at = Instant::min();
     // When the newest ping that it answered was sent.
     Instant answered_ping_at = Instant::min();
+    // The longest lately.
+    Duration round_trip{};
     // When it was last sent a ping that listed many tablets.
     Instant long_list_sent_at = Instant::min();
     // The last ping listed none, because that one was still unanswered.

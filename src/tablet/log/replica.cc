@@ -16,6 +16,8 @@ namespace {
 // Less than this is not worth telling the other shards of.
 constexpr size_t kReservedBytesStep = 4096;
 
+constexpr Duration kReadersCountFor = 5s;
+
 // Takes a sealed copy to the commit point of the chosen log. It may have missed any number of
 // epochs, if its slot had no write in them.
 bool CarryOn(Copy& copy, Version commit, Version last_write, TabletEvents& events) {
@@ -67,6 +69,9 @@ TabletTraffic Replica::TakeTraffic() {
     traffic.skipping += skipping;
     traffic.exposed += exposed;
   }
+  const Instant now = context_.clock.Now();
+  if (traffic.reads > 0) read_at_ = now;
+  if (read_at_ < now - kReadersCountFor) read_at_.reset();
   return traffic;
 }
 
@@ -134,11 +139,13 @@ void Replica::Seal() {
   for (const Slot slot : ref_.slots.Each()) {
     SlotState& state = slots_[slot];
     state.shared.Withdraw();
-    state.shared.entries_in_doubt.store(0, std::memory_order_relaxed);
+    const bool any_in_doubt = state.shared.entries_in_doubt.exchange(0) > 0;
     state.replica = nullptr;
     state.copy->through = std::max(state.copy->through, commit_);
     state.copy->promises = promises;
-    state.copy->sole_owner |= IsOwner() && HasStarted();
+    if (IsOwner() && HasStarted()) {
+      state.copy->sole_owner = !any_in_doubt || Planted("guard.ends_with_its_epoch");
+    }
     state.copy->NoteAdvance();
   }
 }

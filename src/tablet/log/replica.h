@@ -48,6 +48,9 @@ class Replica {
   bool IsApplyingInherited() const { return is_applying_inherited_; }
   // Of the newest entry of this epoch, or the epoch's start.
   Version last() const { return last_; }
+  bool IsGuarded(Version version) const {
+    return guarded_after_ != Version{} && version > guarded_after_;
+  }
 
   // Notes the keys that Flush() is about to apply, or as many of them as fit.
   void Foresee(Prefetcher& prefetcher) { Foresee(CommitDue(), prefetcher); }
@@ -56,6 +59,12 @@ class Replica {
   // Someone waits for the entries so far, so their commit must not wait for the links' ticks. The
   // caller touches the replica.
   virtual void Hurry() = 0;
+  // Every member is known to have the entries up to this. Nothing until the epoch starts.
+  virtual Version Everywhere() const = 0;
+  // Another member knows as much, so Flush() may apply them. The caller touches the replica.
+  virtual void LearnEverywhere(Version version) = 0;
+  // Whether Everywhere() then covers all that any member had applied when the query was sent.
+  virtual bool Consider(NodeId from, const CommitQuery& query) = 0;
   // Repeats what may have been lost.
   virtual void Tick(Instant now) = 0;
 
@@ -80,7 +89,13 @@ class Replica {
   void Reserve(const RoomClaim& claim);
   const RoomClaim& granted() const { return granted_; }
 
+  // Clients have lately read from this member.
+  bool has_readers() const { return read_at_.has_value(); }
+
   Context& context_;
+  // If set, the entries after this are guarded: the owner does not read past them, so the backups
+  // may find without it that they have committed.
+  Version guarded_after_{};
 
  private:
   friend class Replicas;
@@ -93,7 +108,7 @@ class Replica {
 
   // See SharedSlot::entries_in_doubt.
   bool IsInDoubt(const Entry& entry) const {
-    return !IsOwner() || entry.version < StartOf(ref_.epoch);
+    return !IsOwner() || entry.version < StartOf(ref_.epoch) || IsGuarded(entry.version);
   }
   void Push(Entry entry);
   void Adopt(const LogTail& tail, const Install& install, const std::map<Slot, Voids>& voids);
@@ -112,6 +127,7 @@ class Replica {
   Version commit_{};
   Version last_;
   std::optional<Version> wake_at_;
+  std::optional<Instant> read_at_;
   // So many entries at the front of the log have been prefetched for.
   size_t foreseen_ = 0;
   // It is in the list of those that Replicas flushes at the end of this turn.

@@ -19,6 +19,8 @@ namespace gimbal {
 struct GivenPromise {
   NodeId holder;
   Instant until;
+  // As in OpenPromise.
+  Duration overdue{};
 };
 using GivenPromises = std::vector<GivenPromise>;
 
@@ -80,8 +82,8 @@ struct alignas(kCacheLineBytes) Copy {
   // It was loaded after a crash, so entries that the member acknowledged may be missing.
   bool lacks_tail = false;
 
-  // None of the slot's pending entries can have committed without this shard's knowing: only owners
-  // commit, and it has been the owner ever since they were ordered.
+  // None of the slot's pending entries can have committed without this shard's knowing: none is
+  // guarded, and it has been the owner ever since they were ordered.
   bool sole_owner = false;
 
   // Every write uses the fields so far, which fill two cache lines, and none of the rest.

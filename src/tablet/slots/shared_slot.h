@@ -20,8 +20,8 @@ struct SharedSlot {
   Replica* replica = nullptr;
   SlotLatch latch;
   // The entries that a read may not pass, since someone may have seen them commit: all that a
-  // backup has, and those that an owner has inherited. Each is counted before it is acknowledged,
-  // and until it has been applied.
+  // backup has, and those that an owner has inherited or guards. Each is counted before it is sent
+  // or acknowledged, and until it has been applied.
   std::atomic<uint32_t> entries_in_doubt = 0;
   // Since the last load report.
   std::atomic<uint32_t> reads = 0;

@@ -29,7 +29,8 @@ LogTail TailWithoutEntries(Slot slot, const Copy* copy, Instant now) {
   tail.installed = copy->installed;
   tail.commit = copy->through;
   for (const GivenPromise& promise : *copy->promises) {
-    if (promise.until > now) tail.promises.push_back({promise.holder, promise.until - now});
+    if (promise.until <= now) continue;
+    tail.promises.push_back({promise.holder, promise.until - now, promise.overdue});
   }
   return tail;
 }

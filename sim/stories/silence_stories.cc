@@ -1,0 +1,251 @@
+// Reads go on while one member is silent, and none is stale.
+
+#include "sim/stories/stories.h"
+#include "wire/timing.h"
+
+namespace gimbal::sim {
+namespace {
+
+bool Shows(const Awaited& reply, std::string_view value) {
+  return reply->value_or("").find(value) != std::string::npos;
+}
+
+// Reads that may wait, but must not show the old value once one has shown the new.
+class Reader {
+ public:
+  explicit Reader(Story& s) : s_(s) {}
+
+  Awaited At(NodeId node) {
+    const bool was_shown =
+        std::ranges::any_of(replies_, [](const Awaited& reply) { return Shows(reply, "new"); });
+    replies_.push_back(s_.BeginAt(node, "GET k"));
+    s_.RunFor(30ms);
+    Expect(!was_shown || !Shows(replies_.back(), "old"), "a stale read");
+    return replies_.back();
+  }
+
+ private:
+  Story& s_;
+  std::vector<Awaited> replies_;
+};
+
+// Returns the members, once the owner guards its entries.
+Nodes SetAndReadAtABackup(Story& s) {
+  s.See(s.BeginAt(s.tablet().members[1], "GET k"), Story::kNil);
+  s.RunFor(300ms);
+  s.See("SET k old", "+OK");
+  s.RunFor(200ms);
+  return s.tablet().members;
+}
+
+// The owner does not learn that its entries have arrived.
+Obstacle KeepInTheDark(Story& s, NodeId owner) {
+  return {s.world.network,
+          [owner](const Envelope& e) {
+            return e.to == owner && (e.As<Ack>() != nullptr || e.As<CommitQuery>() != nullptr ||
+                                     e.As<CommitReply>() != nullptr);
+          },
+          Duration{}};
+}
+
+void Stall(Story& s, NodeId node, Duration length) {
+  s.Pause(node);
+  s.RunFor(length);
+  s.faults.EndAll();
+  s.RunFor(3s);
+}
+
+void ExpectNoStaleReadAfterAFailover(Story& s, const Tablet& before, NodeId stranded) {
+  s.Await("its replacement", [&] { return !Includes(s.tablet().members, stranded); });
+  s.See(s.BeginAt(s.AwaitEpochAfter(before.epoch), "SET k new"), "+OK");
+  const Awaited read = s.BeginAt(stranded, "GET k");
+  s.Await(read);
+  Expect(!Shows(read, "old"), "a stale read");
+}
+
+template <size_t kSilent>
+void ReadsOutlastASlowVerdict(Story& s) {
+  for (int i = 0; i < 2; ++i) Stall(s, s.tablet().members[2], 400ms);
+  s.AwaitSettled();
+  const Nodes members = SetAndReadAtABackup(s);
+  const Epoch epoch = s.tablet().epoch;
+  auto acks = s.Lose<Ack>(To(members[0]));
+  s.BeginAt(members[0], "SET k new");
+  s.RunFor(5ms);
+  s.Crash(members[kSilent]);
+  acks.Lift();
+  const Instant start = s.world.now();
+  for (size_t i = 0; s.tablet().epoch == epoch || !s.tablet().started; ++i) {
+    const Awaited read = s.BeginAt(members[(kSilent + 1 + i % 2) % 3], "GET k");
+    s.RunFor(10ms);
+    Expect(read->value_or("").starts_with("$3"), "a read waited, {} ms into the silence",
+           (s.world.now() - start) / 1ms);
+  }
+  Expect(s.world.now() > start + kPromise + 100ms, "the verdict was not slow");
+}
+
+void AFailoverWaitsOnlyForTheVerdict(Story& s) {
+  s.Crash(s.tablet().Owner());
+  const Duration outage = s.WatchFor(1s);
+  Expect(outage <= 3 * kReportInterval + 30ms, "writes stalled for {} ms", outage / 1ms);
+}
+
+void FrequentStallsCostNoEpochs(Story& s) {
+  for (int i = 0; i < 2; ++i) Stall(s, s.tablet().members[i], 400ms);
+  s.AwaitSettled();
+  const Epoch epoch = s.tablet().epoch;
+  for (int i = 0; i < 3; ++i) Stall(s, s.tablet().members[i], 500ms);
+  Expect(s.tablet().epoch == epoch, "a stall changed the members");
+}
+
+void TwoMembersOnAnIslandAreWaitedOut(Story& s) {
+  const Nodes members = SetAndReadAtABackup(s);
+  const auto is_inside = [&](NodeId node) { return node == members[0] || node == members[1]; };
+  const Obstacle sea(
+      s.world.network, [&](const Envelope& e) { return is_inside(e.from) != is_inside(e.to); },
+      Duration{});
+  ExpectNoStaleReadAfterAFailover(s, Tablet(s.tablet()), members[0]);
+}
+
+// The member whose log is chosen stopped giving promises long before the other did.
+void BothGiversAreWaitedOut(Story& s) {
+  const Nodes members = SetAndReadAtABackup(s);
+  const Obstacle cut(
+      s.world.network,
+      [&](const Envelope& e) {
+        const auto touches = [&](NodeId node) { return e.from == node || e.to == node; };
+        const bool is_ping = e.As<Ping>() != nullptr || e.As<Pong>() != nullptr;
+        return touches(members[2]) && !(is_ping && touches(members[1]));
+      },
+      Duration{});
+  ExpectNoStaleReadAfterAFailover(s, Tablet(s.tablet()), members[2]);
+}
+
+void AnOwnerDoesNotReadPastAGuardedEntry(Story& s) {
+  const Nodes members = SetAndReadAtABackup(s);
+  auto dark = KeepInTheDark(s, members[0]);
+  s.SeeWaiting(s.Begin("SET k new"));
+  Reader reader(s);
+  s.See(reader.At(members[1]), "new");
+  reader.At(members[0]);
+  // The rest of the tablet gets a new epoch, with the same owner.
+  const Slot last = s.tablet().slots.last;
+  s.Move({.slots = {last, last}, .to = NameOf(s.Outsider())});
+  s.RunFor(20ms);
+  const Awaited read = reader.At(members[0]);
+  dark.Lift();
+  s.See(read, "new");
+}
+
+void ACountWaitsForGuardedEntries(Story& s) {
+  const Nodes members = SetAndReadAtABackup(s);
+  auto dark = KeepInTheDark(s, members[0]);
+  s.SeeWaiting(s.Begin("SET j new"));
+  s.See(s.BeginAt(members[1], "GET j"), "new");
+  const Awaited count = s.console.Send(
+      Address::Of(members[0]), {"CLUSTER", "COUNTKEYSINSLOT", std::to_string(Story::kSlot)});
+  s.RunFor(20ms);
+  dark.Lift();
+  s.See(count, ":2");
+}
+
+void BackupsAwaitAnOwnerThatReadsPastItsEntries(Story& s) {
+  s.traffic.Hush();
+  s.RunFor(7s);
+  s.See("SET k old", "+OK");
+  s.RunFor(200ms);
+  const Nodes members = s.tablet().members;
+  const auto dark = KeepInTheDark(s, members[0]);
+  s.SeeWaiting(s.Begin("SET k new"));
+  Reader reader(s);
+  reader.At(members[1]);
+  s.See(reader.At(members[0]), "old");
+}
+
+// The first backup asks only the second. Then one of them asks only the owner.
+template <bool kAnswerArrives>
+void BackupsAgreeBehindTheOwnersBack(Story& s) {
+  const Nodes members = SetAndReadAtABackup(s);
+  s.traffic.Hush();
+  s.RunFor(100ms);
+  const auto acks = s.Lose<Ack>(To(members[0]));
+  NodeId asked = members[2];
+  const auto queries = s.Lose<CommitQuery>([&](const Envelope& e) { return e.to != asked; });
+  const auto answers = s.Lose<CommitReply>(
+      [&](const Envelope& e) { return e.from == members[2] && !kAnswerArrives; });
+  s.SeeWaiting(s.Begin("SET k new"));
+  Reader reader(s);
+  reader.At(members[1]);
+  reader.At(members[2]);
+  asked = members[0];
+  s.See(reader.At(members[kAnswerArrives ? 2 : 1]), "$3");
+  s.Saw("backups.agreed_without_the_owner");
+}
+
+void AnAnswerCountsOnlyForEarlierReads(Story& s) {
+  const Nodes members = SetAndReadAtABackup(s);
+  auto entries = s.Lose<Append>(To(members[2]));
+  const Awaited write = s.Begin("SET k new");
+  s.SeeWaiting(write);
+  const auto commits = s.Lose<Append>(To(members[1]));
+  const auto queries = s.Lose<CommitQuery>(To(members[1]));
+  const auto answers = s.Hold<CommitReply>(300ms, To(members[1]));
+  const Awaited early = s.BeginAt(members[1], "GET k");
+  s.SeeWaiting(early);
+  entries.Lift();
+  s.See(write, "+OK");
+  s.See(s.BeginAt(members[1], "GET k"), "new");
+  s.See(early, "old");
+}
+
+void OverdueReadsKeepTheirPipelinesOrder(Story& s) {
+  const Nodes members = SetAndReadAtABackup(s);
+  Client client(s.world, s.cluster);
+  const auto send = [&](std::string_view line) {
+    return Story::SendOn(client, members[0], Story::Parse(line));
+  };
+  auto entries = s.Lose<Append>(To(members[2]));
+  send("SET k mine");
+  const Awaited own = send("GET k");
+  s.RunFor(30ms);
+  entries.Lift();
+  s.See(own, "mine");
+
+  // The first read follows a write. The second follows only the first.
+  s.traffic.Hush();
+  s.RunFor(200ms);
+  const auto acks = s.Hold<Ack>(15ms, To(members[0]));
+  const Awaited write = send("SET j mine");
+  s.RunFor(3ms);
+  auto later_entries = s.Lose<Append>(To(members[2]));
+  s.Begin("SET k new");
+  s.RunFor(3ms);
+  const Awaited first = send("GET k");
+  s.See(write, "+OK");
+  const Awaited second = send("GET k");
+  s.RunFor(30ms);
+  later_entries.Lift();
+  s.See(first, "new");
+  s.See(second, "new");
+}
+
+}  // namespace
+
+std::vector<Script> SilenceStories() {
+  return {{"reads-outlast-a-slow-verdict-on-their-owner", ReadsOutlastASlowVerdict<0>},
+          {"reads-outlast-a-slow-verdict-on-a-backup", ReadsOutlastASlowVerdict<1>},
+          {"a-failover-waits-only-for-the-verdict", AFailoverWaitsOnlyForTheVerdict},
+          {"frequent-stalls-cost-no-epochs", FrequentStallsCostNoEpochs},
+          {"two-members-on-an-island-are-waited-out", TwoMembersOnAnIslandAreWaitedOut},
+          {"both-givers-are-waited-out", BothGiversAreWaitedOut},
+          {"an-owner-does-not-read-past-a-guarded-entry", AnOwnerDoesNotReadPastAGuardedEntry},
+          {"a-count-waits-for-guarded-entries", ACountWaitsForGuardedEntries},
+          {"backups-await-an-owner-that-reads-past-its-entries",
+           BackupsAwaitAnOwnerThatReadsPastItsEntries},
+          {"a-backup-tells-the-owner-what-it-agreed-to", BackupsAgreeBehindTheOwnersBack<true>},
+          {"a-backup-shows-nothing-that-it-alone-knows", BackupsAgreeBehindTheOwnersBack<false>},
+          {"an-answer-counts-only-for-earlier-reads", AnAnswerCountsOnlyForEarlierReads},
+          {"overdue-reads-keep-their-pipelines-order", OverdueReadsKeepTheirPipelinesOrder}};
+}
+
+}  // namespace gimbal::sim
