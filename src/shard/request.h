@@ -78,7 +78,9 @@ struct Call {
   uint32_t ahead = 0;
 
   // It is no write, scan, count or snapshot.
-  bool ReadsKeys() const { return !route.writes && route.procedure == nullptr && !route.command->reads_whole_slot; }
+  bool ReadsKeys() const {
+    return !route.writes && route.procedure == nullptr && !route.command->reads_whole_slot;
+  }
 
   WorkBudget Limit(WorkBudget budget) const {
     constexpr size_t kSmallReplyBytesMax = size_t{64} * 1024;
