@@ -293,6 +293,7 @@ void AWholeLogDoesNotPassForAPendingCut(Story& s) {
 // The answer to a priority pull is of a write that the filler has, and does not know to have
 // committed.
 void ACopyHasNoWriteAfterItsEnd(Story& s) {
+  const auto queries = s.Lose<CommitQuery>();
   const std::string set = "SET k " + std::string(3000, 'v');
   s.See(set, "+OK");
   s.traffic.Hush();

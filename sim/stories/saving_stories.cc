@@ -83,6 +83,8 @@ void NoBlockClaimsAnEntryOfTheNext(Story& s) {
 // The same for writes to several slots, which the next epoch inherits.
 void NoBlockClaimsAnInheritedEntryOfTheNext(Story& s) {
   constexpr SlotRange kWritten{Story::kSlot, Story::kSlot + 5};
+  const auto queries = s.Lose<CommitQuery>();
+  s.LengthenPromises(s.tablet().Owner());
   LetTheDisksCatchUp(s);
   const Tablet old = s.tablet();
   const NodeId backup = old.members[1];

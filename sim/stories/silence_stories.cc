@@ -122,15 +122,15 @@ void BothGiversAreWaitedOut(Story& s) {
 }
 
 void AnOwnerDoesNotReadPastAGuardedEntry(Story& s) {
+  s.traffic.Hush();
   const Nodes members = SetAndReadAtABackup(s);
   auto dark = KeepInTheDark(s, members[0]);
   s.SeeWaiting(s.Begin("SET k new"));
   Reader reader(s);
   s.See(reader.At(members[1]), "new");
   reader.At(members[0]);
-  // The rest of the tablet gets a new epoch, with the same owner.
-  const Slot last = s.tablet().slots.last;
-  s.Move({.slots = {last, last}, .to = NameOf(s.Outsider())});
+  s.Crash(members[1]);
+  s.Await("its replacement", [&] { return !Includes(s.tablet().members, members[1]); });
   s.RunFor(20ms);
   const Awaited read = reader.At(members[0]);
   dark.Lift();
@@ -140,13 +140,13 @@ void AnOwnerDoesNotReadPastAGuardedEntry(Story& s) {
 void ACountWaitsForGuardedEntries(Story& s) {
   const Nodes members = SetAndReadAtABackup(s);
   auto dark = KeepInTheDark(s, members[0]);
-  s.SeeWaiting(s.Begin("SET j new"));
-  s.See(s.BeginAt(members[1], "GET j"), "new");
-  const Awaited count = s.console.Send(
-      Address::Of(members[0]), {"CLUSTER", "COUNTKEYSINSLOT", std::to_string(Story::kSlot)});
+  const std::string key = KeyIn(s.tablet().slots.last, "k");
+  s.SeeWaiting(s.console.Send({"SET", key, "new"}));
+  s.See(s.console.Send(Address::Of(members[1]), {"GET", key}, /*read_only=*/true), "new");
+  const Awaited count = s.console.Send({"SLOTCOUNT", key});
   s.RunFor(20ms);
   dark.Lift();
-  s.See(count, ":2");
+  s.See(count, "*2\r\n:1\r\n");
 }
 
 void BackupsAwaitAnOwnerThatReadsPastItsEntries(Story& s) {
