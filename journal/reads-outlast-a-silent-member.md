@@ -1,0 +1,44 @@
+# Reads outlast a silent member
+
+A silent machine stopped reads at the other members in two ways. A read needed a lease from every member, and those ended after 400 ms, though a verdict can take 700. And a backup could not
+answer for a key with a pending write, which under Zipf is soon every hot key.
+
+## Leases
+
+A handover needs only one sealed member, so that two may crash. Two survivors therefore cannot vouch for each other for long: they may be the ones that are being replaced.
+
+| option | |
+|---|---|
+| longer leases | Every failover waits them out. |
+| the coordinator's lease stands in for the silent member's | Not built. A lost zone often takes the coordinator too, and its successor would have to wait as well. |
+| **one of a reader's leases may be overdue** | Chosen. It needs no new message. |
+
+A lease is fresh for 180 ms and overdue until 900. The silent member soon has two that are overdue, so a handover that seals both survivors waits only for the short term, which has ended before any verdict.
+The survivors have one each. **The price: a handover that seals only one member waits 950 ms instead of 420**, unless witnesses say that the others have died.
+In `swarm` seeds 1 to 500 the outages' median, 90th and 99th percentiles are 310, 920 and 1,170 ms; [they were](one-failure-detector.md) 420, 630 and 770.
+
+A lease is a round trip old when it arrives, so on a slow link the holder asks for a longer term, up to the former 400 ms.
+
+## Pending writes
+
+An entry that every member has is committed, whoever knows it. So two backups that compare their logs can do without the owner, if the owner does not go on showing the old value.
+
+| option | |
+|---|---|
+| the owner reads past an entry for 2 ms, and the backups wait that long | Sound in a model with perfect clocks, but not built. It is a lease of 2 ms, and the [guards against a frozen clock](a-clock-that-stood-still.md) see only 10 or 150 ms. |
+| the owner never reads past an entry | No clock, but clients that read only from owners would wait for commits, and gain nothing. |
+| **it does not while clients read from its backups** | Chosen. Each `Append` says which entries are guarded so. |
+
+A read still waits for its entry's commit, which costs no message. Only after 1 ms does its member ask the others, or at once while the log stands still. This is a quorum read with a write-back:
+the backup that answers notes what both have, and applies it only when a second member knows. `sim/model/silence.pml` finds a stale read in each of seven simpler rules.
+
+**What was wrong.** The first version took every read with a key for a read of keys. `SLOTCOUNT` has one too, and passed its own connection's write in another slot; `a-count-sees-pending-writes` caught it.
+
+**Left out.** A tablet with four members or a filling owner is not guarded, nor is any in the first 250 ms of an epoch. A key that has expired still needs every member. `DBSIZE` counts what the owner has committed, and may lack a write that a backup has shown and nobody has acknowledged.
+
+## Writes in 150 ms: not done
+
+A slot has a million epochs. If each of its three machines stalls once a minute, that is 16 million stalls in ten years, and a failover with its way back takes two or three epochs. So at most one stall in forty may get a verdict,
+and with stalls of 50 to 500 ms the verdict must take about 500. Now the second stall within ten minutes makes the network unsteady, so that the verdict takes 700 ms. Gimbal's client no longer pays for that in reads.
+
+In a cluster that never stalls, 150 ms would need pings and reports three times as often, and would turn every hiccup of 100 ms into a failover. We left the verdict at 200 to 300 ms.
