@@ -26,12 +26,12 @@ Tell = Callable[[str], None]
 
 def define(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
-    add("cases", nargs="*", default=[f"{fault}/{client}" for fault in FAULTS for client in ("gimbal", "stock")],
-        help="see above")
+    add("cases", nargs="*", help="see above",
+        default=[f"{fault}/{client}" for fault in FAULTS for client in ("gimbal", "stock")])
     add("--records", type=size, default=size("1M"), help="in the whole cluster")
     add("--rate", type=size, default=size("200K"), help="keys a second")
     add("--seconds", type=float, default=60, help="of stalls")
-    add("--stall-every", type=float, default=10, help="the mean time between one server's stalls, in seconds")
+    add("--stall-every", type=float, default=10, help="mean seconds between one server's stalls")
     add("--seed", type=int, default=1, help="of the stalls")
 
 
@@ -77,16 +77,17 @@ FAULTS = {"silent": silent, "unsteady": unsteady, "stalls": stalls}
 
 
 def filled_bytes(cluster: Cluster) -> float:
-    pages = (cluster.request(f"127.0.0.1:{cluster.http_port(server.name)}", "GET", "/metrics")[1]
-             for server in cluster.servers if server.running())
-    return sum(map(float, re.findall(r"^gimbal_filled_bytes_total\S* (\S+)", "".join(pages), re.M)))
+    ports = (cluster.http_port(server.name) for server in cluster.servers if server.running())
+    text = "".join(cluster.request(f"127.0.0.1:{port}", "GET", "/metrics")[1] for port in ports)
+    return sum(map(float, re.findall(r"^gimbal_filled_bytes_total\S* (\S+)", text, re.M)))
 
 
 def last_epoch(cluster: Cluster) -> int:
     return max(int(tablet["epoch"]) for tablet in cluster.status()["tablets"])
 
 
-def measure(args: argparse.Namespace, cluster: Cluster, generator: Generator, case: str) -> dict[str, Any]:
+def measure(args: argparse.Namespace, cluster: Cluster, generator: Generator,
+            case: str) -> dict[str, Any]:
     fault, client = case.split("/")
     epoch = last_epoch(cluster)
     with generator.driven(f"{fault}-{client}", "--auction", 40, "--zipf", 0.99, "--client", client,
@@ -98,12 +99,13 @@ def measure(args: argparse.Namespace, cluster: Cluster, generator: Generator, ca
         if fault != "stalls":
             cluster.servers[0].kill()
     phases = generator.summary(f"{fault}-{client}")["phases"]
-    before, during = phases["before"], phases["during"]
+    before, during = phases["before"]["auctions"], phases["during"]
     return {
         "case": case,
-        "auctions before, us: p50 / p99": (before["auctions"]["p50_us"], before["auctions"]["p99_us"]),
+        "auctions before, us: p50 / p99": (before["p50_us"], before["p99_us"]),
         "auctions: late / all": (during["late_auctions"], during["auctions"]["count"]),
-        "slowest, ms: read / write": (during["reads"]["max_us"] / 1e3, during["writes"]["max_us"] / 1e3),
+        "slowest, ms: read / write": (during["reads"]["max_us"] / 1e3,
+                                      during["writes"]["max_us"] / 1e3),
         "failed requests": during["all"]["failed"],
         "epochs spent / MB copied": (last_epoch(cluster) - epoch, filled_bytes(cluster) / 1e6),
     }
@@ -118,8 +120,8 @@ def run(args: argparse.Namespace, folder: Path) -> list[dict[str, Any]]:
     rows = []
     for case in args.cases:
         with gimbal_cluster(args, cores, folder, memory) as cluster:
-            generator = Generator(args, cores, folder, cluster.servers[-1].address, "--keys", args.records,
-                                  connections=28 * args.threads)
+            generator = Generator(args, cores, folder, cluster.servers[-1].address,
+                                  "--keys", args.records, connections=28 * args.threads)
             generator.load()
             rows.append(measure(args, cluster, generator, case))
     return rows
