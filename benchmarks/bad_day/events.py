@@ -96,7 +96,7 @@ def _reload(machine: Machine, system: System, when: Interval) -> None:
             "--range", _reloaded_range(machine.plan), "--writes", 1, "--batch", 1000,
             "--concurrency", RELOAD_PIPELINES, "--connections", RELOAD_PIPELINES, "--remember", 1,
             "--warmup", 0, "--duration", when.at(DISTURBED) - when.start,
-            "--summary", summary).wait()
+            *["--yield"] * machine.plan.marked_reload, "--summary", summary).wait()
         served = json.loads(summary.read_text())["phases"]["before"]["served_per_second"]
         machine.note(f"{served / 1e3:,.0f}K writes/s")
 

@@ -53,6 +53,7 @@ class Plan:
     rate: int = _setting(0, "keys a second in all")
     zipf: float = _setting(0.99, "the skew of the keys")
     move_mb: int = _setting(0, f"of the move, if not {MOVED_SHARES} servers' shares")
+    marked_reload: bool = _setting(False, "have the reload say that it is a batch job")
     unit: float = _setting(10.0, "seconds; an event lasts two to four of these")
     events: str = _setting("", "with commas, if not the whole day")
 

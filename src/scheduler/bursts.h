@@ -34,8 +34,8 @@ class Bursts {
     bytes_ += bytes;
     has_more_ = has_more;
   }
-  void NoteRequests(uint64_t count, bool multiplexed) {
-    requests_ += count;
+  void NoteRequests(uint64_t count, uint64_t writes, bool multiplexed) {
+    requests_ += count + writes * (kRequestsInAWrite - 1);
     multiplexed_ = multiplexed;
   }
 
@@ -53,6 +53,8 @@ class Bursts {
  private:
   // More than an auction's keys, even if one server has them all.
   static constexpr uint64_t kDeepRequests = 64;
+  // Three servers run it. So a pipeline of 1,000 writes is still deep when 60 servers divide it.
+  static constexpr uint64_t kRequestsInAWrite = 5;
   static constexpr uint64_t kDeepBytes = uint64_t{16} * 1024;
   // A multiplexed connection carries the short requests of many callers.
   static constexpr uint64_t kMultiplexedFactor = 8;

@@ -28,6 +28,13 @@ constexpr Duration kDoublingTime = 100ms;
 // A stream that is always seconds ahead must not keep others waiting for as long.
 constexpr Duration kAgeWhenAddedMax = 1300ms;
 
+// A short request that has waited for the first of these cuts the batch jobs' duty, but only once for
+// each stall. They can bear about a dozen cuts a second.
+constexpr Duration kDisturbingDelay = 1500us;
+constexpr Duration kCutInterval = 10ms;
+constexpr double kDutyCut = 0.8;
+constexpr Duration kDutyDoublingTime = 250ms;
+
 // A longer turn has lost its CPU meanwhile.
 constexpr Duration kChargeMax = 1ms;
 // So that lines take turns even on a clock that stands still.
@@ -41,6 +48,10 @@ constexpr int kRotationMsBits = 16;
 
 void InputQueue::NoteReadAtOnce(Instant arrived, Instant now) {
   has_read_at_once_ = true;
+  if (now - arrived >= kDisturbingDelay && now >= duty_cut_at_ + kCutInterval) {
+    duty_cut_at_ = now;
+    batch_duty_ = std::max(batch_duty_ * kDutyCut, kWeights[kBatches].least);
+  }
   if (lateness_ == 0) late_since_ = now;
   lateness_ = std::clamp(lateness_ + (now - arrived >= kStandingDelay ? 1 : -1), 0, kLatenessMax);
   if (lateness_ < kLatenessMax || now - late_since_ < kStandingTime) return;
@@ -75,8 +86,9 @@ void InputQueue::Remove(Reader& reader) {
 void InputQueue::Serve(Instant turn_began) {
   const bool has_read_at_once = std::exchange(has_read_at_once_, false);
   if (!has_read_at_once && WaitingIn(kRanked).in_order.empty()) overloaded_ = false;
-  if (IsEmpty()) return;
+  if (size_ == 0) return;
   const Instant now = clock_.Now();
+  if (now >= rest_ends_at_) rest_ends_at_ = {};
   if (overloaded_) counts_.overloaded_time += now - std::exchange(overload_counted_at_, now);
   if (has_read_at_once) Charge(kRanked, now - turn_began, 1);
   const std::optional<Line> line = NextLine(has_read_at_once);
@@ -86,9 +98,24 @@ void InputQueue::Serve(Instant turn_began) {
 }
 
 void InputQueue::EndTurn() {
-  if (const std::optional<Turn> turn = std::exchange(turn_, std::nullopt)) {
-    Charge(turn->line, clock_.Now() - turn->began, turn->weight);
-  }
+  const std::optional<Turn> turn = std::exchange(turn_, std::nullopt);
+  if (!turn) return;
+  const Instant now = clock_.Now();
+  Charge(turn->line, now - turn->began, turn->weight);
+  if (turn->line == kBatches) Rest(std::min(now - turn->began, kChargeMax), turn->weight, now);
+}
+
+void InputQueue::Rest(Duration worked, double weight, Instant now) {
+  const Duration passed = now - std::exchange(duty_raised_at_, now);
+  batch_duty_ = std::min(batch_duty_ * std::exp2(Seconds(passed) / Seconds(kDutyDoublingTime)), 1.0);
+  const double duty = std::max(batch_duty_, weight);
+  if (duty < 1) rest_ends_at_ = now + std::chrono::duration_cast<Duration>(worked / duty - worked);
+}
+
+Instant InputQueue::ReadyAt() const {
+  if (size_ == 0) return Instant::max();
+  const size_t batches = waiting_[static_cast<size_t>(WorkClass::kBatch)].in_order.size();
+  return size_ == batches ? rest_ends_at_ : Instant{};
 }
 
 InputQueue::Waiting& InputQueue::WaitingIn(Line line) {
@@ -107,6 +134,7 @@ std::optional<InputQueue::Line> InputQueue::NextLine(bool has_read_at_once) {
   std::optional<Line> next;
   for (const Line line : {kRanked, kShed, kPipelines, kBatches}) {
     virtual_times_[line] = std::max(virtual_times_[line], virtual_now_);
+    if (line == kBatches && rest_ends_at_ != Instant{}) continue;
     const bool has_input =
         !WaitingIn(line).in_order.empty() || (line == kRanked && has_read_at_once);
     if (has_input && (!next || virtual_times_[line] < virtual_times_[*next])) next = line;

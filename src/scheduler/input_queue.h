@@ -21,6 +21,8 @@ inline constexpr std::array kWorkClassNames{"short", "pipelined", "batch"};
 // - Short requests are read as they arrive, and pass the queue by.
 // - Deep pipelines and batch jobs are read in the turns that have no short requests. Otherwise each
 //   of the two classes gets a small share of the time, however many connections it has.
+// - A thread that shares its CPU has less time to spare than it seems to. So batch jobs also rest
+//   between reads, for as long as it takes to keep short requests from waiting.
 // - Once short requests have a standing queue the shard is overloaded, until none of them waits. It
 //   then reads them by their clients' rank, which is the same at every server, so that some clients
 //   get all their answers in time. The others share a little of the time, the oldest input first.
@@ -73,7 +75,8 @@ class InputQueue {
   // Its oldest unread request arrived at about `since`.
   void Add(Reader& reader, WorkClass work, Rank rank, Instant since);
   void Remove(Reader& reader);
-  bool IsEmpty() const { return size_ == 0; }
+  // From when Serve() has something to read: Instant{} if it has now, or Instant::max().
+  Instant ReadyAt() const;
 
   // A turn calls the first after it has polled, and the second after it has sent its replies.
   void Serve(Instant turn_began);
@@ -98,6 +101,7 @@ class InputQueue {
   Waiting& WaitingIn(Line line);
   double WeightOf(Line line, Instant now);
   std::optional<Line> NextLine(bool has_read_at_once);
+  void Rest(Duration worked, double weight, Instant now);
   void Charge(Line line, Duration took, double weight);
   void Read(Line line, Instant now);
 
@@ -112,6 +116,13 @@ class InputQueue {
   int lateness_ = 0;
   Instant late_since_;
   bool has_read_at_once_ = false;
+
+  // The share of the time in which batch jobs do not rest.
+  double batch_duty_ = 1;
+  Instant duty_cut_at_;
+  Instant duty_raised_at_;
+  // Instant{} unless they are resting.
+  Instant rest_ends_at_;
 
   // The time that each line has had, divided by its weight. The line with the least goes next, and
   // one that had no input starts again from `virtual_now_`.

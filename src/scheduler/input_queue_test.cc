@@ -55,6 +55,8 @@ class Server final : Clock {
     }
   }
   void StallAt(Instant at, Duration length) { stall_ = {at, length}; }
+  // The jobs' backups then take as much of its time as the jobs have had, 5 ms at once.
+  void ShareTheCpu() { shares_cpu_ = true; }
 
   // Returns how long each request took.
   std::vector<Duration> Serve(const std::vector<Arrival>& arrivals) {
@@ -111,6 +113,7 @@ class Server final : Clock {
     if (client.work != WorkClass::kShort) {
       now_ += 100us;
       job_times_[static_cast<size_t>(client.work)] += 100us;
+      if (shares_cpu_ && job_times_[static_cast<size_t>(client.work)] % 5ms == 0s) StallAt(now_, 5ms);
       return served_jobs_.push_back(&client);
     }
     now_ += kReadTime + std::ssize(client.unread) * kRequestTime;
@@ -134,6 +137,7 @@ class Server final : Clock {
   const std::vector<Arrival>* arrivals_ = nullptr;
   std::vector<Duration> latencies_;
   size_t answered_ = 0;
+  bool shares_cpu_ = false;
 };
 
 double Goodput(const std::vector<Duration>& latencies, Duration length) {
@@ -205,6 +209,16 @@ TEST(InputQueueTest, JobsGetTheSpareTimeAndDelayNoShortRequestHoweverManyTheyAre
   }
 }
 
+TEST(InputQueueTest, ABatchJobRestsIfItsWorkTakesTheCpuFromShortRequests) {
+  Server server;
+  server.AddJobs(WorkClass::kBatch, 16);
+  server.ShareTheCpu();
+  const std::vector<Duration> latencies = server.Serve(Offer(0.1, 5s));
+  EXPECT_LT(std::ranges::count_if(latencies, [](Duration one) { return one > 1ms; }),
+            latencies.size() / 10);
+  EXPECT_GT(server.ShareOf(WorkClass::kBatch), 0.03);
+}
+
 TEST(InputQueueTest, AnOverloadLeavesEachClassASmallShare) {
   Server server;
   server.AddJobs(WorkClass::kPipelined, 1);
@@ -226,7 +240,7 @@ class BurstsTest : public testing::Test {
   void Read(uint64_t requests, size_t bytes, Duration waited = {}, bool multiplexed = false) {
     now_ += waited;
     bursts_.BeginRead(waited, now_);
-    bursts_.NoteRequests(requests, multiplexed);
+    bursts_.NoteRequests(requests, /*writes=*/0, multiplexed);
     bursts_.EndRead(bytes, /*has_more=*/bytes == kFull, now_, now_);
   }
 
@@ -246,6 +260,11 @@ TEST_F(BurstsTest, APipelineIsDeepUntilTwoBurstsAreNot) {
   EXPECT_TRUE(bursts_.IsDeep());
   Read(1, 100);
   EXPECT_FALSE(bursts_.IsDeep());
+}
+
+TEST_F(BurstsTest, OneServersPartOfAPipelineOfWritesIsDeep) {
+  bursts_.NoteRequests(1000 / 60, /*writes=*/1000 / 60, /*multiplexed=*/false);
+  EXPECT_TRUE(bursts_.IsDeep());
 }
 
 TEST_F(BurstsTest, RequestsOfManyCallersOrOfALongWaitAreNoPipeline) {

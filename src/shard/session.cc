@@ -223,6 +223,7 @@ bool Session::IsRefusedForItsRate(const Route& route, size_t queued, Reply& repl
 }
 
 void Session::ChooseHaste(Call& write) {
+  ++writes_;
   const bool is_pipelined = !client_.multiplexed && !in_flight_.IsIdle();
   write.can_wait = pace_.NoteWrite(received_at_) && !is_pipelined;
   if (write.can_wait && !client_.multiplexed) unhurried_slot_ = write.route.slot;

@@ -66,6 +66,7 @@ class Session final : private Requester, private RunQueue::Task {
   bool IsBatch() const { return client_.is_batch || (client_.user && client_.user->is_batch); }
   bool IsMultiplexed() const { return client_.multiplexed; }
   uint64_t requests() const { return client_.requests; }
+  uint64_t writes() const { return writes_; }
 
   // The transport has taken replies from the output.
   void NoteOutputTaken();
@@ -158,6 +159,7 @@ class Session final : private Requester, private RunQueue::Task {
   RequestDeadlines deadlines_;
   Instant received_at_;
   WritePace pace_;
+  uint64_t writes_ = 0;
   // That of the last request, if it was a write that can wait, and later replies would wait for it.
   std::optional<Slot> unhurried_slot_;
   // Null until a request has had to wait.

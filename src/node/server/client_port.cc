@@ -289,13 +289,14 @@ class ClientPort::Connection final : private Watcher,
     Meters& meters = port_.shard_.meters();
     const Duration put_off = bursts_.put_off();
     const uint64_t before = session_->requests();
+    const uint64_t writes_before = session_->writes();
     meters.BeginInput(std::min(LastArrival(), port_.TurnBegan() - put_off));
     session_->NotePutOff(put_off);
     const size_t taken = session_->Receive(input);
     meters.EndInput();
     const uint64_t requests = session_->requests() - before;
     port_.unread_.CountRequests(ClassOfWork(), requests, put_off);
-    bursts_.NoteRequests(requests, session_->IsMultiplexed());
+    bursts_.NoteRequests(requests, session_->writes() - writes_before, session_->IsMultiplexed());
     input_.stalled = taken < input.size() && !session_->Ready();
     return taken;
   }
@@ -430,7 +431,7 @@ ClientPort::~ClientPort() { spread_->SetTaker(shard_.id().shard, nullptr); }
 void ClientPort::Resume() {
   ResumeRead();
   unread_.Serve(TurnBegan());
-  if (!unread_.IsEmpty()) shard_.meters().NoteUnreadInput(unread_.OldestInput());
+  if (unread_.ReadyAt() == Instant{}) shard_.meters().NoteUnreadInput(unread_.OldestInput());
 }
 
 void ClientPort::ResumeRead() {
