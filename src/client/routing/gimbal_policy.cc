@@ -172,22 +172,12 @@ class GimbalPolicy final : public NamingPolicy {
       return asked->speed().Silence(now) >
              std::max(is_overload ? kSilenceMaxInOverload : kSilenceMax, 8 * expected);
     };
-    if (std::ranges::all_of(read.awaited, seems_gone)) return IsARefuge(other, read);
+    if (std::ranges::all_of(read.awaited, seems_gone)) return true;
     const bool leaves = std::ranges::all_of(read.awaited, is_slower);
     // More reads would only lengthen the queue of one that is late itself.
     if (!leaves && expected > Usual()) return false;
     if (budget_.IsSpent() || AreManyServersLate(other.all(), read.began)) return false;
     return leaves ? budget_.TakeForEvacuation() : budget_.TakeForHedge();
-  }
-
-  // If several servers are silent they may be putting this client off, and one that has not been
-  // asked would do the same. A ping finds that out for all the reads.
-  bool IsARefuge(Remote& other, const Request& read) {
-    if (other.speed().AnsweredSince(read.began) || !AreManyServersLate(other.all(), read.began)) {
-      return true;
-    }
-    if (!other.speed().probing()) other.Probe(environment().polled_at());
-    return false;
   }
 
   // Over a quarter of those that have been asked since then; the rest may only seem quick for want
