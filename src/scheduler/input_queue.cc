@@ -16,6 +16,10 @@ constexpr Duration kStandingDelay = 4ms;
 constexpr Duration kStandingTime = 50ms;
 constexpr int kLatenessMax = 64;
 
+// After this long without any, pipelines have nobody to yield to, and save the queue's system
+// calls.
+constexpr Duration kShortRequestsMemory = 1s;
+
 // Against 1 for the short requests that are read at once or by rank.
 struct Weights {
   double least;
@@ -28,8 +32,8 @@ constexpr Duration kDoublingTime = 100ms;
 // A stream that is always seconds ahead must not keep others waiting for as long.
 constexpr Duration kAgeWhenAddedMax = 1300ms;
 
-// A short request that has waited for the first of these cuts the batch jobs' duty, but only once for
-// each stall. They can bear about a dozen cuts a second.
+// A short request that has waited for the first of these cuts the batch jobs' duty, but only once
+// for each stall. They can bear about a dozen cuts a second.
 constexpr Duration kDisturbingDelay = 1500us;
 constexpr Duration kCutInterval = 10ms;
 constexpr double kDutyCut = 0.8;
@@ -46,8 +50,10 @@ constexpr int kRotationMsBits = 16;
 
 }  // namespace
 
-void InputQueue::NoteReadAtOnce(Instant arrived, Instant now) {
+void InputQueue::NoteReadAtOnce(WorkClass work, Instant arrived, Instant now) {
   has_read_at_once_ = true;
+  if (work != WorkClass::kShort) return;
+  expects_short_until_ = now + kShortRequestsMemory;
   if (now - arrived >= kDisturbingDelay && now >= duty_cut_at_ + kCutInterval) {
     duty_cut_at_ = now;
     batch_duty_ = std::max(batch_duty_ * kDutyCut, kWeights[kBatches].least);
@@ -89,7 +95,10 @@ void InputQueue::Serve(Instant turn_began) {
   if (size_ == 0) return;
   const Instant now = clock_.Now();
   if (now >= rest_ends_at_) rest_ends_at_ = {};
-  if (overloaded_) counts_.overloaded_time += now - std::exchange(overload_counted_at_, now);
+  if (overloaded_) {
+    counts_.overloaded_time += now - std::exchange(overload_counted_at_, now);
+    expects_short_until_ = now + kShortRequestsMemory;
+  }
   if (has_read_at_once) Charge(kRanked, now - turn_began, 1);
   const std::optional<Line> line = NextLine(has_read_at_once);
   if (!line || WaitingIn(*line).in_order.empty()) return;
@@ -107,7 +116,8 @@ void InputQueue::EndTurn() {
 
 void InputQueue::Rest(Duration worked, double weight, Instant now) {
   const Duration passed = now - std::exchange(duty_raised_at_, now);
-  batch_duty_ = std::min(batch_duty_ * std::exp2(Seconds(passed) / Seconds(kDutyDoublingTime)), 1.0);
+  batch_duty_ =
+      std::min(batch_duty_ * std::exp2(Seconds(passed) / Seconds(kDutyDoublingTime)), 1.0);
   const double duty = std::max(batch_duty_, weight);
   if (duty < 1) rest_ends_at_ = now + std::chrono::duration_cast<Duration>(worked / duty - worked);
 }

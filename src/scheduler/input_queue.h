@@ -69,8 +69,11 @@ class InputQueue {
   explicit InputQueue(const Clock& clock) : clock_(clock) {}
 
   // If not, the caller reads at once and calls NoteReadAtOnce().
-  bool MustQueue(WorkClass work) const { return work != WorkClass::kShort || overloaded_; }
-  void NoteReadAtOnce(Instant arrived, Instant now);
+  bool MustQueue(WorkClass work, Instant now) const {
+    return overloaded_ || work == WorkClass::kBatch ||
+           (work == WorkClass::kPipelined && now < expects_short_until_);
+  }
+  void NoteReadAtOnce(WorkClass work, Instant arrived, Instant now);
 
   // Its oldest unread request arrived at about `since`.
   void Add(Reader& reader, WorkClass work, Rank rank, Instant since);
@@ -116,6 +119,7 @@ class InputQueue {
   int lateness_ = 0;
   Instant late_since_;
   bool has_read_at_once_ = false;
+  Instant expects_short_until_;
 
   // The share of the time in which batch jobs do not rest.
   double batch_duty_ = 1;

@@ -98,10 +98,10 @@ class Server final : Clock {
     for (; !ready_.empty() && now_ < began + Scheduler::kTurnBudget; ready_.pop_front()) {
       Client& client = *ready_.front();
       const Instant arrived = (*arrivals_)[client.unread.front()].at;
-      if (queue_.MustQueue(client.work)) {
+      if (queue_.MustQueue(client.work, began)) {
         queue_.Add(client, client.work, client.rank, arrived);
       } else {
-        queue_.NoteReadAtOnce(arrived, began);
+        queue_.NoteReadAtOnce(client.work, arrived, began);
         Read(client, {});
       }
     }
@@ -113,7 +113,8 @@ class Server final : Clock {
     if (client.work != WorkClass::kShort) {
       now_ += 100us;
       job_times_[static_cast<size_t>(client.work)] += 100us;
-      if (shares_cpu_ && job_times_[static_cast<size_t>(client.work)] % 5ms == 0s) StallAt(now_, 5ms);
+      if (shares_cpu_ && job_times_[static_cast<size_t>(client.work)] % 5ms == 0s)
+        StallAt(now_, 5ms);
       return served_jobs_.push_back(&client);
     }
     now_ += kReadTime + std::ssize(client.unread) * kRequestTime;
@@ -207,6 +208,14 @@ TEST(InputQueueTest, JobsGetTheSpareTimeAndDelayNoShortRequestHoweverManyTheyAre
       EXPECT_GT(server.ShareOf(work), 0.45);
     }
   }
+}
+
+TEST(InputQueueTest, PipelinesQueueOnlyWhileThereAreShortRequests) {
+  Server server;
+  EXPECT_FALSE(server.queue().MustQueue(WorkClass::kPipelined, kStart));
+  server.Serve({{kStart, 0}});
+  EXPECT_TRUE(server.queue().MustQueue(WorkClass::kPipelined, kStart + 900ms));
+  EXPECT_FALSE(server.queue().MustQueue(WorkClass::kPipelined, kStart + 2s));
 }
 
 TEST(InputQueueTest, ABatchJobRestsIfItsWorkTakesTheCpuFromShortRequests) {

@@ -180,8 +180,8 @@ class ClientPort::Connection final : private Watcher,
   // A stranger may be a peer, and has little time to log in. Clients that have given up would use
   // up the descriptors.
   bool MustQueue() const {
-    return port_.unread_.MustQueue(ClassOfWork()) && account_.admitted() && !input_.hung_up &&
-           !session_->IsOverdue();
+    return port_.unread_.MustQueue(ClassOfWork(), port_.TurnBegan()) && account_.admitted() &&
+           !input_.hung_up && !session_->IsOverdue();
   }
 
   void Queue(bool is_rest_of_burst) {
@@ -239,8 +239,9 @@ class ClientPort::Connection final : private Watcher,
     ready.read &= !shut_out_;
     if (ready.read && !input_.stalled) {
       const Instant now = port_.TurnBegan();
+      const WorkClass work = ClassOfWork();
       Read([this](std::string_view input) { return ReceiveOrGather(input); }, {}, now);
-      port_.unread_.NoteReadAtOnce(LastArrival(), now);
+      port_.unread_.NoteReadAtOnce(work, LastArrival(), now);
     } else if (ready.read && ShouldReadAhead()) {
       input_.ends_ahead = !stream_.ReadAhead();
     }

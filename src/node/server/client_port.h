@@ -43,7 +43,9 @@ class ClientPort {
   // Then it reads some of the input that was left unread.
   void Resume();
   // Resume() or Flush() has more to do, whether or not a socket becomes ready.
-  bool CanResume() const { return !resumable_.empty() || !woken_.empty() || unread_.ReadyAt() == Instant{}; }
+  bool CanResume() const {
+    return !resumable_.empty() || !woken_.empty() || unread_.ReadyAt() == Instant{};
+  }
   // The last Flush() kept some replies back.
   bool HasGathered() const { return !gathering_.empty(); }
 

@@ -158,8 +158,9 @@ void ShardThread::Turn() {
   const bool stays_awake =
       has_input || has_output || shard_.scheduler().StaysAwake() || !shard_.inbox().BeginSleep();
   if (!stays_awake && next_flush != Instant::max()) link_tick_.Set(next_flush);
-  const bool found_input =
-      loop_.Poll(stays_awake ? Instant{} : std::min(shard_.NextDeadline(), clients_.input_queue().ReadyAt()), Scheduler::kTurnBudget);
+  const bool found_input = loop_.Poll(
+      stays_awake ? Instant{} : std::min(shard_.NextDeadline(), clients_.input_queue().ReadyAt()),
+      Scheduler::kTurnBudget);
   shard_.inbox().EndSleep();
   const bool idle = !found_input && !has_input && !shard_.inbox().HasMail();
   if (idle && stays_awake && !has_output && !shard_.scheduler().HasWork()) PauseBetweenPolls();
