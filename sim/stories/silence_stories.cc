@@ -1,5 +1,6 @@
 // Reads go on while one member is silent, and none is stale.
 
+#include "sim/clients/library.h"
 #include "sim/stories/stories.h"
 #include "wire/timing.h"
 
@@ -82,6 +83,23 @@ void ReadsOutlastASlowVerdict(Story& s) {
            (s.world.now() - start) / 1ms);
   }
   Expect(s.world.now() > start + kPromise + 100ms, "the verdict was not slow");
+}
+
+// The client prefers that zone, so it has no answer from elsewhere to compare the silence with.
+void AClientLeavesASilentZoneAtOnce(Story& s) {
+  Library library(s.world, s.cluster, s.world.network.AddHost(), {.zone = "z1"});
+  s.RunFor(100ms);
+  for (ServerNumber server = 1; server < 10; server += 3) s.faults.Pause(s.cluster.server(server));
+  constexpr int kReads = 120;
+  int answered = 0;
+  for (int i = 0; i < kReads; ++i) {
+    Expect(library.client.Get(KeyIn(static_cast<Slot>(i * 131), "k"),
+                              [&](const client::Result&) { ++answered; }),
+           "the client has no room");
+  }
+  library.process.Wake();
+  s.RunFor(10ms);
+  Expect(answered == kReads, "only {} reads were answered in time", answered);
 }
 
 void AFailoverWaitsOnlyForTheVerdict(Story& s) {
@@ -234,6 +252,7 @@ void OverdueReadsKeepTheirPipelinesOrder(Story& s) {
 std::vector<Script> SilenceStories() {
   return {{"reads-outlast-a-slow-verdict-on-their-owner", ReadsOutlastASlowVerdict<0>},
           {"reads-outlast-a-slow-verdict-on-a-backup", ReadsOutlastASlowVerdict<1>},
+          {"a-client-leaves-a-silent-zone-at-once", AClientLeavesASilentZoneAtOnce, {.zones = 3}},
           {"a-failover-waits-only-for-the-verdict", AFailoverWaitsOnlyForTheVerdict},
           {"frequent-stalls-cost-no-epochs", FrequentStallsCostNoEpochs},
           {"two-members-on-an-island-are-waited-out", TwoMembersOnAnIslandAreWaitedOut},

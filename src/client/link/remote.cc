@@ -139,14 +139,15 @@ Remote* Remotes::Find(std::optional<HostAndPort> address) {
   return remote;
 }
 
-Remote* Remotes::AddServer(std::optional<HostAndPort> first, int64_t ports, bool is_near) {
+Remote* Remotes::AddServer(std::optional<HostAndPort> first, int64_t ports, std::string_view zone,
+                           bool is_near) {
   Remote* server = Find(first);
   if (server == nullptr || ports < 1 || ports > kPortsMax || first->port + ports - 1 > UINT16_MAX) {
     return nullptr;
   }
   const std::string host(first->host);
   if (server->place().port != first->port) server = &Add({host, first->port});
-  server->Describe(settings_.multiplexes ? static_cast<uint16_t>(ports) : 1, is_near);
+  server->Describe(settings_.multiplexes ? static_cast<uint16_t>(ports) : 1, zone, is_near);
   for (uint16_t i = 0; i < server->place().ports; ++i)
     by_address_[{first->port + i, host}] = server;
   return server;

@@ -61,7 +61,12 @@ class Remote {
   bool IsSeed() const { return place_.seed_address.has_value(); }
   // Whether it is in the client's zone.
   bool is_near() const { return is_near_; }
-  void Describe(uint16_t ports, bool is_near) {
+  // Whether one fault may silence both.
+  bool FailsWith(const Remote& other) const {
+    return &other == this || (!zone_.empty() && zone_ == other.zone_);
+  }
+  void Describe(uint16_t ports, std::string_view zone, bool is_near) {
+    zone_ = zone;
     place_.ports = ports;
     is_near_ = is_near;
   }
@@ -107,6 +112,7 @@ class Remote {
 
   Environment& environment_;
   Remotes& all_;
+  std::string zone_;
   Place place_;
   std::vector<std::unique_ptr<Pipeline>> pipelines_;
   // Each of these is made for the first request that needs it.
@@ -131,7 +137,8 @@ class Remotes {
   // Whatever listens at this address; null if it cannot be an address.
   Remote* Find(std::optional<HostAndPort> address);
   // Notes that a server listens on `ports` ports, from this one up. Null if that cannot be.
-  Remote* AddServer(std::optional<HostAndPort> first, int64_t ports, bool is_near);
+  Remote* AddServer(std::optional<HostAndPort> first, int64_t ports, std::string_view zone,
+                    bool is_near);
   bool AddSeed(std::optional<HostAndPort> address);
 
   // The servers of the latest map.

@@ -35,6 +35,8 @@ constexpr int kIntervalsToForgiveWithoutAPing = 4;
 constexpr Duration kTimelyQueueingMax = 5ms;
 // Overloaded servers leave the same clients unread, for about this long.
 constexpr Duration kSilenceMaxInOverload = 1200ms;
+// Leaves an auction the time for another attempt.
+constexpr Duration kStrandedAfter = 3ms;
 
 class GimbalPolicy final : public NamingPolicy {
  public:
@@ -176,8 +178,28 @@ class GimbalPolicy final : public NamingPolicy {
     const bool leaves = std::ranges::all_of(read.awaited, is_slower);
     // More reads would only lengthen the queue of one that is late itself.
     if (!leaves && expected > Usual()) return false;
-    if (budget_.IsSpent() || AreManyServersLate(other.all(), read.began)) return false;
+    if (budget_.IsSpent()) return false;
+    if (leaves && IsStranded(read, other)) return true;
+    if (AreManyServersLate(other.all(), read.began)) return false;
     return leaves ? budget_.TakeForEvacuation() : budget_.TakeForHedge();
+  }
+
+  // Its server or zone has fallen silent, and no other is late. Leaving it adds to nobody's load,
+  // so it needs no credit: a few auctions can strand more reads than the budget holds.
+  bool IsStranded(const Request& read, Remote& other) const {
+    const Instant now = environment().polled_at();
+    const Remote& first = *read.awaited.front();
+    const auto is_silent = [&](Remote* asked) {
+      return asked->FailsWith(first) && asked->speed().Silence(now) >= kStrandedAfter &&
+             !asked->speed().PutsOff(now);
+    };
+    const auto is_late_elsewhere = [&](Remote* server) {
+      const Speed& speed = server->speed();
+      const Duration delay = speed.AnsweredSince(read.began) ? speed.LatestQueueing() : 0ns;
+      return !server->FailsWith(first) && std::max(speed.Silence(now), delay) >= kStrandedAfter / 2;
+    };
+    return !other.FailsWith(first) && std::ranges::all_of(read.awaited, is_silent) &&
+           std::ranges::none_of(other.all().current(), is_late_elsewhere);
   }
 
   // Over a quarter of those that have been asked since then; the rest may only seem quick for want

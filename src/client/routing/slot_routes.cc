@@ -58,8 +58,9 @@ std::optional<std::vector<Remote*>> SlotRoutes::ReadServers(const RespValue& ser
   for (const RespValue& server : servers.elements) {
     const std::vector<RespValue>& fields = server.elements;
     if (fields.size() < 3) return std::nullopt;
-    const bool is_near = !zone_.empty() && fields.size() > 3 && fields[3].text == zone_;
-    listed.push_back(remotes_.AddServer(ReadAddress(server), fields[2].integer, is_near));
+    const std::string_view zone = fields.size() > 3 ? fields[3].text : std::string_view();
+    const bool is_near = !zone.empty() && zone == zone_;
+    listed.push_back(remotes_.AddServer(ReadAddress(server), fields[2].integer, zone, is_near));
     if (listed.back() == nullptr) return std::nullopt;
   }
   return listed;
