@@ -4,8 +4,8 @@
 shifting load, which is 1 MB of `CLUSTER SLOTS`. Among 1,000 such servers the caps on tablets left 37% of the threads with nothing, and the turn after the loss of a zone took 678 ms.
 Without zones, ten neighbouring machines held every copy of 20 tablets.
 
-All figures here are from `src/coordinator/tests/scale_test.cc`: the real coordinator, among servers that only pretend and that copy in no time. Each is one run.
-**They were measured with commit b2d2d1f1, which is [not in the product yet](balancing-by-work.md).** It has that test, two of the cures for long turns, and the later start of gathering. The teams and the one search are in.
+All figures here are from the coordinator's model: the real coordinator, among servers that only pretend and that copy in no time. Each is one run.
+`src/coordinator/tests/scale_test.cc` repeats the week and the thousand servers. The table of rounds is from an earlier form of that test, which was not kept.
 
 ## How many ranges for a server
 
@@ -44,24 +44,17 @@ At the end of each of 168 hours there were at most 221 ranges, which is about 56
 
 ## A thousand servers
 
-Every one of 8,000 shards owns a tablet at the start, and the cap on tablets is two for each shard. The busiest server has 1.08 of the mean work, and again ten seconds after a crash or the loss of a zone.
-This is the longest turn of a run in which a zone is lost:
-
-| | ms of CPU |
-|---|---|
-| 8,000 tablets, the earlier code | 504 |
-| a candidate whose fullness cannot beat the best so far is not ranked | 188 to 297 |
-| a server's other incarnations are found by name, and not by a walk over all servers | 91 to 138 |
-| at most 2,048 repairs in a turn | 67 to 97 |
-
-The ranges are several runs, on a crowded machine.
+Every one of 8,000 shards holds a tablet, and the cap on tablets is two for each shard. The busiest server has 1.08 of the mean work, and 1.16 ten seconds after the loss of a zone.
+The longest turn of that run takes about 70 ms of CPU on a shared machine. A candidate whose fullness cannot beat the best so far is not ranked, and a turn makes at most 2,048 repairs.
+The last cure took it there from 150 ms: a server's other incarnations are found by name, and no longer by a walk over all servers for each tablet.
+The test counts a turn's look-ups of servers, since its time would depend on the machine.
 
 ## What was wrong
 
-- **One allowance of effort for a round.** Under Zipf keys some servers can never be helped, and searching for them used it up. Shards at 1.6 of their share waited 150 s. Each goal now has its own, and a hopeless server is tried again only after 15 s, or when it changes.
-- **Splitting whatever arrived** among the taker's shards cut ordinary tablets in five. Only work beyond what is usual for a tablet's size counts now.
+- **Always searching for the worst first.** Under Zipf keys some servers can never be helped, and they used up each round's effort. After the worst eight, the list now begins at another place each time.
 - **Gathering as soon as the map had grown at all** made 238 of 640 steps in three minutes of a bad day on real processes. It now begins at a third of the allowance.
 
 ## Not solved
 
-A shard has 2.0 peers at first, 2.4 after a crash and about 4 under Zipf keys, but 10 once a very hot region has been spread. Nothing counts a shard's peers, or gathers them again.
+- A shard has two peers at first, and about eleven after a day of such shifts. A new copy [prefers existing links](balancing-by-work.md), which holds it there, but nothing gathers them again.
+- The bound on ranges holds at rest. In the first minute of a shift, with moves in flight, there were up to 500.

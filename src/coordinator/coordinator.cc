@@ -245,6 +245,8 @@ absl::StatusOr<Admin*> Coordinator::admin() {
 
 const ClusterMap& Coordinator::map() const { return parts_->map(); }
 
+uint64_t Coordinator::look_ups() const { return parts_->senses.reports.look_ups(); }
+
 std::vector<LatencySecond> Coordinator::RecentLatency() const {
   return parts_->senses.pulse.Seconds();
 }

@@ -68,6 +68,8 @@ class Coordinator {
   absl::StatusOr<Admin*> admin();
   // The latest map that it knows to be recorded. A standby's may be old.
   const ClusterMap& map() const;
+  // Reports::look_ups().
+  uint64_t look_ups() const;
   // The recent events after that sequence number, oldest first.
   std::vector<Event> EventsAfter(uint64_t sequence) const;
   // The last few minutes, oldest first.

@@ -75,7 +75,7 @@ void Balancer::Review() {
   const bool gives_room_back = now >= calm_at_ && HasRoomToGiveBack(context_);
   if (repairing || (!on && !HasCopiesToDrain() && !makes_room && !gives_room_back &&
                     !HasCopiesToPart(context_))) {
-    memory_ = work_ = shards_ = {};
+    memory_ = work_ = owners_work_ = shards_ = {};
     overloaded_since_.clear();
     return;
   }
@@ -96,7 +96,7 @@ void Balancer::Review() {
     PlanLevels(plan);
   }
   if (on && plan.steps().empty() && !IsMoving()) {
-    memory_.pulled = work_.pulled = shards_.pulled = {};
+    memory_.pulled = work_.pulled = owners_work_.pulled = shards_.pulled = {};
     asked_ = false;
     if (context_.map().balancer_on()) PlanGathering(plan);
   }
@@ -127,21 +127,25 @@ void Balancer::PlanLevels(Plan& plan) {
   });
   const Instant now = context_.clock.Now();
   work_.Observe(LevelsOfServers(plan, kWork), now);
+  owners_work_.Observe(LevelsOfServers(plan, kOwnersWork), now);
   memory_.Observe(LevelsOfServers(plan, kData), now);
   shards_.Observe(LevelsOfShards(plan, plan.willing(), kWork), now);
-  // A handover copies nothing, so it is tried first for an uneven shard too.
-  for (const NodeId shard : shards_.pulled) work_.pulled.insert({shard.server});
   const auto pulled_by = [&](const Trigger& trigger) {
     return [&](NodeId id) { return asked_ || trigger.pulled.contains(id); };
   };
   if (!draining) PlanServers(plan, kData, pulled_by(memory_));
   PlanServers(plan, kWork, pulled_by(work_));
-  PlanShards(plan, pulled_by(shards_));
+  PlanServers(plan, kOwnersWork, pulled_by(owners_work_));
+  // Slots that are still passing between servers would be dealt twice.
+  const bool servers_rest = plan.steps().empty();
+  PlanShards(plan, [&](NodeId shard) {
+    return pulled_by(shards_)(shard) && (servers_rest || plan.census().IsOverloaded(shard));
+  });
 }
 
 // Late requests are worse than a scan that misses keys.
 void Balancer::PlanOnlyRelief(Plan& plan) {
-  memory_ = work_ = shards_ = {};
+  memory_ = work_ = owners_work_ = shards_ = {};
   const Census& census = plan.census();
   const std::map<NodeId, Instant> earlier = std::exchange(overloaded_since_, {});
   for (const ServerInfo* server : plan.willing()) {
@@ -178,6 +182,7 @@ absl::StatusOr<std::vector<PlannedMove>> Balancer::Rebalance(bool dry_run) {
   const auto anyone = [](NodeId) { return true; };
   PlanServers(plan, kData, anyone);
   PlanServers(plan, kWork, anyone);
+  PlanServers(plan, kOwnersWork, anyone);
   PlanShards(plan, anyone);
   std::vector<PlannedMove> steps = plan.steps();
   if (!dry_run && !steps.empty()) {

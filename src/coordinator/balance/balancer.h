@@ -70,6 +70,7 @@ class Balancer {
   Instant calm_at_ = Instant::min();
   Trigger memory_;
   Trigger work_;
+  Trigger owners_work_;
   Trigger shards_;
   // Only during a scan: since when each shard is overloaded, with the handovers that wait.
   std::map<NodeId, Instant> overloaded_since_;

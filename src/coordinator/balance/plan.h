@@ -19,7 +19,8 @@ struct Growth {
   double excess = 0;
   double allowance = 1;
 
-  bool HasGrown() const { return excess > 0; }
+  // By enough to be worth gathering.
+  bool HasGrown() const { return excess > allowance / 3; }
   // In the units of step_search.cc.
   double CostOf(int added) const;
 };

@@ -17,13 +17,13 @@ namespace {
 // is gained by making a second unit far too busy in order to relieve a first.
 constexpr double kFarOver = 0.1;
 constexpr double kFarUnder = 0.2;
-constexpr std::array<double, kQuantities> kWeightsAmongServers = {2, 1};
+constexpr std::array<double, kQuantities> kWeightsAmongServers = {1.25, 1, 0.75};
 // Shards have one pool of memory, so their data matters only for the time that a repair takes.
-constexpr std::array<double, kQuantities> kWeightsAmongShards = {2, 0.25};
+constexpr std::array<double, kQuantities> kWeightsAmongShards = {2, 0.25, 0};
 
 // The price of a step: for each share of work that is redirected, for each share of data that is
 // copied, for its pause, and for a pause of the rest of a tablet.
-constexpr std::array<double, kQuantities> kPriceOfMoving = {0.3, 0.4};
+constexpr std::array<double, kQuantities> kPriceOfMoving = {0.3, 0.4, 0};
 constexpr double kPriceOfAStep = 0.002;
 constexpr double kPriceOfASplit = 0.001;
 // Times the square of a unit's peers.
@@ -35,6 +35,8 @@ constexpr double kOutranksPeersFrom = 1.25;
 constexpr double kCutsApart = 0.015;
 // Standard deviations of a second's count of random arrivals.
 constexpr double kNoiseDeviations = 3;
+// Of a shard's mean work. Finer dealing cuts tablets up, and gives each shard more peers.
+constexpr double kShardsMayDifferBy = 0.08;
 // Checking a run's new units takes about as long as judging so many cuts.
 constexpr size_t kEffortOfATarget = 20;
 
@@ -49,8 +51,9 @@ Levels::Level LevelOf(const Census& census, Quantity quantity, NodeId id, const 
                       double capacity) {
   // No step can move less than a slot.
   if (quantity == kData) return {id, counted.weight, capacity, census.total().weight / kSlotCount};
-  const double chance = kNoiseDeviations * census.DeviationOf(counted.work);
-  return {id, counted.work, capacity, std::max(chance, census.total().as_owner / kSlotCount)};
+  const double work = quantity == kWork ? counted.work : counted.owners_work;
+  const double chance = kNoiseDeviations * census.DeviationOf(work);
+  return {id, work, capacity, std::max(chance, census.total().as_owner / kSlotCount)};
 }
 
 }  // namespace
@@ -59,7 +62,7 @@ Levels LevelsOfServers(const Plan& plan, Quantity quantity) {
   std::vector<Levels::Level> levels;
   for (const ServerInfo* server : plan.willing()) {
     const double capacity =
-        quantity == kWork ? server->shards : plan.census().Of(server->id).budget;
+        quantity != kData ? server->shards : plan.census().Of(server->id).budget;
     levels.push_back(
         LevelOf(plan.census(), quantity, {server->id}, plan.census().Of(server->id), capacity));
   }
@@ -70,8 +73,13 @@ Levels LevelsOfShards(const Plan& plan, const Servers& servers, Quantity quantit
   std::vector<Levels::Level> levels;
   for (const ServerInfo* server : servers) {
     const Share& share = plan.census().Of(server->id);
+    // So that a shard's share of the work is that of its own server's.
+    const double capacity = quantity == kWork ? std::max(0.0, share.work) / server->shards : 1;
     for (uint16_t i = 0; i < server->shards; ++i) {
-      levels.push_back(LevelOf(plan.census(), quantity, {server->id, i}, share.shards[i], 1));
+      Levels::Level& level = levels.emplace_back(
+          LevelOf(plan.census(), quantity, {server->id, i}, share.shards[i], capacity));
+      if (quantity != kWork) continue;
+      level.noise = std::max(level.noise, kShardsMayDifferBy * plan.census().work_of_a_shard());
     }
   }
   return Levels(std::move(levels));
@@ -82,9 +90,11 @@ StepSearch::StepSearch(Plan& plan, const ServerInfo* within)
       context_(plan.context()),
       within_(within),
       levels_(within == nullptr
-                  ? std::array{LevelsOfServers(plan, kWork), LevelsOfServers(plan, kData)}
+                  ? std::array{LevelsOfServers(plan, kWork), LevelsOfServers(plan, kData),
+                               LevelsOfServers(plan, kOwnersWork)}
                   : std::array{LevelsOfShards(plan, {within}, kWork),
-                               LevelsOfShards(plan, {within}, kData)}) {}
+                               LevelsOfShards(plan, {within}, kData),
+                               LevelsOfShards(plan, {within}, kOwnersWork)}) {}
 
 bool StepSearch::Level(NodeId unit, Quantity quantity) {
   const Levels& levels = levels_[quantity];
@@ -243,7 +253,12 @@ StepSearch::Changes StepSearch::ChangesOf(const Nodes& from, const Nodes& to) co
   for (const NodeId unit : all) {
     const int owns = int{unit == to.front()} - int{unit == from.front()};
     const int backs = int{Includes(to, unit)} - int{Includes(from, unit)} - owns;
-    const Change change{unit, owns, backs, {levels_[kWork].Find(unit), levels_[kData].Find(unit)}};
+    const Change change{
+        unit,
+        owns,
+        backs,
+        {levels_[kWork].Find(unit), levels_[kData].Find(unit), levels_[kOwnersWork].Find(unit)},
+        within_ != nullptr};
     if ((owns != 0 || backs != 0) && change.levels[kWork] != nullptr) changes.push_back(change);
   }
   return changes;
@@ -285,7 +300,7 @@ double StepSearch::GainInEvenness(const Changes& changes, const Burden& burden) 
   const auto& weights = within_ == nullptr ? kWeightsAmongServers : kWeightsAmongShards;
   double gain = 0;
   for (const Change& change : changes) {
-    for (const Quantity quantity : {kWork, kData}) {
+    for (const Quantity quantity : {kWork, kData, kOwnersWork}) {
       const Levels::Level& level = *change.levels[quantity];
       const double ratio = level.amount / level.share;
       const double more = change.Amount(quantity, burden) / level.share;
@@ -353,7 +368,7 @@ bool StepSearch::Take(const Candidate& candidate) {
     targets.push_back({tablet.slots.Intersect(candidate.slots), tablet.members});
   }
   plan_.Spend(2 * kEffortOfATarget * targets.size());
-  const bool is_urgent = purpose_ && purpose_->quantity == kWork &&
+  const bool is_urgent = purpose_ && purpose_->quantity != kData &&
                          std::ranges::any_of(targets, [&](const Target& target) {
                            return plan_.census().IsOverloaded(target.members.front());
                          });
@@ -389,10 +404,11 @@ std::string StepSearch::ReasonFor(const Candidate& candidate) const {
     const std::string& server = context_.Server(unit.server).name;
     return within_ == nullptr ? server : fmt::format("{}'s shard {}", server, unit.shard);
   };
-  const std::string_view verb = quantity == kWork ? "has" : "holds";
+  const std::string_view verb = quantity == kData ? "holds" : "has";
+  constexpr std::array kNames{"work", "data", "owners' work"};
   return fmt::format("{} {} {:.2f} of its share of the {}, and {} {} {:.2f}", name(giver), verb,
-                     levels_[quantity].Ratio(giver), quantity == kWork ? "work" : "data",
-                     name(taker), verb, std::abs(levels_[quantity].Ratio(taker)));
+                     levels_[quantity].Ratio(giver), kNames[quantity], name(taker), verb,
+                     std::abs(levels_[quantity].Ratio(taker)));
 }
 
 }  // namespace gimbal::coordination

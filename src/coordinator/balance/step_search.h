@@ -18,7 +18,8 @@
 
 namespace gimbal::coordination {
 
-enum Quantity : size_t { kWork, kData, kQuantities };
+// What a backup does for a write is only an estimate, so the work of owners is evened out too.
+enum Quantity : size_t { kWork, kData, kOwnersWork, kQuantities };
 
 Levels LevelsOfServers(const Plan& plan, Quantity quantity);
 Levels LevelsOfShards(const Plan& plan, const Servers& servers, Quantity quantity);
@@ -65,10 +66,13 @@ class StepSearch {
     int owns = 0;
     int backs = 0;
     std::array<const Levels::Level*, kQuantities> levels{};
+    bool is_a_shard = false;
 
     double Amount(Quantity quantity, const Burden& burden) const {
-      return quantity == kWork ? owns * burden.as_owner + backs * burden.as_backup
-                               : (owns + backs) * burden.weight;
+      if (quantity == kData) return (owns + backs) * burden.weight;
+      if (quantity == kOwnersWork) return is_a_shard ? 0 : owns * burden.as_owner;
+      const double stays = is_a_shard ? burden.at_connections : 0;
+      return owns * (burden.as_owner - stays) + backs * burden.as_backup;
     }
   };
   using Changes = absl::InlinedVector<Change, 2 * kCopies>;

@@ -57,11 +57,14 @@ Census::Census(const Context& context)
   }
   shards = std::max(1.0, shards);
   // Real requests replace the assumed ones gradually, so that no rate makes the work jump.
-  const double requests = context.load.Of(kAllSlots).recurring_requests;
+  const Traffic traffic = context.load.Of(kAllSlots).recurring;
+  const double requests = traffic.reads + traffic.writes;
+  if (requests > 0) work_of_a_request_ = WorkAtOwner(traffic) / requests;
   credence_ = std::clamp(requests / kBusyFrom - 1, 0.0, 1.0);
   assumed_work_of_a_slot_ = std::max(1.0, kBusyFrom * shards - credence_ * requests) / kSlotCount;
   total_ = BurdenOf(kAllSlots);
   work_of_a_shard_ = (total_.as_owner + (kCopies - 1) * total_.as_backup) / shards;
+  weight_of_a_shard_ = kCopies * total_.weight / shards;
   mean_fullness_ = kCopies * total_.weight / std::max(1.0, budgets);
 
   for (const auto& [id, server] : context.map().servers()) {
@@ -74,14 +77,17 @@ Census::Census(const Context& context)
 Burden Census::BurdenOf(SlotRange slots) const {
   const Usage usage = context_.load.Of(slots);
   const auto bytes = static_cast<double>(usage.memory_bytes);
-  return {.as_owner = credence_ * usage.recurring_requests + assumed_work_of_a_slot_ * slots.Size(),
-          .bytes = bytes,
-          .weight = bytes + slot_weight_ * slots.Size()};
+  return {
+      .as_owner = credence_ * WorkAtOwner(usage.recurring) + assumed_work_of_a_slot_ * slots.Size(),
+      .as_backup = credence_ * usage.recurring_work_at_backup,
+      .bytes = bytes,
+      .weight = bytes + slot_weight_ * slots.Size(),
+      .at_connections = credence_ * WorkAtConnections(usage.recurring)};
 }
 
 double Census::DeviationOf(double work) const {
   const double real = 1 - assumed_work_of_a_slot_ * kSlotCount / total_.as_owner;
-  return std::sqrt(std::max(0.0, real * work));
+  return std::sqrt(std::max(0.0, real * work * work_of_a_request_));
 }
 
 bool Census::IsOverload(double work) const {
@@ -130,6 +136,7 @@ void Census::Count(const Tablet& tablet, int sign) {
     if (Includes(tablet.filling, member) && !IsCapped(tablet)) share.tablets_filling += sign;
     for (const NodeId peer : members) {
       if (peer != member && (share.peers[peer.server] += sign) == 0) share.peers.erase(peer.server);
+      if (member < peer && (links_[{member, peer}] += sign) == 0) links_.erase({member, peer});
     }
   }
   for (const NodeId member : tablet.members) {
@@ -137,6 +144,16 @@ void Census::Count(const Tablet& tablet, int sign) {
     shard.work_now += sign * (member == tablet.Owner() ? burden.as_owner : burden.as_backup);
     if (!tablet.filling.empty() && !IsCapped(tablet)) shard.copying += sign;
   }
+  Share& owners = shares_.at(members.front().server);
+  owners.owners_work += sign * burden.as_owner;
+  owners.shards[members.front().shard].owners_work += sign * burden.as_owner;
+  const auto spread = [&](NodeId owner, double Share::Shard::*work) {
+    std::vector<Share::Shard>& shards = shares_.at(owner.server).shards;
+    shards[owner.shard].*work -= sign * burden.at_connections;
+    for (Share::Shard& shard : shards) shard.*work += sign * burden.at_connections / shards.size();
+  };
+  spread(members.front(), &Share::Shard::work);
+  spread(tablet.Owner(), &Share::Shard::work_now);
 }
 
 }  // namespace gimbal::coordination

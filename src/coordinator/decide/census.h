@@ -18,33 +18,39 @@ bool AreInOneRange(const Nodes& a, const Nodes& b);
 
 // What some slots mean for each server that has a copy.
 struct Burden {
-  // Work, in requests a second. An idle cluster is taken to have a few for every slot.
+  // Work, in reads a second. An idle cluster is taken to have a few for every slot.
   double as_owner = 0;
   double as_backup = 0;
   double bytes = 0;
   // The bytes, with a little for each slot, so that an empty cluster is even too.
   double weight = 0;
+  // The part of `as_owner` that all the server's threads share.
+  double at_connections = 0;
 
   Burden operator+(const Burden& b) const {
-    return {as_owner + b.as_owner, as_backup + b.as_backup, bytes + b.bytes, weight + b.weight};
+    return {as_owner + b.as_owner, as_backup + b.as_backup, bytes + b.bytes, weight + b.weight,
+            at_connections + b.at_connections};
   }
   Burden operator-(const Burden& b) const {
-    return {as_owner - b.as_owner, as_backup - b.as_backup, bytes - b.bytes, weight - b.weight};
+    return {as_owner - b.as_owner, as_backup - b.as_backup, bytes - b.bytes, weight - b.weight,
+            at_connections - b.at_connections};
   }
 };
 
 // What a server carries, once the moves under way have ended.
 struct Share {
   double budget = 1;
-  // Both as in Burden.
+  // All as in Burden.
   double weight = 0;
   double work = 0;
+  double owners_work = 0;
   // Here and in `copying`, capped moves do not count, since they leave the server time to spare.
   int tablets_filling = 0;
 
   struct Shard {
     double weight = 0;
     double work = 0;
+    double owners_work = 0;
     // As the tablets are owned now, whatever the moves under way will change.
     double work_now = 0;
     // Tablets being copied, to it or from it.
@@ -75,6 +81,7 @@ class Census {
   // Of all the slots.
   const Burden& total() const { return total_; }
   double work_of_a_shard() const { return work_of_a_shard_; }
+  double weight_of_a_shard() const { return weight_of_a_shard_; }
   // By how much a second's work differs from that rate by chance, as a standard deviation.
   double DeviationOf(double work) const;
   // In a cluster at half of its capacity, a shard with that much work is saturated.
@@ -89,6 +96,10 @@ class Census {
   // Orders the members that could take over a tablet from its owner, best first. When a range is
   // taken over tablet by tablet, each gets one stretch of it, and they end up evenly loaded.
   double RankAsHeir(ServerId id, const Tablet& tablet) const;
+  // Whether the two shards have a tablet in common.
+  bool AreLinked(NodeId a, NodeId b) const {
+    return links_.contains({std::min(a, b), std::max(a, b)});
+  }
   const MemoryAccount& memory() const { return memory_; }
 
  private:
@@ -98,13 +109,17 @@ class Census {
   const double slot_weight_;
   MemoryAccount memory_;
   absl::flat_hash_map<ServerId, Share> shares_;
+  // How many tablets each two shards have in common; the lower id is first.
+  absl::flat_hash_map<std::pair<NodeId, NodeId>, int> links_;
   // By the slot after the tablet's last.
   absl::flat_hash_map<size_t, Nodes> members_before_;
   // From 0 in an idle cluster to 1 in a busy one: how much the reported requests count.
   double credence_ = 0;
   double assumed_work_of_a_slot_ = 0;
+  double work_of_a_request_ = 1;
   Burden total_;
   double work_of_a_shard_ = 0;
+  double weight_of_a_shard_ = 0;
   double mean_fullness_ = 0;
 };
 

@@ -24,6 +24,13 @@ constexpr double kFullnessForARangeMax = 1.15;
 // A tablet is split for a new owner until each part is about half of a shard's work.
 constexpr double kPartsOfAShardsWork = 2;
 
+// Shards have one pool of memory, so in choosing among them a share of work outweighs one of data.
+constexpr double kWorkOverData = 8;
+// In shares of a shard. Writes to few peers batch better, and neighbouring tablets on the same
+// shards can be merged. See journal/balancing-by-work.md.
+constexpr double kCostOfALink = 0.5;
+constexpr double kCostOfABorder = 0.25;
+
 // Pads each number with zeros, so that 10.0.0.9 comes before 10.0.0.10.
 std::string SortKey(std::string_view text) {
   std::string key;
@@ -33,16 +40,6 @@ std::string SortKey(std::string_view text) {
     text.remove_prefix(std::max<size_t>(1, digits));
   }
   return key;
-}
-
-template <typename Cost>
-NodeId ChooseShard(const Context& context, ServerId server, const Tablet& old, const Share& share,
-                   Cost cost) {
-  if (const auto member = NodeOn(old.members, server)) return *member;
-  if (const auto donor = NodeOn(old.donors, server)) return *donor;
-  if (const auto holder = HolderOn(context, server, old.slots)) return *holder;
-  const auto best = std::ranges::min_element(share.shards, {}, cost);
-  return {server, static_cast<uint16_t>(best - share.shards.begin())};
 }
 
 }  // namespace
@@ -135,7 +132,8 @@ std::optional<Nodes> Placement::Complete(const Tablet& old, SlotRange slots, Nod
     const std::optional<ServerId> server =
         Recruit({old, slots, members, need, size, weight}, avoid);
     if (!server) return std::nullopt;
-    members.push_back(members.empty() ? OwnerShard(*server, old) : BackupShard(*server, old));
+    members.push_back(members.empty() ? OwnerShard(*server, old)
+                                      : BackupShard(*server, old, members));
   }
   return members;
 }
@@ -225,12 +223,37 @@ bool Placement::StrainsPeers(const Nodes& members) const {
   });
 }
 
-NodeId Placement::BackupShard(ServerId server, const Tablet& old) const {
-  return ChooseShard(context_, server, old, census_.Of(server), &Share::Shard::weight);
+NodeId Placement::ChooseShard(ServerId server, const Tablet& old, const Nodes& partners,
+                              double work_share) const {
+  if (const auto member = NodeOn(old.members, server)) return *member;
+  if (const auto donor = NodeOn(old.donors, server)) return *donor;
+  if (const auto holder = HolderOn(context_, server, old.slots)) return *holder;
+  const std::vector<Share::Shard>& shards = census_.Of(server).shards;
+  const auto cost = [&](uint16_t shard) {
+    const auto is_new = [&](NodeId partner) {
+      return !census_.AreLinked({server, shard}, partner);
+    };
+    return work_share * shards[shard].work / census_.work_of_a_shard() +
+           (1 - work_share) * shards[shard].weight / census_.weight_of_a_shard() +
+           kCostOfALink * std::ranges::count_if(partners, is_new) -
+           (Includes(census_.MembersBefore(old.slots.first), {server, shard}) ? kCostOfABorder : 0);
+  };
+  uint16_t best = 0;
+  for (uint16_t shard = 1; shard < shards.size(); ++shard) {
+    if (cost(shard) < cost(best)) best = shard;
+  }
+  return {server, best};
+}
+
+NodeId Placement::BackupShard(ServerId server, const Tablet& old, const Nodes& partners) const {
+  const Burden burden = census_.BurdenOf(old.slots);
+  const double work = kWorkOverData * burden.as_backup / census_.work_of_a_shard();
+  const double data = burden.weight / census_.weight_of_a_shard();
+  return ChooseShard(server, old, partners, work / (work + data));
 }
 
 NodeId Placement::OwnerShard(ServerId server, const Tablet& old) const {
-  return ChooseShard(context_, server, old, census_.Of(server), &Share::Shard::work);
+  return ChooseShard(server, old, old.members, 1);
 }
 
 std::vector<Target> Placement::Deal(SlotRange slots, const Nodes& servers, bool may_split) {
@@ -247,8 +270,9 @@ std::vector<Target> Placement::Deal(SlotRange slots, const Nodes& servers, bool 
     for (size_t part = 0; part < parts; ++part) {
       Target& target = targets.emplace_back(Target{.slots = PartOf(own, part, parts)});
       for (const NodeId node : servers) {
-        target.members.push_back(target.members.empty() ? OwnerShard(node.server, old)
-                                                        : BackupShard(node.server, old));
+        target.members.push_back(target.members.empty()
+                                     ? OwnerShard(node.server, old)
+                                     : BackupShard(node.server, old, target.members));
       }
       census_.Add({.slots = target.slots, .members = target.members});
     }

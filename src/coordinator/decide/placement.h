@@ -56,8 +56,10 @@ class Placement {
                                 const Nodes& avoid = {}) const;
 
   // A copy belongs to a shard, so a server that has one of `old` keeps that shard. Otherwise it is
-  // the one with least to do in that role.
-  NodeId BackupShard(ServerId server, const Tablet& old) const;
+  // one that has little to do, and if possible is linked to the other members already.
+  NodeId BackupShard(ServerId server, const Tablet& old) const {
+    return BackupShard(server, old, old.members);
+  }
   NodeId OwnerShard(ServerId server, const Tablet& old) const;
 
   // Gives a range to these servers, owner first, and deals its tablets to their shards by load. A
@@ -110,6 +112,10 @@ class Placement {
     double weight;
   };
 
+  // `work_share` is how far the choice goes by the shards' work, and not by their data.
+  NodeId ChooseShard(ServerId server, const Tablet& old, const Nodes& partners,
+                     double work_share) const;
+  NodeId BackupShard(ServerId server, const Tablet& old, const Nodes& partners) const;
   std::optional<ServerId> Recruit(const Vacancy& seat, const Nodes& avoid) const;
   // Nothing if it must not be recruited.
   std::optional<Rank> RankOf(ServerId id, const Vacancy& seat) const;

@@ -3,6 +3,7 @@
 // The rig, with measures of how even the cluster is.
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 
 #include "coordinator/decide/placement.h"
@@ -40,15 +41,43 @@ class Balance : public Rig {
     return Peak([](const auto& server) { return server.slots_owned; });
   }
 
-  // Over the mean of the shards that own anything.
-  double PeakShardRequests() {
-    std::map<NodeId, double> requests;
-    double total = 0;
-    for (const Slot slot : kAllSlots.Each()) {
-      requests[map().FindTablet(slot)->Owner()] += requests_(slot);
-      total += requests_(slot);
+  struct Peaks {
+    double server = 0;
+    double shard = 0;
+    size_t idle_shards = 0;
+  };
+  // Of the work on the servers that hold anything, over the mean.
+  Peaks PeakWork() {
+    std::map<ServerId, std::vector<double>> work;
+    std::set<NodeId> members;
+    for (const Tablet& tablet : map().tablets()) {
+      Traffic traffic;
+      double at_backup = 0;
+      for (const Slot slot : tablet.slots.Each()) {
+        traffic.reads += requests_(slot);
+        traffic.writes += overwrites_(slot);
+        at_backup += WorkAtBackup(overwrites_(slot));
+      }
+      for (const NodeId member : tablet.members) {
+        members.insert(member);
+        work[member.server].resize(shards_);
+        work[member.server][member.shard] += member == tablet.Owner()
+                                                 ? WorkAtOwner(traffic) - WorkAtConnections(traffic)
+                                                 : at_backup;
+      }
+      for (double& one : work[tablet.Owner().server]) one += WorkAtConnections(traffic) / shards_;
     }
-    return std::ranges::max(requests | std::views::values) * requests.size() / total;
+    Peaks peaks{.idle_shards = work.size() * shards_ - members.size()};
+    double total = 0;
+    for (const std::vector<double>& of_shards : work | std::views::values) {
+      const double sum = std::accumulate(of_shards.begin(), of_shards.end(), 0.0);
+      total += sum;
+      peaks.server = std::max(peaks.server, sum);
+      peaks.shard = std::max(peaks.shard, std::ranges::max(of_shards) * shards_);
+    }
+    peaks.server *= work.size() / total;
+    peaks.shard *= work.size() / total;
+    return peaks;
   }
 
   // CLUSTER SLOTS has at most so many entries.

@@ -226,13 +226,28 @@ TEST_F(Balance, RelievesOneHotShardOfAServerThatIsNotHot) {
   const SlotRange hot = TabletAt(0).slots;
   requests_ = [=](Slot slot) { return hot.Contains(slot) ? 40 : 10; };
   Run(20s);
-  std::map<NodeId, double> requests;
-  double total = 0;
-  for (const Slot slot : kAllSlots.Each()) {
-    requests[map().FindTablet(slot)->Owner()] += requests_(slot);
-    total += requests_(slot);
-  }
-  for (const auto& [shard, rate] : requests) EXPECT_LT(rate, 1.12 * total / 40);
+  EXPECT_LT(PeakWork().shard, 1.12);
+  ExpectRest();
+}
+
+TEST_F(Balance, AHotRangesWritesAreSpreadAtItsBackupsToo) {
+  shards_ = 2;
+  bytes_per_slot_ = 30'000;
+  Form(12);
+  SwitchOn();
+  overwrites_ = [](Slot slot) { return slot < 800 ? 200 : 10; };
+  Run(60s);
+  EXPECT_LT(PeakWork().server, 1.15);
+  ExpectRest();
+}
+
+TEST_F(Balance, NoServerFillsItsShareOfAHotRangeByBackingItUp) {
+  shards_ = 2;
+  Form(5);
+  SwitchOn();
+  requests_ = overwrites_ = [](Slot slot) { return slot >= 100 && slot < 200 ? 100 : 0; };
+  Run(40s);
+  EXPECT_LT(PeakRequests(), 1.2);
   ExpectRest();
 }
 

@@ -128,6 +128,8 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
   bool share_one_map_ = false;
   // The CPU time of the coordinators' longest turn.
   Duration longest_turn_{};
+  // The most of Coordinator::look_ups() in one turn, which is the same on every machine.
+  uint64_t most_look_ups_ = 0;
 
   // Whether servers report the round trips of their links.
   bool pings_ = false;
@@ -136,6 +138,8 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
   static constexpr uint32_t kRecordsPerSlot = 1000;
   std::function<uint32_t(Slot)> records_ = [](Slot) { return kRecordsPerSlot; };
   std::function<uint32_t(Slot)> requests_ = [](Slot) { return 0; };
+  // Those are reads.
+  std::function<uint32_t(Slot)> overwrites_ = [](Slot) { return 0; };
 
   // What the latency reports tell of. The balancer goes by `requests_` instead.
   struct Clients {

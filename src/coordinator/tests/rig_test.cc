@@ -141,9 +141,11 @@ void Rig::Step() {
   for (const auto& process : processes_) {
     if (!process->running) continue;
     const Duration before = CpuTimeOfThisThread();
+    const uint64_t look_ups = process->coordinator->look_ups();
     if (process->call && now_ >= process->call_ends_at) std::exchange(process->call, nullptr)();
     process->coordinator->EndTurn();
     longest_turn_ = std::max(longest_turn_, CpuTimeOfThisThread() - before);
+    most_look_ups_ = std::max(most_look_ups_, process->coordinator->look_ups() - look_ups);
   }
 }
 
@@ -211,7 +213,7 @@ void Rig::SendReports(Server& server) {
       const uint32_t added =
           records - std::min(records, std::exchange(records_reported_[slot], records));
       // A few are retried.
-      const uint32_t writes = slot % 64 == 0 ? 2 * added : added;
+      const uint32_t writes = (slot % 64 == 0 ? 2 * added : added) + overwrites_(slot);
       const uint64_t bytes = bytes_per_slot_ * records / kRecordsPerSlot;
       load.slots.push_back({slot, requests_(slot), writes, records, bytes, bytes});
     }

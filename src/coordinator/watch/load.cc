@@ -80,7 +80,9 @@ Usage Load::Of(SlotRange slots) const {
     const auto& [usage, writes, by] = slots_[slot];
     sum.traffic.reads += usage.traffic.reads;
     sum.traffic.writes += usage.traffic.writes;
-    sum.recurring_requests += usage.traffic.reads + (is_loading ? 0 : writes.overwrites);
+    sum.recurring.reads += usage.traffic.reads;
+    sum.recurring.writes += is_loading ? 0 : writes.overwrites;
+    sum.recurring_work_at_backup += is_loading ? 0 : WorkAtBackup(writes.overwrites);
     sum.growth += usage.growth;
     sum.records += usage.records;
     sum.key_value_bytes += usage.key_value_bytes;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -13,6 +14,15 @@ namespace gimbal::coordination {
 // Work is counted in reads. A write costs about six, half of that at its owner. See
 // journal/balancing-by-work.md.
 inline double WorkAtOwner(const Traffic& traffic) { return traffic.reads + 3 * traffic.writes; }
+// Packets are most of it, and writes share those once a slot has one for each tick of the link.
+inline double WorkAtBackup(double writes_of_a_slot) {
+  constexpr double kTicksPerSecond = 1400;
+  return 0.25 * writes_of_a_slot + 1.25 * std::min(writes_of_a_slot, kTicksPerSecond);
+}
+// The part of an owner's work that falls to the connections' threads, whichever shard has the slot.
+inline double WorkAtConnections(const Traffic& traffic) {
+  return 0.75 * (traffic.reads + traffic.writes);
+}
 
 // Of one copy of some slots.
 struct Usage {
@@ -21,9 +31,10 @@ struct Usage {
   uint64_t key_value_bytes = 0;
   // What a new copy would need: without the garbage, which comes and goes.
   uint64_t memory_bytes = 0;
-  // Requests a second, less the writes that add a record. Those are mostly a bulk load's, which has
+  // Without the writes that add a record. Those are mostly a bulk load's, which has
   // gone on to other slots before a move could help.
-  double recurring_requests = 0;
+  Traffic recurring;
+  double recurring_work_at_backup = 0;
   // By how much `memory_bytes` rose each second, between the last two reports.
   double growth = 0;
 };

@@ -17,6 +17,8 @@ bool Reports::Take(NodeId from, const Report& report) {
   if (from.server != report.server.id || report.server.shards > kShardsMax) return false;
   Server& server = servers_[from.server];
   if (server.shards.empty()) {
+    by_name_.erase({server.info.name, from.server});
+    by_name_.emplace(report.server.name, from.server);
     server.info = report.server;
     server.shards.resize(report.server.shards);
   }
@@ -72,9 +74,12 @@ void Reports::ForgetTheLongGone() {
       return clock_.Now() - shard.heard_at > kReportsKeptFor;
     });
   });
+  if (by_name_.size() == servers_.size()) return;
+  std::erase_if(by_name_, [&](const auto& entry) { return !servers_.contains(entry.second); });
 }
 
 const Reports::Server* Reports::Find(ServerId id) const {
+  ++look_ups_;
   const auto found = servers_.find(id);
   return found == servers_.end() ? nullptr : &found->second;
 }
@@ -138,10 +143,11 @@ std::optional<Duration> Reports::ScannedFor() const {
 }
 
 bool Reports::HasHeardRival(const ServerInfo& server) const {
-  return std::ranges::any_of(servers_, [&](const auto& entry) {
-    const auto& [id, other] = entry;
-    return id != server.id && other.info.name == server.name && Hears(other);
-  });
+  for (auto other = by_name_.lower_bound({server.name, ServerId{}});
+       other != by_name_.end() && other->first == server.name; ++other) {
+    if (other->second != server.id && Hears(other->second)) return true;
+  }
+  return false;
 }
 
 }  // namespace gimbal::coordination

@@ -2,6 +2,8 @@
 
 #include <map>
 #include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "base/time.h"
@@ -78,11 +80,17 @@ class Reports {
   // Another incarnation with that name is heard.
   bool HasHeardRival(const ServerInfo& server) const;
 
+  // Nearly every decision looks up the servers that it concerns, so this measures their work.
+  uint64_t look_ups() const { return look_ups_; }
+
  private:
   bool Hears(const Server& server) const;
 
   const Clock& clock_;
   std::map<ServerId, Server> servers_;
+  // The same servers.
+  std::set<std::pair<std::string, ServerId>> by_name_;
+  mutable uint64_t look_ups_ = 0;
   BySweep<Instant> swept_at_{Instant::min(), Instant::min()};
   Instant scanned_since_;
   Instant scanned_until_ = Instant::min();
