@@ -12,7 +12,7 @@ import shutil
 import sys
 from pathlib import Path
 
-from . import (auctions, broken_move, bulk, connections, disk, failover, handover, hostile, hot_key,
+from . import (auctions, broken_move, bulk, comeback, connections, disk, failover, handover, hostile, hot_key,
                libraries, loader, memory, move, overload, priority_pulls, saturation, share, silence, steady,
                tls, writes)
 from .bad_day import one_machine as bad_day
@@ -37,6 +37,7 @@ BENCHMARKS = {
     "handover": handover,
     "broken-move": broken_move,
     "failover": failover,
+    "comeback": comeback,
     "silence": silence,
     "auctions": auctions,
     "memory": memory,

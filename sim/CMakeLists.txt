@@ -43,6 +43,7 @@ else()
            swarm-of-restarts:840
            swarm-of-sweeps:840
            swarm-of-waits:200
+           swarm-planned-restarts:100
            swarm-proxies:400
            swarm-proxies-clocks:200
            swarm-proxies-compound:400

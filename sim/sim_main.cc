@@ -45,6 +45,8 @@ std::vector<Case> AllCases() {
   all.push_back(SwarmCase("swarm-memory", {.memory = true}));
   all.push_back(SwarmCase("swarm-sigterm", {.sigterms = true}));
   all.push_back(SwarmCase("swarm-sigterm-with-disks", {.disks = true, .sigterms = true}));
+  all.push_back(SwarmCase("swarm-planned-restarts",
+                          {.disks = true, .sigterms = true, .planned_restarts = true}));
   all.push_back(SwarmCase("swarm-sigterm-memory", {.memory = true, .sigterms = true}));
   all.push_back(SwarmCase("swarm-clocks", {.clocks = true}));
   all.push_back(SwarmCase("swarm-limping", {.limps = true}));

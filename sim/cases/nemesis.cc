@@ -36,7 +36,12 @@ void Nemesis::Terminate() {
       scenario_.cluster.servers(), [](const auto& server) { return !server.HasBeenTerminated(); });
   if (staying <= kCopies) return;
   scenario_.traffic.Burst(30, 6 * scenario_.world.network.weather.latency);
-  scenario_.faults.Terminate(DrawServer());
+  if (!plans_restarts_) return scenario_.faults.Terminate(DrawServer());
+  // The faults that follow should also find it saving, down and coming back.
+  ServerProcess& server = DrawServer();
+  scenario_.faults.Restart(server);
+  if (random_.Chance(0.7))
+    scenario_.RunUntil([&] { return !server.alive() || server.MayStop(); }, 6s);
 }
 
 void Nemesis::Limp() {

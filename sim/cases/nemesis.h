@@ -27,6 +27,8 @@ class Nemesis {
   // Sends SIGTERM, unless that would leave fewer than three servers to take the copies. It does not
   // count against the restraint, since a server that leaves may cost no copy.
   void Terminate();
+  // From now on that is a planned restart, which must cost no copy either.
+  void PlanRestarts() { plans_restarts_ = true; }
   // Gives a server slow links, or a small part of its CPU.
   void Limp();
   // From now on one server's wall clock is stepped again and again, and strikes include freezes.
@@ -75,6 +77,7 @@ class Nemesis {
   std::vector<Kind> kinds_;
   Restraint restraint_ = Restraint::kTolerable;
   std::map<ServerNumber, Disk> old_disks_;
+  bool plans_restarts_ = false;
   size_t crashes_ = 0;
   int coordinator_faults_ = 0;
 };

@@ -29,6 +29,8 @@ struct SwarmOptions {
   bool clocks = false;
   // Most clients go through a proxy of their own, with the real client in it.
   bool proxies = false;
+  // Planned restarts take the place of the SIGTERMs that come with the faults.
+  bool planned_restarts = false;
 };
 
 // A run whose cluster, load, moves and faults are all drawn from its seed.

@@ -83,6 +83,12 @@ class Swarm {
         std::move(keys));
   }
 
+  // Two crashes beside a restart make slots wait for it.
+  void PlanRestarts() {
+    nemesis_.PlanRestarts();
+    losses_ = Losses::kBeyondPromise;
+  }
+
   void AddClockFaults() {
     nemesis_.AddClockFaults();
     if (!random_.Chance(0.2)) return;
@@ -458,6 +464,7 @@ Tally RunSwarm(World& world, SwarmOptions options) {
   traffic.workload.collections = options.collections;
   traffic.workload.expiry |= options.clocks;
   Swarm swarm(world, traffic, options);
+  if (options.planned_restarts) swarm.PlanRestarts();
   if (options.clocks) swarm.AddClockFaults();
   if (options.memory) swarm.AddBallast();
   if (options.compound) swarm.AddScans();

@@ -71,10 +71,12 @@ ServerProcess::ServerProcess(World& world, Host host, ShardOptions options, Disk
   }
 }
 
-void ServerProcess::Terminate() {
-  world().trace.Note("{} gets SIGTERM", name());
+void ServerProcess::Terminate(bool to_restart) {
+  world().trace.Note("{} gets {}", name(), to_restart ? "SIGUSR2" : "SIGTERM");
   terminated_ = true;
-  for (const auto& loop : loops_) loop->Post([&loop = *loop] { loop.shard().AskToLeave(); });
+  for (const auto& loop : loops_) {
+    loop->Post([&loop = *loop, to_restart] { loop.shard().AskToLeave(to_restart); });
+  }
 }
 
 bool ServerProcess::MayStop() {

@@ -56,8 +56,9 @@ class ServerProcess : public Process {
   // `options.index` is ignored.
   ServerProcess(World& world, Host host, ShardOptions options, Disk& disk, size_t backlog_bytes);
 
-  // As on SIGTERM. It goes on serving; the caller calls StopToLeave() once MayStop() holds.
-  void Terminate();
+  // As on SIGTERM, or SIGUSR2. It goes on serving; the caller calls StopToLeave() once MayStop()
+  // holds.
+  void Terminate(bool to_restart = false);
   bool HasBeenTerminated() const { return terminated_; }
   bool MayStop();
   void StopToLeave();

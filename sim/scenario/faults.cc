@@ -44,11 +44,23 @@ void Faults::Stop(ServerProcess& server) {
   stopping_.push_back(&server);
 }
 
-void Faults::Terminate(ServerProcess& server) {
+void Faults::Terminate(ServerProcess& server, bool to_restart) {
   if (!server.alive() || server.HasBeenTerminated()) return;
   ++count_;
-  server.Terminate();
+  server.Terminate(to_restart);
   StopWhenItMay(server);
+}
+
+void Faults::Restart(ServerProcess& server) {
+  if (!server.alive()) return;
+  Terminate(server, /*to_restart=*/true);
+  StartWhenItHasExited(server);
+}
+
+void Faults::StartWhenItHasExited(const ServerProcess& server) {
+  if (&cluster_.server(server.host()) != &server) return;
+  if (!server.alive()) return cluster_.StartServer(server.host());
+  world_.scheduler.After(50ms, [this, &server] { StartWhenItHasExited(server); });
 }
 
 bool Faults::AnyLeaving() {
@@ -63,7 +75,9 @@ void Faults::StopWhenItMay(ServerProcess& server) {
     return world_.scheduler.After(5ms, [this, &server] { StopWhenItMay(server); });
   }
   // A disk keeps the copies, and the end of the run shows whether they came back.
-  if (!cluster_.shape().disks) ExpectNoNeededCopy(server);
+  const ServerInfo* known = cluster_.map().FindServer(server.info().id);
+  const bool counts_as_a_crash = known != nullptr && known->absence == PlannedAbsence::kMaintenance;
+  if (!cluster_.shape().disks && !counts_as_a_crash) ExpectNoNeededCopy(server);
   NoteOutage(server.host());
   server.StopToLeave();
   KeepOutageUntilExit(server, outages_.size() - 1);

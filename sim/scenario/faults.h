@@ -21,7 +21,9 @@ class Faults {
   void CrashBeforeAWitness(ServerProcess& server);
   void Stop(ServerProcess& server);
   // Sends SIGTERM. The server exits when it chooses, and fails the run if that loses a needed copy.
-  void Terminate(ServerProcess& server);
+  void Terminate(ServerProcess& server, bool to_restart = false);
+  // As `systemctl restart` does.
+  void Restart(ServerProcess& server);
   // Some server that got SIGTERM has not exited yet.
   bool AnyLeaving();
   void CrashEveryServer();
@@ -49,6 +51,7 @@ class Faults {
 
  private:
   void KeepStarving(Process& process, Duration stopped, Duration running);
+  void StartWhenItHasExited(const ServerProcess& server);
   void StopWhenItMay(ServerProcess& server);
   void KeepOutageUntilExit(const ServerProcess& server, size_t outage);
   void ExpectNoNeededCopy(ServerProcess& server) const;

@@ -92,12 +92,13 @@ void AnOldCopyGoesOnceItsSlotIsComplete(Story& s) {
   const auto stalled = SendAway(s, away);
   s.AwaitEpochAfter(epoch);
   DeleteOldRecords(s);
-  const auto maps =
-      s.Lose<MapUpdate>([&](const Envelope& e) { return e.to == away && s.tablet().IsSettled(); });
-  AwaitRecall(s, away);
+  const SlotState& state = s.cluster.ShardOf(away).tablets().slots()[Story::kSlot];
+  const uint64_t old_copy = state.copy->id;
+  s.faults.EndAll();
+  const auto is_replaced = [&] { return state.copy->id != old_copy && state.copy->IsComplete(); };
+  Expect(s.RunUntil(is_replaced, 30s), "the slot was not copied whole");
+  Expect(state.copy->older == nullptr, "the member holds the slot twice");
   AwaitCaughtUp(s, away);
-  const Copy& copy = *s.cluster.ShardOf(away).tablets().slots()[Story::kSlot].copy;
-  Expect(copy.IsComplete() && copy.older == nullptr, "the member holds the slot twice");
 }
 
 void ASweepBeginsAgainWhenItsHorizonGoes(Story& s) {

@@ -28,6 +28,7 @@ std::vector<Script> DeathStories();
 std::vector<Script> PaceStories();
 std::vector<Script> SilenceStories();
 std::vector<Script> SnapshotStories();
+std::vector<Script> PlannedAbsenceStories();
 std::vector<Script> StandInStories();
 std::vector<Script> SweepStories();
 std::vector<Script> ThreadStories();
@@ -46,7 +47,9 @@ std::vector<Case> Stories() {
         SweepStories(),   ThreadStories(),   DealingStories(),     SilenceStories()}) {
     for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
   }
-  for (const Script& script : StandInStories()) cases.push_back(CaseOf("story", script));
+  for (const auto& scripts : {StandInStories(), PlannedAbsenceStories()}) {
+    for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
+  }
   for (const Script& script : ClientStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : KnownStories()) cases.push_back(CaseOf("known", script));
   return cases;

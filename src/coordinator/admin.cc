@@ -9,6 +9,11 @@ std::string_view NameOf(ServerState state) {
   return kNames.at(static_cast<size_t>(state));
 }
 
+std::string_view NameOf(PlannedAbsence absence) {
+  constexpr std::array kNames = {"none", "restart", "maintenance"};
+  return kNames.at(static_cast<size_t>(absence));
+}
+
 std::string_view NameOf(TabletState state) {
   constexpr std::array kNames = {"ok", "moving", "repairing", "unavailable"};
   return kNames.at(static_cast<size_t>(state));

@@ -225,6 +225,17 @@ struct OperationStatus {
   MoveLatency p99;
 };
 
+inline constexpr Duration kMaintenanceMax = 24h;
+
+struct AbsenceRequest {
+  // Of a server, or else of a zone.
+  std::string name;
+  // kNone ends the wait for them.
+  PlannedAbsence kind = PlannedAbsence::kNone;
+  // Of maintenance. It is enough for a reboot.
+  Duration length = 15min;
+};
+
 // One step that the balancer would take.
 struct PlannedMove {
   SlotRange slots;
@@ -316,6 +327,7 @@ struct LatencySecond {
 
 // The words that operators see.
 std::string_view NameOf(ServerState state);
+std::string_view NameOf(PlannedAbsence absence);
 std::string_view NameOf(TabletState state);
 std::string_view NameOf(OperationState state);
 std::string_view NameOf(Way way);
@@ -358,6 +370,9 @@ class Admin {
   // it, a server that is down is given up too.
   virtual void Drain(const std::string& server, bool force, Done done) = 0;
   virtual void CancelDrain(const std::string& server, Done done) = 0;
+
+  // Gives the servers concerned, as they were before. A restart is over when they have other ids.
+  virtual void PlanAbsence(const AbsenceRequest& request, Reply<std::vector<ServerInfo>> reply) = 0;
 
   // Gives the balancer's plan, which is empty when there is nothing to gain. Unless it is a dry
   // run, the balancer then works until it is done, a few steps at a time, whether it is on or off.

@@ -7,6 +7,7 @@
 
 #include "coordinator/decide/layout.h"
 #include "coordinator/decide/memory_account.h"
+#include "coordinator/decide/planned_absences.h"
 #include "coordinator/decide/restarts.h"
 #include "coordinator/decide/settling.h"
 #include "coordinator/decide/third_machine.h"
@@ -55,6 +56,7 @@ void Term::Decide() {
   ReviewAmnesia();
   if (!amnesia_.empty()) return;
 
+  ReviewPlannedAbsences(context_);
   roster_.Review();
   SeatHeirs(context_);
   recovery_.Review(unavailable_ > 0);
@@ -233,6 +235,10 @@ void Term::Drain(const std::string& server, bool force, Done done) {
 
 void Term::CancelDrain(const std::string& server, Done done) {
   ConfirmWhenRecorded(balancer_.CancelDrain(server), std::move(done));
+}
+
+void Term::PlanAbsence(const AbsenceRequest& request, Reply<std::vector<ServerInfo>> reply) {
+  ReplyWhenRecorded(coordination::PlanAbsence(context_, request), std::move(reply));
 }
 
 void Term::Rebalance(bool dry_run, Reply<std::vector<PlannedMove>> reply) {

@@ -61,6 +61,7 @@ class Term : public Admin {
   std::vector<OperationStatus> Operations(bool with_ended) const override;
   void Drain(const std::string& server, bool force, Done done) override;
   void CancelDrain(const std::string& server, Done done) override;
+  void PlanAbsence(const AbsenceRequest& request, Reply<std::vector<ServerInfo>> reply) override;
   void Rebalance(bool dry_run, Reply<std::vector<PlannedMove>> reply) override;
   void SetBalancer(bool on, Done done) override;
   void Recover(const RecoveryRequest& request, Reply<RecoveryPlan> reply) override;

@@ -71,12 +71,26 @@ bool Departure::IsAMember() const {
 
 bool Departure::IsNeeded() const {
   const auto is_donor = [&](const Tablet& tablet) {
-    return std::ranges::count(tablet.donors, self_, &NodeId::server) > 0;
+    return std::ranges::count(tablet.donors, self_, &NodeId::server) > 0 && !IsExcusedFrom(tablet);
   };
   if (Planted("departure.exits_when_down") && !map_.IsLive(self_)) return false;
   if (IsAMember()) return true;
   if (Planted("departure.donor_exits_early")) return false;
   return std::ranges::any_of(map_.tablets(), is_donor) || HoldsACopy();
+}
+
+bool Departure::IsExcusedFrom(const Tablet& tablet) const {
+  if (tablet.stand_ins.empty() || !tablet.started ||
+      std::ranges::count(tablet.absentees, self_, &NodeId::server) == 0 ||
+      map_.CountCompleteCopies(tablet) < kCopies - 1) {
+    return false;
+  }
+  const ServerInfo* self = map_.FindServer(self_);
+  const PlannedAbsence absence = self == nullptr ? PlannedAbsence::kNone : self->absence;
+  // Once it has stopped, this is asked only because the disk has failed.
+  const bool saves = (stage_ < Stage::kSaving && disk_ != nullptr && disk_->IsWorking()) ||
+                     Planted("departure.restarts_without_a_disk");
+  return absence == PlannedAbsence::kMaintenance || (absence == PlannedAbsence::kRestart && saves);
 }
 
 // An owner can install this shard in an epoch that its map does not have yet.
@@ -85,7 +99,8 @@ bool Departure::HoldsACopy() const {
     const Copy* copy = slots_[slot].copy.get();
     if (copy == nullptr || copy->loaded) return false;
     const Tablet* tablet = map_.FindTablet(slot);
-    return tablet == nullptr || copy->installed >= tablet->settled;
+    return tablet == nullptr ||
+           copy->installed >= (IsExcusedFrom(*tablet) ? tablet->epoch : tablet->settled);
   });
 }
 

@@ -16,7 +16,8 @@ namespace gimbal {
 //
 // A copy is needed for as long as a tablet names the server as a member or a donor, even if the map
 // has the server down. No timeout ever gives up a needed copy. The server exits with one only if
-// nothing can take it, as when the whole cluster is stopped, and only once its disk has saved it.
+// nothing can take it, as when the whole cluster is stopped, or if a stand-in keeps its seat for a
+// restart; and only once its disk has saved it. In maintenance a stand-in is enough.
 class Departure {
  public:
   enum class Stage : uint8_t {
@@ -64,6 +65,8 @@ class Departure {
   Stage FindStoppedStage() const;
   bool IsAMember() const;
   bool IsNeeded() const;
+  // The tablet can do without this server's copy until it is back.
+  bool IsExcusedFrom(const Tablet& tablet) const;
   bool HoldsACopy() const;
   bool LacksServers() const;
 

@@ -124,6 +124,7 @@ void Reporter::SendReport(Instant now) {
                 .ahead_of_its_map = tablets_.IsAheadOfItsMap(),
                 .lists_as_of = lists_as_of_,
                 .apart = tablets_.peers().PeersApart()};
+  report.restarting = restarting_;
   report.clock_ahead = context_.time.OwnError();
   if (kernel_ != nullptr) report.coordinators_reached = kernel_->CountCoordinators();
   for (const Sweep sweep : kSweeps) {

@@ -25,7 +25,10 @@ class Reporter {
   void OnNews() { has_news_ = true; }
   void OnSweep(Sweep sweep);
   void OnMapChanged(std::span<const Tablet> changed);
-  void SayLeaving() { leaving_ = has_news_ = true; }
+  void SayLeaving(bool to_restart) {
+    restarting_ = to_restart;
+    leaving_ = has_news_ = true;
+  }
   void Advance(Instant now);
   Instant NextDeadline() const;
 
@@ -57,6 +60,7 @@ class Reporter {
   uint64_t sequence_ = 0;
   bool has_news_ = true;
   bool leaving_ = false;
+  bool restarting_ = false;
   bool said_freeing_ = false;
   Instant reported_at_;
   Instant next_freeing_check_;

@@ -145,6 +145,7 @@ void Shard::On(NodeId from, const MapUpdate& update) {
     AskToLeave();
     return StopToLeave();
   }
+  if (IsToldToRestart()) AskToLeave(/*to_restart=*/true);
   const bool took_part = TakesPart();
   if (disk_ != nullptr) disk_->OnMapChanged();
   if (!TakesPart()) return;
@@ -224,9 +225,9 @@ void Shard::On(NodeId /*from*/, const Outcome& outcome) {
   }
 }
 
-void Shard::AskToLeave() {
+void Shard::AskToLeave(bool to_restart) {
   if (departure_) return;
-  reporter_.SayLeaving();
+  reporter_.SayLeaving(to_restart);
   departure_.emplace(options_.server.id, map(), tablets_.slots(), disk_.get(),
                      context_.clock.Now());
 }
@@ -239,6 +240,11 @@ void Shard::StopToLeave() {
 bool Shard::IsShuttingDown() const {
   const ServerInfo* self = map().FindServer(options_.server.id);
   return self != nullptr && self->state == ServerState::kStopping;
+}
+
+bool Shard::IsToldToRestart() const {
+  const ServerInfo* self = map().FindServer(options_.server.id);
+  return self != nullptr && self->absence == PlannedAbsence::kRestart && !IsShuttingDown();
 }
 
 void Shard::Stop() {

@@ -89,7 +89,7 @@ class Shard : private TabletEvents, private NodeView {
 
   // Asks the coordinator to take the server out of its tablets. The shard goes on serving, and its
   // departure() tells when it may stop.
-  void AskToLeave();
+  void AskToLeave(bool to_restart = false);
   // Stops, once the departures of all the server's shards allow that. They then tell when the
   // process may exit. The shard takes both steps by itself when the map says so.
   void StopToLeave();
@@ -100,6 +100,8 @@ class Shard : private TabletEvents, private NodeView {
   bool stopped() const { return stopped_; }
   // The map says that the whole cluster is being stopped.
   bool IsShuttingDown() const;
+  // The map says so. It leaves by itself then, and its process should start again.
+  bool IsToldToRestart() const;
   // Null without one.
   ShardDisk* disk() { return disk_.get(); }
 

@@ -18,6 +18,7 @@
 #include "base/ids.h"
 #include "base/marks.h"
 #include "base/slot.h"
+#include "base/time.h"
 #include "wire/coverage.h"
 
 namespace gimbal {
@@ -32,6 +33,10 @@ inline bool Includes(const Nodes& nodes, NodeId node) {
 
 // kStopping: told to save its state and exit, and expected back.
 enum class ServerState : uint8_t { kUp, kDown, kDraining, kStopping };
+
+// Why a server may be away without its data being copied. For a restart its disk keeps its exact
+// last state. In maintenance it may lose everything, which counts as one of the two crashes.
+enum class PlannedAbsence : uint8_t { kNone, kRestart, kMaintenance };
 
 struct ServerInfo {
   ServerId id{};
@@ -51,10 +56,15 @@ struct ServerInfo {
   // What clients are told in place of `host` and `port`. Either part may be empty.
   ClientAddress announced;
   bool has_tls = false;
+  PlannedAbsence absence = PlannedAbsence::kNone;
+  // When that plan lapses, by the coordinator's clock.
+  WallMs expected_by = 0;
   GIMBAL_FIELDS(id, name, host, zone, port, shards, memory_budget, state, may_free_loaded, version,
-                has_died, announced, has_tls)
+                has_died, announced, has_tls, absence, expected_by)
 
-  bool Valid() const { return id != ServerId{} && shards > 0; }
+  bool Valid() const {
+    return id != ServerId{} && shards > 0 && absence <= PlannedAbsence::kMaintenance;
+  }
   uint16_t ClientPort(uint16_t shard) const { return port + shard; }
   // What clients are told to dial for the port that is `offset` after the first.
   ClientAddress AddressForClients(uint16_t offset = 0) const {

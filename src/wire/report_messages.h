@@ -109,9 +109,11 @@ struct Report {
   std::vector<ServersApart> apart;
   // ClusterClock::OwnError().
   WallMs clock_ahead = 0;
+  // It is `leaving` only to be started again at once.
+  bool restarting = false;
   GIMBAL_FIELDS(sequence, server, cluster, map_version, silent, replicas, memory_used, records,
                 freeing, disk, leaving, interval, swept_ago, memory_committed, copy_sizes,
-                ahead_of_its_map, lists_as_of, apart, clock_ahead, coordinators_reached)
+                ahead_of_its_map, lists_as_of, apart, clock_ahead, coordinators_reached, restarting)
 };
 
 struct SlotLoad {

@@ -21,6 +21,9 @@ std::string ShowServers(const Json& servers) {
                                                  "MEMORY", "READS/S", "WRITES/S", "VERSION"}};
   for (const Json& server : servers) {
     std::string state = server["state"];
+    if (const Json absence = server.value("absence", Json()); absence.is_string()) {
+      state += ", " + absence.get<std::string>();
+    }
     if (server.value("limping", false)) state += ", limping";
     if (server.value("silent", false)) state += ", silent";
     if (server.value("unreachable", false)) state += ", unreachable";

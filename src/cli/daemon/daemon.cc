@@ -24,6 +24,7 @@ sigset_t HandledSignals() {
   sigaddset(&signals, SIGTERM);
   sigaddset(&signals, SIGINT);
   sigaddset(&signals, SIGHUP);
+  sigaddset(&signals, SIGUSR2);
   return signals;
 }
 
@@ -98,26 +99,29 @@ void BeginDaemon(const std::string& name) {
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %n %l: %v", spdlog::pattern_time_type::utc);
 }
 
-void HandleSignals(const SignalHandlers& handlers) {
+bool HandleSignals(const SignalHandlers& handlers) {
   const sigset_t signals = HandledSignals();
   const timespec gap{.tv_nsec = Duration(5ms).count()};
   bool signalled = false;
+  const auto starts_again = [&] { return !signalled && handlers.is_told_to_restart(); };
   sd_notify(0, "READY=1");
   for (bool leaving = false; !leaving || !handlers.has_left();) {
-    if (leaving) AskForTimeToStop();
+    if (leaving && !starts_again()) AskForTimeToStop();
     siginfo_t details{};
     const int signal = sigtimedwait(&signals, &details, leaving ? &gap : nullptr);
     if (signal == SIGHUP) {
       LogReload(handlers.reload());
     } else if (signal > 0) {
       if (details.si_code != SI_QUEUE && std::exchange(signalled, true)) {
-        return spdlog::warn("stopping at once");
+        spdlog::warn("stopping at once");
+        break;
       }
       if (std::exchange(leaving, true)) continue;
       spdlog::info("stopping on SIG{}", sigabbrev_np(signal));
-      handlers.leave();
+      handlers.leave(signal == SIGUSR2);
     }
   }
+  return starts_again();
 }
 
 }  // namespace gimbal

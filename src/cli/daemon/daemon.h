@@ -24,14 +24,16 @@ void BeginDaemon(const std::string& name);
 struct SignalHandlers {
   // On SIGHUP.
   std::function<absl::Status()> reload;
-  // On the first SIGTERM or SIGINT.
-  std::function<void()> leave;
+  // On the first SIGTERM, SIGINT or SIGUSR2. The last says that its sender will start it again.
+  std::function<void(bool to_restart)> leave;
   std::function<bool()> has_left;
+  std::function<bool()> is_told_to_restart = [] { return false; };
 };
 
 // Returns when the service has left, or on a second SIGTERM or SIGINT. One that is sent by
 // sigqueue() asks the service to leave but is not counted, so it can safely be repeated.
-void HandleSignals(const SignalHandlers& handlers);
+// Returns whether the process must start itself again, which it never does once it is signalled.
+bool HandleSignals(const SignalHandlers& handlers);
 
 template <typename Service, typename Options>
 absl::Status RunUntilStopped(const Options& options) {
@@ -39,7 +41,7 @@ absl::Status RunUntilStopped(const Options& options) {
   const auto service = Service::Start(options);
   if (!service.ok()) return service.status();
   HandleSignals({.reload = [&] { return (*service)->ReloadCredentials(); },
-                 .leave = [&] { (*service)->Leave(); },
+                 .leave = [&](bool /*to_restart*/) { (*service)->Leave(); },
                  .has_left = [&] { return (*service)->HasLeft(); }});
   return absl::OkStatus();
 }

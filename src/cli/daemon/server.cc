@@ -5,6 +5,7 @@
 
 #include "cli/credential_flags.h"
 #include "cli/daemon/daemon.h"
+#include "cli/daemon/invocation.h"
 #include "cli/flags.h"
 #include "cli/subcommand.h"
 #include "node/server/cpus.h"
@@ -18,7 +19,20 @@ constexpr int kThreadsMax = 128;
 // The other half is for the kernel's network work, which costs about as much as ours.
 uint16_t DefaultThreads() { return std::clamp<size_t>(CountCores() / 2, 1, 16); }
 
+// Returns whether the process must start itself again.
+absl::StatusOr<bool> Serve(const ServerOptions& options) {
+  BeginDaemon(options.identity.name);
+  const auto started = Server::Start(options);
+  if (!started.ok()) return started.status();
+  Server& server = **started;
+  return HandleSignals({.reload = [&] { return server.ReloadCredentials(); },
+                        .leave = [&](bool to_restart) { server.Leave(to_restart); },
+                        .has_left = [&] { return server.HasLeft(); },
+                        .is_told_to_restart = [&] { return server.IsToldToRestart(); }});
+}
+
 absl::Status Run(ServerOptions options) {
+  Invocation invocation;
   const auto budget = ChooseMemoryBudget(options.memory_bytes, MachineMemory::Read());
   if (!budget.ok()) return budget.status();
   options.memory_bytes = *budget;
@@ -30,7 +44,8 @@ absl::Status Run(ServerOptions options) {
                                 options.identity.credentials);
   if (!witness.ok()) return witness.status();
   options.witness = *std::move(witness);
-  return RunUntilStopped<Server>(options);
+  const absl::StatusOr<bool> starts_again = Serve(options);
+  return starts_again.value_or(false) ? invocation.Repeat() : starts_again.status();
 }
 
 Action Define(CLI::App& app) {
@@ -75,7 +90,8 @@ Action Define(CLI::App& app) {
       "It uses the ports from --port to --port + 2 * threads + 1. Clients start at --port;\n"
       "/metrics, /healthz, /servingz and /readyz are at --port + 2 * threads.\n\n"
       "On SIGTERM it serves until other servers have its data, and then exits. A second signal\n"
-      "stops it at once. SIGHUP reloads its users, token and certificates.\n\n"
+      "stops it at once. If you will start it again at once, send SIGUSR2: its data then stays\n"
+      "in its --data-dir. SIGHUP reloads its users, token and certificates.\n\n"
       "Examples:\n"
       "  gimbal server --name s1 --port 7000 --coordinators 127.0.0.1:7400 --memory 8G\n"
       "  gimbal server --config /etc/gimbal/server.conf");

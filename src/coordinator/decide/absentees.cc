@@ -10,6 +10,7 @@
 #include "coordinator/decide/holders.h"
 #include "coordinator/decide/operations.h"
 #include "coordinator/decide/placement.h"
+#include "coordinator/decide/planned_absences.h"
 #include "coordinator/decide/proposal.h"
 
 namespace gimbal::coordination {
@@ -62,7 +63,7 @@ std::optional<Nodes> InOrderOf(const Context& context, const std::vector<std::st
 }  // namespace
 
 Tablet Absentees::ProposeAfterFault(const Tablet& old, const Nodes& members) {
-  if (old.IsSettled()) layouts_.try_emplace(old.slots, context_.Names(old.members));
+  if (HasOnlyCompleteCopies(old)) layouts_.try_emplace(old.slots, context_.Names(old.members));
   Tablet next = Propose(old, old.slots, members);
   for (const NodeId member : NotIn(members, old.members)) {
     if (Includes(old.filling, member) && !Includes(old.returned, member)) continue;
@@ -110,9 +111,17 @@ void Absentees::ReviewAbsences() {
            (!recalled_at || context_.clock.Now() - *recalled_at >= kRelapseWithin);
   });
   for (const ServerId id : named) {
-    std::optional<ServerId>& successor = AbsenceOf(id).successor;
-    successor = context_.FindByName(context_.Server(id).name)->id;
-    if (successor == id || !context_.map().IsLive(*successor)) successor.reset();
+    Absence& absence = AbsenceOf(id);
+    const ServerId present = context_.FindByName(context_.Server(id).name)->id;
+    absence.successor.reset();
+    if (present != id && context_.map().IsLive(present)) absence.successor = present;
+    absence.is_excused = IsExcused(context_, id);
+    // Its plan says how long it may be away, but not how long its disk may keep it from leaving.
+    const bool has_yet_to_restart =
+        context_.Server(id).absence == PlannedAbsence::kRestart && context_.map().IsLive(id);
+    if (!absence.is_excused || has_yet_to_restart) continue;
+    absence.awaited_since.reset();
+    absence.is_given_up = false;
   }
 }
 
@@ -135,7 +144,8 @@ bool Absentees::IsWorthAwaiting(const Tablet& tablet) {
   const auto may_return = [&](NodeId absentee) {
     const ServerInfo& server = context_.Server(absentee.server);
     return server.state != ServerState::kDraining && !server.has_died &&
-           !context_.reports.HasHeardRival(server) && !AbsenceOf(server.id).is_given_up;
+           server.absence == PlannedAbsence::kNone && !context_.reports.HasHeardRival(server) &&
+           !AbsenceOf(server.id).is_given_up;
   };
   const size_t complete = context_.map().CountCompleteCopies(tablet);
   if (complete == kCopies - 1) return std::ranges::any_of(tablet.absentees, may_return);
@@ -169,15 +179,25 @@ std::optional<NodeId> Absentees::FindReplacement(const Tablet& tablet, NodeId cl
 
 // Every write is on three of the holders. So while they are all up, a stand-in risks nothing.
 Nodes Absentees::ChooseStandIns(const Tablet& tablet) {
-  const auto is_up = [&](NodeId holder) {
-    return context_.Server(holder.server).state == ServerState::kUp ||
-           (!tablet.stand_ins.empty() && Planted("absence.stand_in_outlasts_its_absentee"));
-  };
+  const size_t complete = context_.map().CountCompleteCopies(tablet);
   if (tablet.IsMoving() || tablet.IsRecovering() || tablet.frozen || !HasEpochsToSpare(tablet) ||
-      context_.map().CountCompleteCopies(tablet) == 0 ||
-      !std::ranges::all_of(MembersAndDonors(tablet), is_up)) {
+      complete == 0) {
     return {};
   }
+  size_t excused = 0;
+  for (const NodeId holder : MembersAndDonors(tablet)) {
+    const ServerState state = context_.Server(holder.server).state;
+    if (state == ServerState::kUp) continue;
+    // Any other that is leaving stays until the tablet has settled.
+    if (Includes(tablet.absentees, holder)
+            ? AbsenceOf(holder.server).is_excused
+            : state == ServerState::kDown && IsExcused(context_, holder.server)) {
+      ++excused;
+    } else if (tablet.stand_ins.empty() || !Planted("absence.stand_in_outlasts_its_absentee")) {
+      return {};
+    }
+  }
+  if (excused > 1 && complete < kCopies - 1) return {};
   Nodes stand_ins;
   for (const NodeId absentee : tablet.absentees) {
     Absence& absence = AbsenceOf(absentee.server);
@@ -216,6 +236,11 @@ std::optional<NodeId> Absentees::FindClaimant(const Tablet& tablet, NodeId absen
       const bool is_recent = holder.holding.complete && holder.holding.epoch >= tablet.settled;
       if (holder.node.server == absence.successor && is_recent) return holder.node;
     }
+    // Its seats have been kept for it, and a copy to them need not be moved back later.
+    if (context_.Server(id).absence == PlannedAbsence::kMaintenance) {
+      const ServerInfo& next = context_.Server(*absence.successor);
+      return NodeId{next.id, static_cast<uint16_t>(absentee.shard % next.shards)};
+    }
   }
   if (!IsFit(id) || context_.detector.AnswersSlowly(id)) return std::nullopt;
   const Duration probation =
@@ -248,6 +273,7 @@ std::optional<Tablet> Absentees::Recall(const Tablet& tablet) {
     Tablet next = Propose(tablet, tablet.slots, members);
     next.absentees = Without(next.absentees, absentee);
     next.awaits_absentee = tablet.awaits_absentee && !next.absentees.empty();
+    if (claimant != absentee && !HolderOn(context_, claimant->server, tablet.slots)) return next;
     // A donor keeps what it has loaded.
     for (Nodes* nodes : {&next.returned, &next.donors}) {
       if (!Includes(*nodes, *claimant)) nodes->push_back(*claimant);

@@ -14,7 +14,8 @@ namespace gimbal::coordination {
 // Invariant: no bulk copy replaces an absentee while every holder of its tablet is in reach, unless
 // the absentee has been given up; and servers are given up only within a budget.
 //
-// - While an absentee is in reach, its replacement is a stand-in, which only follows the log.
+// - While an absentee is in reach or excused, its replacement is a stand-in, which only follows the
+// log.
 // - While it is silent and two copies are left, the replacement copies nothing for a few seconds.
 // - Once it is fit it gets its seat again, if the replacement has much to copy. So does its next
 //   incarnation, if that has loaded the tablet. Each relapse doubles the wait for that.
@@ -24,7 +25,8 @@ class Absentees {
  public:
   explicit Absentees(const Context& context) : context_(context) {}
 
-  // The next epoch of a tablet whose members change because of a fault or a limp.
+  // The next epoch of a tablet whose members change because of a fault, a limp or a planned
+  // absence.
   Tablet ProposeAfterFault(const Tablet& old, const Nodes& members);
 
   // Call it after the round's repairs, so that no map shows them without their stand-ins.
@@ -40,6 +42,8 @@ class Absentees {
     // When it first had a stand-in.
     std::optional<Instant> awaited_since;
     bool is_given_up = false;
+    // IsExcused(), as of this round.
+    bool is_excused = false;
     // The live process with its name, if it is down.
     std::optional<ServerId> successor;
   };

@@ -9,6 +9,7 @@
 #include "base/marks.h"
 #include "coordinator/decide/cut.h"
 #include "coordinator/decide/diagnosis.h"
+#include "coordinator/decide/planned_absences.h"
 #include "coordinator/decide/proposal.h"
 #include "coordinator/decide/refusal.h"
 #include "coordinator/decide/succession.h"
@@ -216,13 +217,24 @@ void Repair::ReplaceLeavers() {
   }
   if (cases.empty()) return;
   Placement placement(context_);
+  Nodes unsteady;
+  for (const auto& [id, server] : context_.map().servers()) {
+    if (!context_.IsWilling(id) || server.absence != PlannedAbsence::kNone)
+      unsteady.push_back({id});
+  }
   for (const auto& [tablet, leaver] : cases) {
-    const std::optional<Nodes> members = placement.Complete(
-        tablet, tablet.slots, KeptWithout(context_, placement.census(), tablet, leaver),
-        Placement::Need::kOptional, tablet.members);
+    const bool returns = IsExcused(context_, leaver.server) && !Includes(tablet.filling, leaver);
+    const Nodes kept = KeptWithout(context_, placement.census(), tablet, leaver);
+    // A stand-in needs no room for the tablet.
+    const std::optional<Nodes> members =
+        returns ? placement.Complete(tablet, tablet.slots, kept, Placement::Need::kVital, unsteady)
+                : placement.Complete(tablet, tablet.slots, kept, Placement::Need::kOptional,
+                                     tablet.members);
     if (!members) continue;
     const Nodes apart = KeptApart(context_, placement, tablet, *members);
-    Replace(placement, tablet, {Propose(tablet, tablet.slots, apart)},
+    Replace(placement, tablet,
+            {returns ? absentees_.ProposeAfterFault(tablet, apart)
+                     : Propose(tablet, tablet.slots, apart)},
             context_.Server(leaver.server).name + " is leaving", Urgency::kPrompt,
             Cause::kDeparture);
   }

@@ -286,6 +286,10 @@ void Roster::Admit(const ServerInfo& server) {
     }
   }
   ServerInfo admitted = server;
+  if (returns) {
+    admitted.absence = context_.Server(server.id).absence;
+    admitted.expected_by = context_.Server(server.id).expected_by;
+  }
   admitted.state = draining_.contains(server.id) ? ServerState::kDraining : ServerState::kUp;
   context_.draft.PutServer(admitted);
   context_.events.Add("server", "{} has {}", server.name, returns ? "returned" : "joined");

@@ -36,11 +36,17 @@ void to_json(Json& json, const DiskCopy& copy) {
           {"saved_at_ms", copy.saved_at}};
 }
 
+std::string IncarnationOf(const ServerInfo& server) {
+  return fmt::format("{:016x}", static_cast<uint64_t>(server.id));
+}
+
 void to_json(Json& json, const ServerStatus& server) {
   const ServerInfo& info = server.info;
   json = {{"name", info.name},
           {"address", Endpoint{info.host, info.port}.ToString()},
           {"state", NameOf(info.state)},
+          {"absence", info.absence == PlannedAbsence::kNone ? Json() : Json(NameOf(info.absence))},
+          {"incarnation", IncarnationOf(info)},
           {"version", info.version},
           {"coordinators_reached", server.coordinators_reached},
           {"limping", server.limping},

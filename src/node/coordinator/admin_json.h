@@ -31,4 +31,7 @@ void from_json(const Json& json, MoveRequest& request);
 // Only the options that `gimbal recover` and `gimbal accept-loss` share.
 void from_json(const Json& json, RecoveryRequest& request);
 
+// As in the server's log.
+std::string IncarnationOf(const ServerInfo& server);
+
 }  // namespace gimbal

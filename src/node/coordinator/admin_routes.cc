@@ -98,6 +98,34 @@ void Drain(const Call& call) {
          : call.admin.Drain(server, call.arguments.value("force", false), std::move(done));
 }
 
+void PlanAbsence(const Call& call, const AbsenceRequest& request) {
+  call.admin.PlanAbsence(request, [reply = call.reply](const auto& servers) {
+    if (!servers.ok()) return reply(servers.status());
+    Json answer;
+    for (const ServerInfo& server : *servers) {
+      answer["servers"].push_back(server.name);
+      answer["incarnations"][server.name] = IncarnationOf(server);
+    }
+    reply(answer);
+  });
+}
+
+void Restart(const Call& call) {
+  PlanAbsence(call, {.name = call.arguments.at("name"), .kind = PlannedAbsence::kRestart});
+}
+
+void SetMaintenance(const Call& call) {
+  AbsenceRequest request{.name = call.arguments.at("name")};
+  if (!call.arguments.value("end", false)) request.kind = PlannedAbsence::kMaintenance;
+  const Json seconds = call.arguments.value("seconds", Json(request.length / 1s));
+  if (!seconds.is_number_integer() || seconds < 1 || seconds > kMaintenanceMax / 1s) {
+    throw std::invalid_argument("seconds must be a number from 1 to " +
+                                std::to_string(kMaintenanceMax / 1s));
+  }
+  request.length = seconds.get<int64_t>() * 1s;
+  PlanAbsence(call, request);
+}
+
 void Rebalance(const Call& call) {
   call.admin.Rebalance(call.arguments.value("dry_run", false),
                        ReplyAs<std::vector<PlannedMove>>(call, "moves"));
@@ -146,6 +174,8 @@ constexpr AdminRoute kRoutes[] = {
     {kPost, "/v1/init", Init},
     {kPost, "/v1/moves", StartMove},
     {kPost, "/v1/drain", Drain},
+    {kPost, "/v1/restart", Restart},
+    {kPost, "/v1/maintenance", SetMaintenance},
     {kPost, "/v1/rebalance", Rebalance},
     {kPost, "/v1/balancer", SetBalancer},
     {kPost, "/v1/accept-loss", AcceptLoss},

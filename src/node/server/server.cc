@@ -268,8 +268,12 @@ absl::Status Server::ReloadCredentials() {
   return absl::OkStatus();
 }
 
-void Server::Leave() {
-  for (const auto& shard : shards_) shard->AskToLeave();
+void Server::Leave(bool to_restart) {
+  for (const auto& shard : shards_) shard->AskToLeave(to_restart);
+}
+
+bool Server::IsToldToRestart() const {
+  return std::ranges::any_of(shards_, &ShardThread::IsToldToRestart);
 }
 
 bool Server::HasLeft() {

@@ -59,8 +59,10 @@ class Server {
 
   // Hands its tablets over. The caller then polls HasLeft(), which stops the shards once they all
   // may, and stays false for as long as exiting would lose a copy.
-  void Leave();
+  void Leave(bool to_restart = false);
   bool HasLeft();
+  // By `gimbal restart`, or because it has announced a restart.
+  bool IsToldToRestart() const;
 
  private:
   absl::Status OpenDisks(const std::string& path, std::span<ShardThread::Setup> setups);

@@ -43,10 +43,10 @@ ShardOptions CountedBy(KernelCounts& kernel, ShardOptions options) {
 
 // The process then leaves as on SIGTERM. A queued signal never counts as the second one, which
 // would stop it with its copies unsaved.
-void StopTheProcess() {
+void StopTheProcess(std::string_view why) {
   static std::once_flag once;
-  std::call_once(once, [] {
-    spdlog::info("the cluster is shutting down");
+  std::call_once(once, [why] {
+    spdlog::info(why);
     sigqueue(getpid(), SIGTERM, {});
   });
 }
@@ -77,8 +77,8 @@ bool ShardThread::AwaitEnd() {
   return disk_ != nullptr && shard_.disk()->IsClosed();
 }
 
-void ShardThread::AskToLeave() {
-  loop_.Post([this] { shard_.AskToLeave(); });
+void ShardThread::AskToLeave(bool to_restart) {
+  loop_.Post([this, to_restart] { shard_.AskToLeave(to_restart); });
 }
 
 void ShardThread::StopToLeave() {
@@ -87,6 +87,8 @@ void ShardThread::StopToLeave() {
 
 void ShardThread::FollowDeparture() {
   const Departure& departure = *shard_.departure();
+  is_told_to_restart_ = shard_.IsToldToRestart();
+  if (is_told_to_restart_) StopTheProcess("it is being restarted");
   if (std::exchange(stage_logged_, departure.stage()) == departure.stage()) return;
   if (departure.stage() == Departure::Stage::kCannotSave) {
     spdlog::error("leaving: shard {}: {}", shard_.id().shard, Describe(departure.stage()));
@@ -95,7 +97,7 @@ void ShardThread::FollowDeparture() {
   }
   may_stop_ = departure.MayStop();
   may_exit_ = departure.MayExit();
-  if (shard_.IsShuttingDown()) StopTheProcess();
+  if (shard_.IsShuttingDown()) StopTheProcess("the cluster is shutting down");
 }
 
 void ShardThread::SetUsers(Users users) {

@@ -46,10 +46,11 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
   ~ShardThread() override;
 
   // The steps of a departure, as in Shard. All are thread-safe.
-  void AskToLeave();
+  void AskToLeave(bool to_restart);
   bool MayStop() const { return may_stop_; }
   void StopToLeave();
   bool MayExit() const { return may_exit_; }
+  bool IsToldToRestart() const { return is_told_to_restart_; }
 
   // Thread-safe.
   void SetUsers(Users users);
@@ -97,6 +98,7 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
   bool warned_of_contention_ = false;
   std::atomic<bool> may_stop_ = false;
   std::atomic<bool> may_exit_ = false;
+  std::atomic<bool> is_told_to_restart_ = false;
   bool stopping_ = false;
   std::thread thread_;
 };

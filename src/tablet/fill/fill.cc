@@ -184,6 +184,8 @@ bool Fills::CompleteFromOwnCopy(const Fill& fill, Slot slot) {
 
 bool Fills::TryToAbsorbOwnCopy(Fill& fill, Slot slot) {
   if (!OwnCopySuffices(slot) || !MayAbsorb(fill) || !slots_.BeginToAbsorbOlder(slot)) return false;
+  fill.counts.bytes += slots_[slot].copy->records->KeyValueBytes();
+  fill.counts.records += slots_[slot].copy->records->RecordCount();
   SetLost(fill, slot, false);
   context_.events.OnChanged({slot, slot});
   return true;
@@ -194,7 +196,11 @@ void Fills::AbsorbSome() {
   if (copy == nullptr) return;
   const SlotState& state = slots_[copy->slot];
   if (state.replica == nullptr || state.copy.get() != copy) return copy->Extend(Version{});
-  Extend(*Find(state.replica->ref()), copy->slot, Version{});
+  Fill& fill = *Find(state.replica->ref());
+  // The old records were not pulled, and the rest has been counted.
+  const FillCounts counts = fill.counts;
+  Extend(fill, copy->slot, Version{});
+  fill.counts = counts;
 }
 
 void Fills::Extend(Fill& fill, Slot slot, Version since) {

@@ -40,7 +40,8 @@ void Peers::Refresh() {
     if (!Includes(tablet.members, context_.self)) continue;
     // The coordinator must learn of a broken link before it recalls a member that has returned.
     for (const NodeId absentee : tablet.absentees) {
-      if (context_.map.IsLive(absentee.server)) Need({absentee});
+      const ServerInfo* server = context_.map.FindServer(absentee.server);
+      if (server != nullptr && server->state == ServerState::kUp) Need({absentee});
     }
     if (tablet.started) continue;
     Need(tablet.members);

@@ -1,0 +1,189 @@
+// Restarts and maintenance copy nothing, and cost no more safety than they say.
+
+#include "sim/stories/return_steps.h"
+
+namespace gimbal::sim {
+namespace {
+
+absl::Status TryToPlan(Story& s, const AbsenceRequest& request) {
+  return s.Insist([request](Admin& admin, Admin::Done done) {
+    admin.PlanAbsence(request, [done](const auto& servers) { done(servers.status()); });
+  });
+}
+
+void BeginMaintenance(Story& s, const std::string& name, Duration length = 1h) {
+  const absl::Status status = TryToPlan(s, {name, PlannedAbsence::kMaintenance, length});
+  Expect(status.ok(), "maintenance was refused: {}", status.ToString());
+}
+
+// A hung disk is waited for twice: before the copies are handed over, and when it is closed.
+void AwaitExitOf(Story& s, ServerProcess& server) {
+  s.Await("the server to exit", [&] { return !server.alive(); }, 45s);
+}
+
+void StopFor(PlannedAbsence kind, Story& s, NodeId node) {
+  if (kind == PlannedAbsence::kMaintenance) BeginMaintenance(s, NameOf(NumberOf(node)));
+  s.faults.Terminate(s.ServerOf(node), /*to_restart=*/kind == PlannedAbsence::kRestart);
+  AwaitExitOf(s, s.ServerOf(node));
+}
+
+// The first and the last of the three crash for good.
+void ExpectTwoCrashesLoseNothing(Story& s, RestingData& data, const Nodes& members) {
+  s.Crash(members[0]);
+  s.Crash(members[2]);
+  s.RunFor(kRecoveryBound);
+  data.ExpectAllAt(s.tablet().Owner());
+}
+
+template <PlannedAbsence kKind, bool kLosesItsCoordinator = false>
+void APlannedAbsenceCopiesNothing(Story& s) {
+  RestingData data(s);
+  const NodeId owner = s.tablet().Owner();
+  StopFor(kKind, s, owner);
+  data.ChangeOthers();
+  // The next one does not know who the owners were.
+  if (kLosesItsCoordinator) s.faults.Crash(*s.cluster.ActiveCoordinator());
+  s.RunFor(5s);
+  s.faults.EndAll();
+  kLosesItsCoordinator ? s.AwaitSettled() : data.AwaitTheFirstLayout();
+  data.ExpectUncopied();
+  for (const NodeId member : Nodes(s.tablet().members)) data.ExpectAllAt(member);
+}
+
+void AnOrderMakesAServerRestart(Story& s) {
+  const NodeId owner = s.tablet().Owner();
+  Expect(TryToPlan(s, {NameOf(NumberOf(owner)), PlannedAbsence::kRestart}).ok(), "it was refused");
+  s.Await("the server to be done", [&] { return s.ServerOf(owner).MayStop(); });
+  Expect(s.cluster.ShardOf(owner).IsToldToRestart(), "it would not start again");
+  Expect(Includes(s.tablet().absentees, owner), "it has given its copy away");
+  StopFor(PlannedAbsence::kNone, s, owner);
+}
+
+// With a disk the crashes come while it is down. Without one it must not be down with a copy.
+void TwoCrashesInARestartLoseNothing(Story& s) {
+  RestingData data(s);
+  const Nodes members = s.tablet().members;
+  StopFor(PlannedAbsence::kRestart, s, members[1]);
+  data.ChangeOthers();
+  if (s.cluster.shape().disks) s.losses = Losses::kBeyondPromise;
+  s.Crash(members[0]);
+  s.Crash(members[2]);
+  s.RunFor(kRecoveryBound);
+  s.cluster.StartServer(NumberOf(members[1]));
+  s.RunFor(kRecoveryBound);
+  data.ExpectAllAt(s.tablet().Owner());
+}
+
+void ARestartWithAFailingDiskHandsItsCopiesOver(Story& s) {
+  RestingData data(s);
+  const Nodes members = s.tablet().members;
+  ServerProcess& server = s.ServerOf(members[1]);
+  s.faults.Terminate(server, /*to_restart=*/true);
+  Expect(s.RunUntil([&] { return server.MayStop(); }, 10s), "it does not stop");
+  SetHealth(s.cluster.disk(server.host()), FakeFolder::Health::kFailing);
+  AwaitExitOf(s, server);
+  data.ChangeOthers();
+  ExpectTwoCrashesLoseNothing(s, data, members);
+}
+
+void ARestartWithAHungDiskHandsItsCopiesOver(Story& s) {
+  RestingData data(s);
+  const Nodes members = s.tablet().members;
+  SetHealth(s.cluster.disk(NumberOf(members[1])), FakeFolder::Health::kHung);
+  data.ChangeOthers();
+  StopFor(PlannedAbsence::kRestart, s, members[1]);
+  ExpectTwoCrashesLoseNothing(s, data, members);
+}
+
+void ACrashInARestartIsRepaired(Story& s) {
+  RestingData data(s);
+  const Nodes members = s.tablet().members;
+  s.faults.Terminate(s.ServerOf(members[1]), /*to_restart=*/true);
+  AwaitRemoval(s, members[1]);
+  s.faults.CrashBeforeAWitness(s.ServerOf(members[1]));
+  data.ChangeOthers();
+  s.RunFor(kRecoveryBound);
+  ExpectTwoCrashesLoseNothing(s, data, members);
+}
+
+void AServerThatOverstaysIsRepaired(Story& s) {
+  RestingData data(s);
+  const Nodes members = s.tablet().members;
+  BeginMaintenance(s, NameOf(NumberOf(members[1])), 6s);
+  s.faults.CrashBeforeAWitness(s.ServerOf(members[1]));
+  s.RunFor(5s);
+  data.ChangeOthers();
+  data.ExpectUncopied();
+  s.RunFor(1s + kRecoveryBound);
+  ExpectTwoCrashesLoseNothing(s, data, members);
+}
+
+void ACrashInMaintenanceIsRepairedInFull(Story& s) {
+  RestingData data(s);
+  const Nodes members = s.tablet().members;
+  StopFor(PlannedAbsence::kMaintenance, s, members[1]);
+  data.ChangeOthers();
+  s.Crash(members[0]);
+  s.RunFor(1s);
+  s.Await(
+      "three copies", [&] { return s.tablet().IsSettled(); }, kRecoveryBound);
+  s.Crash(members[2]);
+  s.RunFor(kRecoveryBound);
+  data.ExpectAllAt(s.tablet().Owner());
+}
+
+void WithoutADiskMaintenanceCopiesOnce(Story& s) {
+  RestingData data(s);
+  const NodeId owner = s.tablet().Owner();
+  StopFor(PlannedAbsence::kMaintenance, s, owner);
+  data.ChangeOthers();
+  s.faults.EndAll();
+  data.AwaitTheFirstLayout();
+  Expect(data.receivers() == std::set{NumberOf(owner)}, "another server got a copy");
+  data.ExpectAllAt(s.tablet().Owner());
+}
+
+void AZoneInMaintenanceCopiesNothing(Story& s) {
+  RestingData data(s);
+  BeginMaintenance(s, "z1");
+  Expect(!TryToPlan(s, {"z2", PlannedAbsence::kMaintenance}).ok(), "a second zone may go too");
+  for (ServerProcess& server : s.cluster.servers()) {
+    if (server.info().zone == "z1") s.faults.Terminate(server);
+  }
+  s.Await("the zone to exit", [&] { return !s.faults.AnyLeaving(); });
+  data.ChangeOthers();
+  s.RunFor(5s);
+  s.faults.EndAll();
+  data.AwaitTheFirstLayout();
+  data.ExpectUncopied();
+  for (const NodeId member : Nodes(s.tablet().members)) data.ExpectAllAt(member);
+}
+
+}  // namespace
+
+std::vector<Script> PlannedAbsenceStories() {
+  using enum PlannedAbsence;
+  constexpr Shape kDisks{.disks = true};
+  return {
+      {"a-restart-copies-nothing",
+       APlannedAbsenceCopiesNothing<kRestart>,
+       {.shards = 2, .disks = true}},
+      {"maintenance-copies-nothing", APlannedAbsenceCopiesNothing<kMaintenance>, kDisks},
+      {"a-restart-outlives-its-coordinator", APlannedAbsenceCopiesNothing<kRestart, true>, kDisks},
+      {"a-restart-with-a-hung-disk-hands-its-copies-over", ARestartWithAHungDiskHandsItsCopiesOver,
+       kDisks},
+      {"an-order-makes-a-server-restart", AnOrderMakesAServerRestart, kDisks},
+      {"two-crashes-in-a-restart-lose-nothing", TwoCrashesInARestartLoseNothing, kDisks},
+      {"without-disks-two-crashes-in-a-restart-lose-nothing", TwoCrashesInARestartLoseNothing},
+      {"a-restart-with-a-failing-disk-hands-its-copies-over",
+       ARestartWithAFailingDiskHandsItsCopiesOver, kDisks},
+      {"a-crash-in-a-restart-is-repaired", ACrashInARestartIsRepaired, kDisks},
+      {"a-server-that-overstays-is-repaired", AServerThatOverstaysIsRepaired},
+      {"a-crash-in-maintenance-is-repaired-in-full", ACrashInMaintenanceIsRepairedInFull},
+      {"without-a-disk-maintenance-copies-once", WithoutADiskMaintenanceCopiesOnce},
+      {"a-zone-in-maintenance-copies-nothing",
+       AZoneInMaintenanceCopiesNothing,
+       {.zones = 3, .disks = true}}};
+}
+
+}  // namespace gimbal::sim

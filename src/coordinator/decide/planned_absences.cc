@@ -1,0 +1,162 @@
+#include "coordinator/decide/planned_absences.h"
+
+#include <algorithm>
+#include <set>
+#include <string_view>
+
+#include "base/marks.h"
+#include "coordinator/decide/refusal.h"
+
+namespace gimbal::coordination {
+namespace {
+
+// A server that is being restarted gets this long, and the time to load its data at a slow pace.
+constexpr Duration kTimeToStart = 30s;
+constexpr double kLoadedBytesPerSecondMin = 200e6;
+
+WallMs TimeToRestart(const Context& context, ServerId id) {
+  const Reports::Server* server = context.reports.Find(id);
+  const double bytes = server == nullptr ? 0 : static_cast<double>(server->memory_used);
+  return static_cast<WallMs>((kTimeToStart + bytes / kLoadedBytesPerSecondMin * 1s) / 1ms);
+}
+
+// Its disk has its last state, or may yet get it. If it stopped before this coordinator began, it
+// would not have otherwise.
+bool KeepsItsState(const Context& context, ServerId id) {
+  const auto saves = [&](const Reports::Shard& shard) {
+    const DiskStatus& disk = shard.report.disk;
+    if (disk.state != DiskState::kOpen) return disk.state == DiskState::kClosed;
+    return context.map().IsLive(id) ? !disk.trouble.starts_with(kDiskIsFailing)
+                                    : disk.trouble.empty();
+  };
+  const Reports::Server* server = context.reports.Find(id);
+  return server == nullptr || std::ranges::all_of(server->shards, saves);
+}
+
+std::vector<ServerInfo> ServersNamed(const Context& context, const std::string& name) {
+  if (const ServerInfo* server = context.FindByName(name)) return {*server};
+  std::vector<ServerInfo> in_zone;
+  for (const auto& [id, server] : context.map().servers()) {
+    if (!name.empty() && server.zone == name && context.FindByName(server.name) == &server) {
+      in_zone.push_back(server);
+    }
+  }
+  return in_zone;
+}
+
+absl::Status CheckMayBeAbsent(const Context& context, const std::vector<ServerInfo>& servers,
+                              PlannedAbsence kind) {
+  if (context.map().tablets().empty()) return Refusal("there are no tablets before `gimbal init`");
+  std::set<ServerId> absent;
+  for (const ServerInfo& server : servers) {
+    const bool is_too_late =
+        server.state != ServerState::kUp &&
+        (kind == PlannedAbsence::kRestart || server.state != ServerState::kDown);
+    if (is_too_late && server.absence != kind) {
+      return Refusal("{} is {}", server.name, NameOf(server.state));
+    }
+    absent.insert(server.id);
+  }
+  const auto is_absent = [&](ServerId id) {
+    return absent.contains(id) || context.Server(id).absence != PlannedAbsence::kNone;
+  };
+  const size_t left = std::ranges::count_if(context.map().servers(), [&](const auto& entry) {
+    return entry.second.state == ServerState::kUp && !is_absent(entry.first);
+  });
+  if (left < kCopies) return Refusal("writes need three servers, and only {} would be left", left);
+
+  for (const Tablet& tablet : context.map().tablets()) {
+    std::set<std::string_view> names;
+    bool is_concerned = false;
+    for (const Nodes* holders : {&tablet.members, &tablet.absentees}) {
+      for (const NodeId holder : *holders) {
+        if (is_absent(holder.server)) names.insert(context.Server(holder.server).name);
+        is_concerned |= absent.contains(holder.server);
+      }
+    }
+    if (is_concerned && names.size() > 1 && !Planted("absence.may_take_two_copies")) {
+      return Refusal("{} would be without {} at once", Describe(tablet.slots),
+                     fmt::format("{}", fmt::join(names, " and ")));
+    }
+  }
+  return absl::OkStatus();
+}
+
+void RecordPlan(const Context& context, ServerInfo server, PlannedAbsence kind, WallMs length) {
+  server.absence = kind;
+  server.expected_by = kind == PlannedAbsence::kNone ? 0 : context.clock.WallNow() + length;
+  context.draft.PutServer(server);
+}
+
+// Its time is renewed at the half for as long as it runs, so it stops with all of it left.
+void RecordRestart(const Context& context, const ServerInfo& server) {
+  RecordPlan(context, server, PlannedAbsence::kRestart, 2 * TimeToRestart(context, server.id));
+}
+
+// One that is refused leaves as it would on SIGTERM.
+void TakeUpAnnouncedRestart(const Context& context, const ServerInfo& server) {
+  const Reports::Server* heard = context.reports.Find(server.id);
+  const auto announces = [](const Reports::Shard& shard) { return shard.report.restarting; };
+  if (heard == nullptr || std::ranges::none_of(heard->shards, announces)) return;
+  const absl::Status status =
+      PlanAbsence(context, {.name = server.name, .kind = PlannedAbsence::kRestart}).status();
+  if (status.ok()) return;
+  context.events.Add("server", "{} must hand its copies over before it restarts: {}", server.name,
+                     std::string(status.message()));
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<ServerInfo>> PlanAbsence(const Context& context,
+                                                    const AbsenceRequest& request) {
+  const std::vector<ServerInfo> servers = ServersNamed(context, request.name);
+  if (servers.empty()) return Refusal("unknown server or zone {}", request.name);
+  if (request.kind != PlannedAbsence::kNone) {
+    if (absl::Status may = CheckMayBeAbsent(context, servers, request.kind); !may.ok()) return may;
+  }
+  for (const ServerInfo& server : servers) {
+    if (request.kind == PlannedAbsence::kRestart) {
+      RecordRestart(context, server);
+      context.events.Add("server", "{} is being restarted", server.name);
+    } else if (request.kind == PlannedAbsence::kMaintenance) {
+      RecordPlan(context, server, request.kind, request.length / 1ms);
+      context.events.Add("server", "{} is in maintenance for up to {} s", server.name,
+                         request.length / 1s);
+    } else if (server.absence == PlannedAbsence::kMaintenance ||
+               (server.absence != PlannedAbsence::kNone && server.state == ServerState::kDown)) {
+      RecordPlan(context, server, PlannedAbsence::kNone, 0);
+      context.events.Add("server", "{} is no longer waited for: an operator asked", server.name);
+    }
+  }
+  return servers;
+}
+
+void ReviewPlannedAbsences(const Context& context) {
+  for (const auto& [id, server] : context.map().servers()) {
+    if (server.absence == PlannedAbsence::kNone) {
+      if (server.state == ServerState::kUp) TakeUpAnnouncedRestart(context, server);
+      continue;
+    }
+    const WallMs left = server.expected_by - context.clock.WallNow();
+    if (server.absence == PlannedAbsence::kRestart && server.state != ServerState::kDown) {
+      if (left < TimeToRestart(context, id)) RecordRestart(context, server);
+    } else if (left <= 0 && !Planted("absence.never_expires")) {
+      Mark("coordinator.planned_absence_expired");
+      RecordPlan(context, server, PlannedAbsence::kNone, 0);
+      context.events.Add("server", "{} is no longer waited for: its time is up", server.name);
+    }
+  }
+}
+
+bool IsExcused(const Context& context, ServerId id) {
+  const ServerInfo& server = context.Server(id);
+  if (server.absence == PlannedAbsence::kNone) return false;
+  const ServerInfo& present = *context.FindByName(server.name);
+  if (present.id != id && present.state != ServerState::kDown) return false;
+  // A restart is none of the two crashes only if a disk will have the server's exact last state.
+  return server.absence == PlannedAbsence::kMaintenance ||
+         ((!server.has_died || Planted("absence.excuses_a_crash")) &&
+          (KeepsItsState(context, id) || Planted("departure.restarts_without_a_disk")));
+}
+
+}  // namespace gimbal::coordination
