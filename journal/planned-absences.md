@@ -14,3 +14,18 @@ There are two kinds, which differ in what keeps its copy.
 The price is time, not data: if both of a tablet's other servers crash while this one loads, the tablet waits for it. A plain SIGTERM never waits so, and stays as it was.
 
 `gimbal restart` makes the process run its program again, in place of exiting, so it needs no supervisor and works alike under any. systemd cannot be told to do that, but sends another signal for a restart than for a stop.
+
+## Measured
+
+`./dev bench comeback --size 200M --rate 20000`, one run each on a shared machine: six servers with disks, under Zipf auctions. No request failed.
+
+| event | copied, over what the server held | seconds until healthy |
+|---|---|---|
+| SIGTERM, a start and a rebalance, as before | 2.03 | 8.0 |
+| `gimbal restart` | 0.004 | 6.4, of which 5 redirect clients |
+| maintenance, away for 10 s | 0.010 | 16.6 |
+| a tenth of its CPU for 6 s | 0.011 | 21.9 |
+| a pause of 1.5 s | 0.001 | 2.0 |
+| SIGKILL and a start at once | 0.38 | 0.8 |
+
+The crash misses the aim of a tenth at this size. Its repair runs until the new process says that it is loading, and over loopback that moment was enough for 77 MB.

@@ -13,7 +13,8 @@ Who stands in is a function of the map and the verdicts, worked out anew in each
 | Take only the ownership away | Tried earlier. Writes stay slow. |
 | A fixed wait of 60 s, and one server given up in ten minutes | Not built. A cluster of a few MB would be called unhealthy for minutes to save a copy of milliseconds, and 60 s is less than a second limp lasts. |
 | **Wait in proportion to the copy's size** | Chosen: 20 s, and as long as the data takes at 100 MB/s. The same rate is the budget. A server of 33 GB is waited for six minutes, which outlasts three limps in a row. |
-| Wait for a crashed server to load its disk | Not chosen. Only two copies run, and loading takes about as long as the repair. The repair begins at once, and the restarted server takes back what is unfinished. |
+| Wait for every crashed server that has a disk | Not chosen. Only two copies run, and nothing says that it will be started. |
+| **Wait while a new process says that it is loading** | Chosen. The repair begins at once, and rests from then on. By our figures loading takes about as long as a repair, and without the rest the repair would win that race and the balancer copy it all back. |
 | Wait when two members are silent | [Still not chosen](bugs/bug-a-blip-of-two-machines-changes-the-layout.md): one copy is left. |
 
 A server that relapsed used to be replaced for good. Stalls come at random, so one in twelve of those that come once a minute counted as a relapse. Now a relapse only doubles the time for which it must be well.

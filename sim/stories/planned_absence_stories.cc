@@ -18,7 +18,8 @@ void BeginMaintenance(Story& s, const std::string& name, Duration length = 1h) {
 
 // A hung disk is waited for twice: before the copies are handed over, and when it is closed.
 void AwaitExitOf(Story& s, ServerProcess& server) {
-  s.Await("the server to exit", [&] { return !server.alive(); }, 45s);
+  s.Await(
+      "the server to exit", [&] { return !server.alive(); }, 45s);
 }
 
 void StopFor(PlannedAbsence kind, Story& s, NodeId node) {

@@ -121,6 +121,47 @@ void ACrashedServerComesBackFromItsDisk(Story& s) {
   data.ExpectAllAt(s.tablet().members[kMember]);
 }
 
+// A simulated disk loads at once, so this speaks for a process whose disk takes that long.
+void CrashAndKeepLoading(Story& s, NodeId crashed, Duration length) {
+  const ServerInfo& info = s.ServerOf(crashed).info();
+  const NodeId speaker{s.cluster.server(s.Outsider()).info().id};
+  const auto speak = [&] {
+    for (size_t number = 0; number < s.cluster.shape().coordinators; ++number) {
+      s.world.network.Send(speaker, NodeId::Coordinator(number), LoadNotice{info.name});
+    }
+    s.RunFor(100ms);
+  };
+  // So little data would be repaired before a notice that came after the crash.
+  speak();
+  s.faults.CrashBeforeAWitness(s.ServerOf(crashed));
+  for (const Instant end = s.world.now() + length; s.world.now() < end;) speak();
+}
+
+void ARepairWaitsWhileADiskIsLoaded(Story& s) {
+  RestingData data(s);
+  s.RunFor(1s);
+  CrashAndKeepLoading(s, s.tablet().Owner(), 5s);
+  data.ChangeOthers();
+  s.faults.EndAll();
+  data.AwaitTheFirstLayout();
+  data.ExpectUncopied();
+  data.ExpectAllAt(s.tablet().Owner());
+}
+
+template <int kSeconds>
+void ALoadThatNeverEndsIsRepaired(Story& s) {
+  s.traffic.Hush();
+  RestingData data(s);
+  const Nodes members = s.tablet().members;
+  CrashAndKeepLoading(s, members[1], kSeconds * 1s);
+  if (kSeconds == 1) s.RunFor(kRecoveryBound);
+  data.ChangeOthers();
+  s.Crash(members[0]);
+  s.Crash(members[2]);
+  s.RunFor(kRecoveryBound);
+  data.ExpectAllAt(s.tablet().Owner());
+}
+
 void ManyChangesNeedNoWholeCopy(Story& s) {
   RestingData data(s);
   const NodeId slow = s.tablet().members[1];
@@ -151,6 +192,9 @@ std::vector<Script> StandInStories() {
       {"a-crashed-backup-comes-back-from-its-disk",
        ACrashedServerComesBackFromItsDisk<1>,
        {.shards = 2, .disks = true}},
+      {"a-repair-waits-while-a-disk-is-loaded", ARepairWaitsWhileADiskIsLoaded, kDisks},
+      {"a-load-that-breaks-off-is-repaired", ALoadThatNeverEndsIsRepaired<1>},
+      {"a-load-that-never-ends-is-repaired", ALoadThatNeverEndsIsRepaired<32>},
       {"many-changes-need-no-whole-copy", ManyChangesNeedNoWholeCopy, {.chunk_bytes = 32 * 1024}}};
 }
 

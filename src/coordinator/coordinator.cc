@@ -182,6 +182,8 @@ void Coordinator::OnMessage(NodeId from, const Message& message) {
     parts_->senses.reports.NoteDeath(death->server);
     parts_->outbox.Send(from, *death);
     parts_->Hurry();
+  } else if (const auto* loading = std::get_if<LoadNotice>(&message)) {
+    parts_->senses.reports.NoteLoading(from.server, loading->name);
   }
 }
 

@@ -34,7 +34,7 @@ using Message =
                  Relayed, LatencyReport, MapCheck, MapChecked, Piece, SizeQuery, SizeReply,
                  LinkReport, StopAnyway, RepairOutlook, ExpiryWanted, ExpiryRefused, SweepRequest,
                  SweepReply, SpanQuery, SpanReply, SyncQuery, SyncReply, RelayedRead, RelayedReply,
-                 DeathNotice, CommitQuery, CommitReply>;
+                 DeathNotice, CommitQuery, CommitReply, LoadNotice>;
 
 // The longest message is the Install or Sealed of a merge. A backup may hold two of the owner's
 // windows, since it hears of commits late, and encoding less than triples the smallest entries.

@@ -270,6 +270,13 @@ struct DeathNotice {
   GIMBAL_FIELDS(server)
 };
 
+// A process with that name is loading its disk, and will join when it has. It is repeated
+// meanwhile.
+struct LoadNotice {
+  std::string name;
+  GIMBAL_FIELDS(name)
+};
+
 // From the active coordinator, after `gimbal shutdown --force`: the server may exit even if its
 // disk cannot save its copies.
 struct StopAnyway {

@@ -13,6 +13,8 @@ namespace {
 // A server that is being restarted gets this long, and the time to load its data at a slow pace.
 constexpr Duration kTimeToStart = 30s;
 constexpr double kLoadedBytesPerSecondMin = 200e6;
+// From the last one until the server has joined.
+constexpr Duration kLoadNoticeLasts = 1s;
 
 WallMs TimeToRestart(const Context& context, ServerId id) {
   const Reports::Server* server = context.reports.Find(id);
@@ -31,6 +33,17 @@ bool KeepsItsState(const Context& context, ServerId id) {
   };
   const Reports::Server* server = context.reports.Find(id);
   return server == nullptr || std::ranges::all_of(server->shards, saves);
+}
+
+// Loading brings the copy back about as soon as a repair would. The limit is for a server that
+// keeps crashing as it loads.
+bool IsBeingReloaded(const Context& context, ServerId id) {
+  const Reports::Server* server = context.reports.Find(id);
+  if (server == nullptr || !server->reloading_since || context.map().IsLive(id)) return false;
+  const Instant now = context.clock.Now();
+  return now - server->reloading_at < kLoadNoticeLasts &&
+         ((now - *server->reloading_since) / 1ms < TimeToRestart(context, id) ||
+          Planted("absence.may_load_for_ever"));
 }
 
 std::vector<ServerInfo> ServersNamed(const Context& context, const std::string& name) {
@@ -150,11 +163,12 @@ void ReviewPlannedAbsences(const Context& context) {
 
 bool IsExcused(const Context& context, ServerId id) {
   const ServerInfo& server = context.Server(id);
-  if (server.absence == PlannedAbsence::kNone) return false;
+  const bool is_reloading = IsBeingReloaded(context, id);
+  if (server.absence == PlannedAbsence::kNone && !is_reloading) return false;
   const ServerInfo& present = *context.FindByName(server.name);
   if (present.id != id && present.state != ServerState::kDown) return false;
   // A restart is none of the two crashes only if a disk will have the server's exact last state.
-  return server.absence == PlannedAbsence::kMaintenance ||
+  return is_reloading || server.absence == PlannedAbsence::kMaintenance ||
          ((!server.has_died || Planted("absence.excuses_a_crash")) &&
           (KeepsItsState(context, id) || Planted("departure.restarts_without_a_disk")));
 }

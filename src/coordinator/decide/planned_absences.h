@@ -20,7 +20,8 @@ absl::StatusOr<std::vector<ServerInfo>> PlanAbsence(const Context& context,
 // the roster drains those servers.
 void ReviewPlannedAbsences(const Context& context);
 
-// It is still expected back, so its tablets may go without its copy.
+// It is expected back, by plan or because its disk is being loaded, so its tablets may go without
+// its copy.
 bool IsExcused(const Context& context, ServerId id);
 
 }  // namespace gimbal::coordination

@@ -68,6 +68,14 @@ void Reports::NoteDeath(ServerId id) {
     server->second.has_died = true;
 }
 
+void Reports::NoteLoading(ServerId loader, std::string_view name) {
+  for (auto& [id, server] : servers_) {
+    if (id == loader || server.info.name != name) continue;
+    server.reloading_at = clock_.Now();
+    if (!server.reloading_since) server.reloading_since = server.reloading_at;
+  }
+}
+
 void Reports::ForgetTheLongGone() {
   std::erase_if(servers_, [&](const auto& entry) {
     return std::ranges::all_of(entry.second.shards, [&](const Shard& shard) {

@@ -46,6 +46,9 @@ class Reports {
     MapVersion map_version = 0;
     // By its witness. It then counts as unheard and as hung up.
     bool has_died = false;
+    // When another process with its name first and last said that it was loading its disk.
+    std::optional<Instant> reloading_since;
+    Instant reloading_at;
   };
 
   explicit Reports(const Clock& clock) : clock_(clock) {}
@@ -54,6 +57,7 @@ class Reports {
   bool Take(NodeId from, const Report& report);
   void NoteHangUp(NodeId from);
   void NoteDeath(ServerId id);
+  void NoteLoading(ServerId loader, std::string_view name);
   void ForgetTheLongGone();
 
   const std::map<ServerId, Server>& servers() const { return servers_; }

@@ -11,6 +11,7 @@
 #include "base/keyed_hash.h"
 #include "base/version.h"
 #include "node/monitor/server_checkup.h"
+#include "node/server/announcer.h"
 #include "node/server/cpus.h"
 #include "node/server/locked_code.h"
 
@@ -116,6 +117,21 @@ absl::Status CheckNameInCertificate(const Identity& identity) {
   return CheckAsAClient(tls, "").ok() ? CheckAsAClient(tls, host) : absl::OkStatus();
 }
 
+// Until the result is destroyed.
+std::jthread AnnounceLoading(const ServerOptions& options, const ServerInfo& info) {
+  if (options.data_dir.empty()) return {};
+  return std::jthread([options, info](const std::stop_token& stop) {
+    // The number after the shards' is the witness's.
+    const Announcement loading{
+        {info.id, static_cast<uint16_t>(info.shards + 1)}, LoadNotice{info.name}, 20ms};
+    // An empty folder has been loaded by then.
+    std::this_thread::sleep_for(loading.interval);
+    if (stop.stop_requested()) return;
+    loading.Make(options.CoordinatorsPeerPorts(), options.identity.credentials,
+                 [&] { return !stop.stop_requested(); });
+  });
+}
+
 ServerInfo NewIncarnation(const ServerOptions& options) {
   return {.id = options.witness ? options.witness->server() : ServerId{DrawIncarnation()},
           .name = options.identity.name,
@@ -187,7 +203,9 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   server->http_ = *std::move(http);
   AddMonitorRoutes(*server->http_, std::bind_front(&Server::CheckUp, server.get(), info.name));
   server->http_->Start();
+  server->announcer_ = AnnounceLoading(options, info);
   const absl::Status loaded = server->StartShards(std::move(setups), options.cpus);
+  server->announcer_.request_stop();
   if (absl::IsResourceExhausted(loaded)) {
     return absl::ResourceExhaustedError(
         fmt::format("the data in {} does not fit in --memory of {} MiB. The files are unchanged: "

@@ -81,6 +81,8 @@ class Server {
   std::atomic<bool> loaded_ = false;
   bool stopped_ = false;
   std::unique_ptr<HttpServer> http_;
+  // It may still be looking a name up when the load has ended.
+  std::jthread announcer_;
 };
 
 }  // namespace gimbal

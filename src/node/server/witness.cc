@@ -7,57 +7,16 @@
 
 #include <cerrno>
 #include <csignal>
-#include <set>
 
-#include "io/loop/event_loop.h"
-#include "io/net/resolver.h"
-#include "io/peer/mesh.h"
+#include "io/system_clock.h"
 #include "node/identity.h"
-#include "node/server/coordinator_directory.h"
+#include "node/server/announcer.h"
 #include "wire/timing.h"
 
 namespace gimbal {
 namespace {
 
 constexpr Duration kNoticeInterval = 2ms;
-
-// Repeats the notice until every coordinator has sent it back, or the leases have run out anyway.
-class DeathAnnouncer final : private Mesh::Node {
- public:
-  DeathAnnouncer(NodeId self, const std::vector<Endpoint>& coordinators, PeerSecurity security)
-      : notice_{self.server},
-        numbers_(CoordinatorDirectory::SizeFor(coordinators)),
-        directory_(coordinators, resolver_),
-        mesh_(loop_, self, std::nullopt, *this, std::move(security)) {}
-
-  void Run() {
-    const Instant end = loop_.Now() + kPromise;
-    for (Instant due; told_.size() < numbers_ && loop_.Now() < end; loop_.Poll(due)) {
-      if (loop_.Now() >= due) {
-        due = loop_.Now() + kNoticeInterval;
-        for (uint16_t number = 0; number < numbers_; ++number) {
-          if (!told_.contains(number)) mesh_.Send(NodeId::Coordinator(number), notice_);
-        }
-      }
-      mesh_.Flush();
-      mesh_.Tidy();
-    }
-  }
-
- private:
-  void OnMessage(NodeId from, const Message& /*message*/) override { told_.insert(from.shard); }
-  std::optional<Address> Locate(NodeId peer) override {
-    return directory_.Find(peer.shard, loop_.Now());
-  }
-
-  const DeathNotice notice_;
-  const uint16_t numbers_;
-  std::set<uint16_t> told_;
-  EventLoop loop_;
-  Resolver resolver_{[](const std::string& /*why*/) {}};
-  CoordinatorDirectory directory_;
-  Mesh mesh_;
-};
 
 // False if the server never began to serve, or stopped in order.
 bool AwaitDeath(std::span<pthread_mutex_t> lives, const Descriptor& channel) {
@@ -115,8 +74,10 @@ absl::StatusOr<std::shared_ptr<Witness>> Witness::Start(uint16_t threads,
     // The certificates may have been renewed since. If the files are bad, the old ones are tried.
     Credentials current = credentials;
     current.Reload().IgnoreError();
-    // Its number is no shard's, whose connections may still be open.
-    DeathAnnouncer({server, threads}, coordinators, current.ForPeers()).Run();
+    // By then its leases have run out anyway.
+    const Instant end = SystemClock().Now() + kPromise;
+    Announcement{{server, threads}, DeathNotice{server}, kNoticeInterval}.Make(
+        coordinators, current, [end] { return SystemClock().Now() < end; });
   }
   _exit(0);
 }
