@@ -21,13 +21,26 @@ The reading thread now takes a request's body as well as its head, so a worker n
   revisions a second, so a default etcd would fill. An etcd with no other keys is compacted as before. A shared one keeps a day. That
   day's wait has not been run; the test shows only that the history is left.
 - **Its election timeout** cannot be read through the API. So the coordinator reports an outage of 900 ms or more that ended in a new Raft term.
-- Only 3.4.23 could be installed. 3.5 and 3.6 are untried.
+- **Client certificates.** With authentication on, the gateway refuses one that has a common name. Nothing of Gimbal's reads that name, so the documented certificates no longer have one.
+- The tests use 3.4.23. 3.6 could not be installed, and is untried.
 
 ## Names
 
 A server needs a connection to *every* coordinator of a name, and not merely a way to try the next. `CoordinatorDirectory` gives each
 address a number that it keeps. The first draft overlooked one coordinator with two addresses: it closes a shard's older connection when
 a new one comes, so the two would have closed each other without end. It now keeps the older one open and ignores it.
+
+A server listened on the first address of its `--host`, and its peers dialled the first of *their* answer, which name servers shuffle. It now listens on the lowest that
+its machine has, and a dial that fails puts that address last. Taking the addresses in turn at every dial would have been simpler, but would fail dials that succeed today.
+
+## Left as they are
+
+| mismatch | why |
+|---|---|
+| No watchdog for systemd | A hung server is replaced within a second anyway, and `/healthz` shows it. Killing one that was only paused would throw its copies away. |
+| `CLUSTER SHARDS` calls a filling member `online` | Health is a node's, and that node serves its other slots. Clients would shun all of them. |
+| `gimbal_last_move_info` has free text, and a value other than 1 | 0.1.0 documented it so. It is one series, which each move replaces. |
+| A file's last page is written through the cache, and later directly | One thread does both, and syncs the page in between, so no dirty page ever lies under a direct write. |
 
 ## Settings
 

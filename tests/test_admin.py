@@ -139,6 +139,9 @@ def test_the_api_refuses_malformed_requests(new_cluster):
     for body, kind in [("{", "application/json"), ("[" * 60_000, "application/json"),
                        ('{"slots": [5, 1], "to": "s1"}', "application/json"),
                        ('{"slots": [0, 1], "to": 7}', "application/json"),
+                       ('{"slots": [0, 1.5], "to": "s1"}', "application/json"),
+                       ('{"slots": [0, 1], "to": "s1", "max_rate": -1}', "application/json"),
+                       ('{"slots": [0, 1], "to": "s1", "maxrate": 1}', "application/json"),
                        ('{"slots": [0, 1], "to": "s1"}', "text/plain")]:
         connection = http.client.HTTPConnection(cluster.at)
         connection.request("POST", "/v1/moves", body, {"Content-Type": kind})

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Connection, assert_holds, load, run_gimbal, servers_up, wait_until
+from harness import Connection, assert_holds, key_in, load, run_gimbal, servers_up, wait_until
 
 
 def restart_with(process, *words, without=(), before=()):
@@ -197,6 +197,26 @@ def test_a_coordinator_with_two_addresses_keeps_its_servers(new_cluster, tmp_pat
     first = wait_until(lambda: len(found := connections()) == 6 and found, "two from each server")
     time.sleep(1)
     assert connections() == first and cluster.status()["healthy"]
+
+
+def test_a_server_is_reached_at_whichever_address_of_its_host_it_has(new_cluster, tmp_path):
+    cluster, hosts = new_cluster(servers=3, init=False, disks=False), tmp_path / "hosts"
+    # Each listens on the lowest, and everybody first dials the highest.
+    hosts.write_text("".join(f"127.0.0.{last} s{index}.test\n"
+                             for index in (1, 2, 3) for last in (7, 6, 5)))
+    mounted = in_private_mounts(f"mount --bind {hosts} /etc/hosts")
+    restart_with(cluster["c1"], before=mounted)
+    for server in cluster.servers:
+        restart_with(server, "--host", f"{server.name}.test", before=mounted)
+    cluster.wait_for(lambda status: sum(".test:" in server["address"] and server["state"] == "up"
+                                        for server in status["servers"]) == 3, "the servers")
+    cluster.init()
+
+    def all_three_have_a_write():
+        port = cluster[cluster.tablet(0)["owner"]].port
+        with Connection(port, socket.create_connection(("127.0.0.5", port))) as owner:
+            return owner.call("SET", key_in(0), "v") == "OK"
+    wait_until(all_three_have_a_write)
 
 
 def test_the_documented_authority_passes_strict_checks_and_tls_ends_cleanly(new_cluster, tmp_path):

@@ -2,10 +2,14 @@
 
 import base64
 import json
+import re
+import subprocess
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from harness import assert_holds, load, servers_up, wait_until
+from harness.http import get
 
 
 def b64(text):
@@ -50,9 +54,7 @@ def assert_fails_over(cluster):
     assert_holds(cluster.client(), records)
 
 
-def test_a_user_with_rights_to_one_prefix_is_enough_and_logs_in_again(new_cluster, tmp_path):
-    cluster = only_etcd(new_cluster, "--bcrypt-cost", 4)
-    etcd, password = cluster["etcd1"], tmp_path / "password"
+def demand_a_login(etcd):
     for user in ("root", "ads"):
         must(etcd, "auth/user/add", name=user, password=f"{user}'s")
         must(etcd, "auth/role/add", name=user)
@@ -60,6 +62,12 @@ def test_a_user_with_rights_to_one_prefix_is_enough_and_logs_in_again(new_cluste
     must(etcd, "auth/role/grant", name="ads",
          perm={"permType": "READWRITE", "key": b64("ads/"), "range_end": b64("ads0")})
     must(etcd, "auth/enable")
+
+
+def test_a_user_with_rights_to_one_prefix_is_enough_and_logs_in_again(new_cluster, tmp_path):
+    cluster = only_etcd(new_cluster, "--bcrypt-cost", 4)
+    etcd, password = cluster["etcd1"], tmp_path / "password"
+    demand_a_login(etcd)
 
     password.write_text("wrong\n")
     login = ["--etcd-user", "ads", "--etcd-password-file", password, "--etcd-prefix", "ads"]
@@ -71,6 +79,35 @@ def test_a_user_with_rights_to_one_prefix_is_enough_and_logs_in_again(new_cluste
     password.write_text("ads's\r\n")
     grow(cluster, *login)
     etcd.restart()  # It forgets its tokens.
+    assert_fails_over(cluster)
+
+
+def test_the_documented_certificates_open_an_etcd_that_also_wants_a_login(new_cluster, tmp_path):
+    manual = (Path(__file__).parents[1] / "docs/security.md").read_text()
+    steps = re.search(r"```sh\n(certify=.*?)```", manual, re.S)[1].replace("10.0.0.1", "127.0.0.1")
+    subprocess.run(["sh", "-ec", steps], cwd=tmp_path, check=True, capture_output=True)
+    ca, certificate, key, password = (
+        tmp_path / name for name in ("ca.pem", "host.pem", "host.key", "ads"))
+    password.write_text("ads's\n")
+    cluster = only_etcd(new_cluster, "--bcrypt-cost", 4)
+    etcd = cluster["etcd1"]
+    demand_a_login(etcd)
+    etcd.kill()
+    url = f"https://{etcd.address}"
+    etcd.command = [word.replace(f"http://{etcd.address}", url) for word in etcd.command] + [
+        f"--cert-file={certificate}", f"--key-file={key}", f"--trusted-ca-file={ca}",
+        "--client-cert-auth"]
+    etcd.start()
+
+    coordinator = cluster.add_coordinator(
+        "--etcd-user", "ads", "--etcd-password-file", password, "--etcd-prefix", "ads",
+        "--etcd-ca", ca, "--etcd-cert", certificate, "--etcd-key", key)
+    coordinator.kill()
+    coordinator.command[coordinator.command.index("--etcd") + 1] = url
+    coordinator.start()
+    for _ in range(4):
+        cluster.add_server()
+    cluster.init()
     assert_fails_over(cluster)
 
 
@@ -117,3 +154,6 @@ def test_a_slow_election_is_reported_with_the_remedy(new_cluster):
         return status["leader"] == status["header"]["member_id"]
     next(filter(leads, cluster.etcd)).kill()
     wait_until(lambda: "--election-timeout 300" in coordinator.log(), "the advice")
+    metrics = get(coordinator.port, "/metrics").text
+    assert re.search(r"^gimbal_etcd_slow_elections_total [1-9]", metrics, re.M)
+    assert re.search(r'^gimbal_etcd_calls_total{outcome="unanswered"} [1-9]', metrics, re.M)

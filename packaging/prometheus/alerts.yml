@@ -58,6 +58,12 @@ groups:
         annotations:
           summary: "{{ $labels.server }} is much slower than the other servers"
 
+      - alert: GimbalEtcdElectsSlowly
+        expr: max(increase(gimbal_etcd_slow_elections_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: etcd took so long to elect a leader that a failover would have been late
+
       - alert: GimbalCannotRepair
         expr: gimbal_repairable_crashes == 0
         for: 10m

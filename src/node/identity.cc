@@ -19,7 +19,7 @@ absl::Status Identity::Check(int ports_used) const {
     return absl::InvalidArgumentError(
         "--host is what others connect to; to listen on every interface, use --bind");
   }
-  const auto address = Address::Resolve(Bound(port));
+  const auto address = Address::ToListenOn(Bound(port));
   if (!address.ok()) return address.status();
   const std::string missing = credentials.MissingFlags();
   if (address->IsLoopback() || insecure || missing.empty()) return absl::OkStatus();

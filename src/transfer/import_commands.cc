@@ -38,13 +38,18 @@ absl::Status CheckEnds(std::istream& in, const std::filesystem::path& file) {
   };
   const auto size = static_cast<size_t>(in.seekg(0, std::ios::end).tellg());
   const size_t tail_bytes = std::min(size, kInlineBytesMax);
-  const std::string head = read(0, std::min<size_t>(size, 2));
+  const std::string head = read(0, std::min<size_t>(size, 7));
   const std::string tail = read(size - tail_bytes, tail_bytes);
   if (!in.seekg(0)) return FileFailure(file);
   const auto refusal = [&](std::string_view why) {
     return absl::AbortedError(fmt::format("{}: {}. Nothing was imported", file.string(), why));
   };
-  if (head == "\xFF\xFE" || head == "\xFE\xFF") return refusal("it is UTF-16; save it as UTF-8");
+  if (head.starts_with("\xFF\xFE") || head.starts_with("\xFE\xFF")) {
+    return refusal("it is UTF-16; save it as UTF-8");
+  }
+  if (head == "REDIS00" || head.starts_with("VALKEY")) {
+    return refusal("it is an RDB file; start the server that wrote it on it, and import from that");
+  }
   if (tail.ends_with('\r') && tail.find('\n') == tail.npos) {
     return refusal("its lines end in CR alone; end them in LF or CRLF");
   }

@@ -72,6 +72,7 @@ tests:
       - {series: 'gimbal_coordinator_active{instance="c2"}', values: 0x30}
       - {series: gimbal_memory_budget_bytes, values: 100x30}
       - {series: gimbal_memory_used_bytes, values: 70x10 95x20}
+      - {series: gimbal_etcd_slow_elections_total, values: 0x10 1x20}
       - {series: gimbal_repairable_crashes, values: 1x10 0x20}
       - {series: gimbal_memory_room_bytes, values: 20x10 0x20}
       - {series: gimbal_server_disk_alarms, values: 0x10 1x20}
@@ -90,6 +91,7 @@ tests:
       - expr: *firing
         eval_time: 25m
         exp_samples:
+          - {labels: '{alertname="GimbalEtcdElectsSlowly"}', value: 1}
           - {labels: '{alertname="GimbalCannotRepair"}', value: 1}
           - {labels: '{alertname="GimbalMemoryHigh"}', value: 1}
           - {labels: '{alertname="GimbalMemoryFull"}', value: 1}

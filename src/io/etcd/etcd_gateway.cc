@@ -85,9 +85,11 @@ absl::StatusOr<nlohmann::json> EtcdGateway::Call(const std::string& path,
 
 void EtcdGateway::NoteAnswer(const nlohmann::json& reply, Instant now) {
   const std::string term = RaftTermInEtcdReply(reply);
+  ++counts_.answered;
   if (failures_in_a_row_ >= kFailuresToWarn) spdlog::info("etcd answers again");
   if (failures_in_a_row_ > 0 && !raft_term_.empty() && term != raft_term_ &&
       now - failing_since_ >= kSlowElection) {
+    ++counts_.slow_elections;
     spdlog::warn(
         "etcd was {} ms without a leader. A server that fails in such a time is replaced too late: "
         "give etcd --heartbeat-interval 30 --election-timeout 300",
@@ -98,6 +100,7 @@ void EtcdGateway::NoteAnswer(const nlohmann::json& reply, Instant now) {
 }
 
 void EtcdGateway::NoteFailure(const absl::Status& why, Instant began) {
+  ++(absl::IsFailedPrecondition(why) ? counts_.refused : counts_.unanswered);
   if (failures_in_a_row_ == 0) failing_since_ = began;
   if (++failures_in_a_row_ == kFailuresToWarn) {
     spdlog::error("cannot use etcd, and will keep trying; the last attempt, at {}: {}",

@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <nlohmann/json_fwd.hpp>
@@ -30,6 +31,15 @@ struct EtcdCluster {
   std::string prefix = "gimbal/";
 };
 
+// Any thread may read them.
+struct EtcdCounts {
+  std::atomic<uint64_t> answered = 0;
+  std::atomic<uint64_t> refused = 0;
+  std::atomic<uint64_t> unanswered = 0;
+  // Elections of etcd's leader that took too long for a failover to be in time.
+  std::atomic<uint64_t> slow_elections = 0;
+};
+
 // Blocking calls to an etcd cluster's JSON gateway. Each call is one attempt, at one member; after
 // a failure the next goes to another.
 class EtcdGateway {
@@ -40,6 +50,8 @@ class EtcdGateway {
   // not mend is kFailedPrecondition, in etcd's own words.
   absl::StatusOr<nlohmann::json> Call(const std::string& path, const nlohmann::json& request,
                                       size_t reply_bytes = 0);
+
+  const EtcdCounts& counts() const { return counts_; }
 
  private:
   // How one kind of call has fared lately. Writes wait for disks, so reads say nothing of them.
@@ -66,6 +78,7 @@ class EtcdGateway {
   int failures_in_a_row_ = 0;
   Instant failing_since_;
   std::string raft_term_;
+  EtcdCounts counts_;
   // By path.
   std::map<std::string, Pace> paces_;
 };

@@ -21,6 +21,7 @@ class EtcdStore final : public MetaStore {
   void ReadLarge(const std::string& prefix, ReadDone done) override;
   void Commit(const MetaTxn& txn, TxnDone done) override;
   std::string LastRefusal() const override { return refusal_; }
+  const EtcdCounts& counts() const { return gateway_.counts(); }
 
  private:
   void PostRead(const std::string& prefix, size_t reply_bytes, ReadDone done);

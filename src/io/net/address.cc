@@ -6,6 +6,11 @@
 #include <fmt/format.h>
 #include <netinet/in.h>
 
+#include <algorithm>
+#include <tuple>
+
+#include "io/descriptor.h"
+
 namespace gimbal {
 
 absl::StatusOr<Endpoint> Endpoint::Parse(std::string_view text) {
@@ -41,6 +46,19 @@ absl::StatusOr<Address> Address::Resolve(const Endpoint& endpoint) {
   std::string why;
   if (const std::vector<Address> all = LookUp(endpoint, why); !all.empty()) return all.front();
   return absl::NotFoundError(why);
+}
+
+absl::StatusOr<Address> Address::ToListenOn(const Endpoint& endpoint) {
+  std::string why;
+  const std::vector<Address> all = LookUp(endpoint, why);
+  if (all.empty()) return absl::NotFoundError(why);
+  if (all.size() == 1) return all.front();
+  return *std::ranges::min_element(all, {}, [](const Address& one) {
+    const Descriptor trial(socket(one.storage.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+    const bool is_foreign = !trial.valid() || bind(trial.get(), one.WithPort(0).get(), one.size) != 0;
+    return std::tuple(is_foreign, one.storage.ss_family != AF_INET, one.IsLoopback(),
+                      std::string(reinterpret_cast<const char*>(&one.storage), one.size));
+  });
 }
 
 bool Address::IsLoopback() const {

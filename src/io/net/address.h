@@ -35,6 +35,8 @@ struct Address {
   static std::optional<Address> FromNumeric(const Endpoint& endpoint);
   // May block for as long as DNS takes; on an event loop use Resolver.
   static absl::StatusOr<Address> Resolve(const Endpoint& endpoint);
+  // The same, but one that this machine has, and always the same one in whatever order they come.
+  static absl::StatusOr<Address> ToListenOn(const Endpoint& endpoint);
   // The same, but all of a name's addresses, or none; also for code that must not link Abseil.
   static std::vector<Address> LookUp(const Endpoint& endpoint, std::string& why);
 

@@ -54,6 +54,17 @@ std::optional<Address> Resolver::Find(const Endpoint& endpoint, size_t failures)
   return all.empty() ? std::nullopt : std::optional(all[failures % all.size()]);
 }
 
+void Resolver::PassOver(const Address& failed) {
+  const std::lock_guard lock(cache_->mutex);
+  for (auto& [name, host] : cache_->hosts) {
+    std::vector<Address>& all = host.addresses;
+    if (all.size() < 2 || all.front() != failed.WithPort(0)) continue;
+    const auto end = std::ranges::find_if(
+        all, [&](const Address& one) { return one.storage.ss_family != failed.storage.ss_family; });
+    std::rotate(all.begin(), all.begin() + 1, end);
+  }
+}
+
 std::vector<Address> Resolver::FindAll(const Endpoint& endpoint) {
   const std::lock_guard lock(cache_->mutex);
   Cache::Host& host = cache_->hosts[endpoint.host];

@@ -23,6 +23,9 @@ class Resolver {
   std::vector<Address> FindAll(const Endpoint& endpoint);
   // One of those, if any. A caller that counts its failures gets each in turn.
   std::optional<Address> Find(const Endpoint& endpoint, size_t failures = 0);
+  // For callers that do not: a dial to that address has failed, so a name that has it first puts it
+  // last. IPv4 stays ahead of IPv6, as it is for listeners.
+  void PassOver(const Address& failed);
 
   // How long the name's look-up has been running, if one is.
   std::optional<Duration> LookingUpFor(const Endpoint& endpoint) const;

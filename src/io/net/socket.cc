@@ -50,7 +50,7 @@ std::optional<size_t> NothingMoved() {
 }  // namespace
 
 absl::StatusOr<Socket> Socket::Bind(const Endpoint& endpoint) {
-  const auto address = Address::Resolve(endpoint);
+  const auto address = Address::ToListenOn(endpoint);
   if (!address.ok()) return address.status();
   Descriptor descriptor = Open(*address);
   if (!descriptor.valid() || bind(descriptor.get(), address->get(), address->size) != 0) {

@@ -89,7 +89,11 @@ PeerLink* Mesh::LinkTo(NodeId peer) {
   if (!address) return nullptr;
   route.next_dial = loop_.Now() + kRedialGap;
   auto socket = Socket::Connect(*address);
-  if (!socket.ok()) return nullptr;
+  if (!socket.ok()) {
+    if (!peer.IsCoordinator()) node_.OnDialFailed(*address);
+    return nullptr;
+  }
+  route.address = std::make_unique<Address>(*address);
   route.dialled = &AddLink(*std::move(socket), Hello{.from = self_, .to = peer, .lane = lane_});
   if (peer.IsCoordinator() && overdue_dials_[peer] >= kOverdueDialsBeforePatience) {
     overdue_dials_[peer] = 0;
@@ -142,6 +146,9 @@ void Mesh::OnClosed(PeerLink& link) {
     overdue = link.IsOverdue(loop_.Now()) ? overdue + 1 : 0;
   }
   Route& route = routes_.at(link.peer());
+  if (route.dialled == &link && link.peer_format() == 0 && !link.peer().IsCoordinator()) {
+    node_.OnDialFailed(*route.address);
+  }
   (route.dialled == &link ? route.dialled : route.accepted) = nullptr;
   route.in_use = route.dialled != nullptr ? route.dialled : route.accepted;
   if (route.in_use == nullptr && link.HasPeerClosed()) node_.OnHangUp(link.peer());

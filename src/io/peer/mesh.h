@@ -33,6 +33,8 @@ class Mesh final : public Outbox, private PeerLink::Owner {
     virtual void OnOlderPeer() {}
     // Where to dial a peer; nothing if that is not known, or it must dial us.
     virtual std::optional<Address> Locate(NodeId peer) = 0;
+    // No server has answered a dial there. It must not use the mesh either.
+    virtual void OnDialFailed(const Address& /*address*/) {}
   };
 
   // A coordinator answers to any coordinator's id, since each server numbers them for itself.
@@ -78,6 +80,8 @@ class Mesh final : public Outbox, private PeerLink::Owner {
     // Whom the dialer of `accepted` took us for.
     NodeId dialled_as;
     Instant next_dial;
+    // Of `dialled`.
+    std::unique_ptr<Address> address;
   };
 
   PeerLink* LinkTo(NodeId peer);

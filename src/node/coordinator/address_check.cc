@@ -82,9 +82,13 @@ std::optional<bool> AddressCheck::Try(const ClusterMap& map, const ServerInfo& s
   // One that has tablets keeps its place while its name leads nowhere, or a rival would pass.
   if (!peer.empty() || (is_over && !HasTablets(map, server.id))) dial.led_to = peer;
   if (!peer.empty() && (RivalsOf(map, server).empty() || HasTablets(map, server.id))) return true;
-  if (is_over) return false;
-  if (dial.socket) return std::nullopt;
-  if (const std::optional<Address> address = resolver_.Find({server.host, server.PeerPort(0)})) {
+  if (dial.socket && !is_over) return std::nullopt;
+  const std::optional<Address> address = resolver_.Find({server.host, server.PeerPort(0)});
+  if (is_over) {
+    if (address && BytesOf(*address) == dial.resolved_to) resolver_.PassOver(*address);
+    return false;
+  }
+  if (address) {
     dial.resolved_to = BytesOf(*address);
     if (auto socket = Socket::Connect(*address); socket.ok()) dial.socket = *std::move(socket);
   }

@@ -1,5 +1,11 @@
 #include "node/coordinator/admin_routes.h"
 
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
 #include "io/net/address.h"
 
 namespace gimbal {
@@ -170,21 +176,21 @@ constexpr AdminRoute kRoutes[] = {
     {kGet, "/v1/targets", GetTargets},
     {kGet, "/v1/moves", GetMoves},
     {kGet, "/v1/operations", GetOperations},
-    {kGet, R"(/v1/(?:moves|operations)/(\d{1,20}))", GetMove},
-    {kPost, "/v1/init", Init},
-    {kPost, "/v1/moves", StartMove},
-    {kPost, "/v1/drain", Drain},
-    {kPost, "/v1/restart", Restart},
-    {kPost, "/v1/maintenance", SetMaintenance},
-    {kPost, "/v1/rebalance", Rebalance},
-    {kPost, "/v1/balancer", SetBalancer},
-    {kPost, "/v1/accept-loss", AcceptLoss},
-    {kPost, "/v1/recover", Recover},
-    {kPost, "/v1/shutdown", ShutDown},
-    {kPost, R"(/v1/(?:moves|operations)/(\d{1,20})/cancel)", CancelMove},
-    {kPost, R"(/v1/(?:moves|operations)/(\d{1,20})/way)", SetWay},
-    {kPost, R"(/v1/(?:moves|operations)/(\d{1,20})/pause)", Pause},
-    {kPost, R"(/v1/(?:moves|operations)/(\d{1,20})/resume)", Resume},
+    {kGet, R"(/v1/(?:moves|operations)/(\d{1,20}))", GetMove, "id"},
+    {kPost, "/v1/init", Init, "servers"},
+    {kPost, "/v1/moves", StartMove, "slots to new_backups way copy_first max_rate waves paused"},
+    {kPost, "/v1/drain", Drain, "server cancel force"},
+    {kPost, "/v1/restart", Restart, "name"},
+    {kPost, "/v1/maintenance", SetMaintenance, "name seconds end"},
+    {kPost, "/v1/rebalance", Rebalance, "dry_run"},
+    {kPost, "/v1/balancer", SetBalancer, "on"},
+    {kPost, "/v1/accept-loss", AcceptLoss, "slots dry_run salvaged"},
+    {kPost, "/v1/recover", Recover, "dry_run salvaged"},
+    {kPost, "/v1/shutdown", ShutDown, "force"},
+    {kPost, R"(/v1/(?:moves|operations)/(\d{1,20})/cancel)", CancelMove, "id"},
+    {kPost, R"(/v1/(?:moves|operations)/(\d{1,20})/way)", SetWay, "id way"},
+    {kPost, R"(/v1/(?:moves|operations)/(\d{1,20})/pause)", Pause, "id"},
+    {kPost, R"(/v1/(?:moves|operations)/(\d{1,20})/resume)", Resume, "id waves"},
 };
 
 }  // namespace
@@ -192,20 +198,27 @@ constexpr AdminRoute kRoutes[] = {
 std::span<const AdminRoute> AdminRoutes() { return kRoutes; }
 
 void AdminRoute::Run(const Call& call) const try {
+  const std::vector<std::string> known = absl::StrSplit(fields, ' ', absl::SkipEmpty());
+  for (const auto& field : call.arguments.items()) {
+    if (std::ranges::count(known, field.key()) == 0) {
+      throw std::invalid_argument(fmt::format("this call has no field '{:.64}'", field.key()));
+    }
+  }
   handle(call);
 } catch (const std::exception& error) {
   call.reply(absl::InvalidArgumentError(error.what()));
 }
 
 Json ParseArguments(const std::string& body) {
-  // Every number in the API is a count, and the library would cast any real to one unchecked.
+  // Every number in the API is a count, and the library would cast any number to one unchecked.
   bool in_range = true;
   const auto keep = [&](int depth, Json::parse_event_t, Json& value) {
     if (value.is_number_float()) {
       const auto real = value.get<double>();
-      in_range = in_range && real >= 0 && real < 0x1p63;
+      in_range = in_range && real >= 0 && real < 0x1p63 && real == std::floor(real);
       value = static_cast<uint64_t>(in_range ? real : 0);
     }
+    in_range = in_range && (!value.is_number() || value.is_number_unsigned());
     return depth < 8;
   };
   Json arguments = Json::parse(body, keep, /*allow_exceptions=*/false);

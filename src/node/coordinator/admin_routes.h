@@ -27,6 +27,9 @@ struct AdminRoute {
   Method method;
   const char* path_pattern;
   void (*handle)(const Call& call);
+  // The names that its arguments may have, between spaces. A misspelt `dry_run` or `waves` must not
+  // pass for one that was left out.
+  const char* fields = "";
 };
 
 std::span<const AdminRoute> AdminRoutes();

@@ -23,6 +23,7 @@ class CoordinatorThread final : private Mesh::Node {
   // Runs the task on the coordinator's thread. Thread-safe.
   void Post(std::function<void(Coordinator&)> task);
   bool HasResigned() const { return has_resigned_; }
+  const EtcdCounts& etcd_counts() const { return store_.counts(); }
 
  private:
   void Run();

@@ -27,6 +27,16 @@ Snapshot TakeSnapshot(Coordinator& coordinator) {
   return {fmt::format("standing by for {} at {}", leader.name, leader.address)};
 }
 
+void AddEtcd(Metrics& out, const EtcdCounts& etcd) {
+  for (const auto& [outcome, count] : {std::pair("answered", etcd.answered.load()),
+                                       {"refused", etcd.refused.load()},
+                                       {"unanswered", etcd.unanswered.load()}}) {
+    out.Add("etcd_calls_total", "Its calls to etcd.", count, {{"outcome", outcome}});
+  }
+  out.Add("etcd_slow_elections_total", "Times that etcd had no leader for 900 ms or more.",
+          etcd.slow_elections.load());
+}
+
 void AddServers(Metrics& out, const std::vector<ServerStatus>& servers) {
   for (const ServerStatus& server : servers) {
     const auto add = [&](const char* name, const char* help, auto value) {
@@ -157,6 +167,7 @@ absl::StatusOr<Checkup> CheckUpCoordinator(const std::string& name, CoordinatorT
   Checkup checkup{snapshot.readiness, snapshot.readiness, {"coordinator", name}};
   Metrics& out = checkup.metrics;
   out.Add("coordinator_active", "1 if it is the one in charge.", snapshot.cluster.has_value());
+  AddEtcd(out, thread.etcd_counts());
   if (const auto& cluster = snapshot.cluster) {
     out.Add("cluster_healthy",
             "1 if every tablet has three complete copies, and none shares a machine.",

@@ -73,6 +73,7 @@ class BulkRelay final : private Mesh::Node {
 
   void OnMessage(NodeId from, const Message& message) override;
   std::optional<Address> Locate(NodeId peer) override;
+  void OnDialFailed(const Address& address) override { resolver_.PassOver(address); }
 
   std::atomic<bool> has_own_thread_;
   Resolver& resolver_;

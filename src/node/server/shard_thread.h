@@ -76,6 +76,7 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
   void SendChunk(NodeId to, ListedChunk&& listed) override;
   void OnMessage(NodeId from, const Message& message) override;
   std::optional<Address> Locate(NodeId peer) override;
+  void OnDialFailed(const Address& address) override { resolver_.PassOver(address); }
   Duration CpuTime() override;
   uint16_t CountCoordinators() override { return mesh_.CountCoordinators(); }
   void TakeLinkCounts(LinkCountsByServer& counts) override { mesh_.TakeLinkCounts(counts); }
