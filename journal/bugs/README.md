@@ -36,7 +36,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A move without faults shows some requests other errors than `MOVED`](bug-a-move-shows-sweeps-other-errors-than-moved.md) | partly fixed | none |
 |  | [A proxy whose seeds are all gone does not find a cluster whose map was rebuilt](bug-a-proxy-without-a-seed-misses-a-rebuilt-map.md) | open | none |
 |  | [A server may refuse writes for a repair that cannot end](bug-a-repair-takes-the-room-to-serve.md) | partly fixed | a new message, `RepairOutlook`. While the servers are too small for three copies of everything, some tablets that could have had their third copy do not get it. |
-|  | [A scan of the cluster became slow](bug-a-scan-of-the-cluster-became-slow.md) | open | none |
+|  | [A scan of the cluster became slow](bug-a-scan-of-the-cluster-became-slow.md) | fixed | none |
 |  | [After a second power cut, the decider of a recovery needed a slot twice](bug-a-second-recovery-needed-a-slot-twice.md) | partly fixed | a decider that has no room for a slot twice folds up to 64 MiB in one step, and briefly holds a few times that beyond its `--memory`; unmeasured |
 |  | [A second shutdown reports a loss that did not happen](bug-a-second-shutdown-reports-a-false-loss.md) | open | none |
 |  | [A slot can run out of epochs](bug-a-slot-runs-out-of-epochs.md) | partly fixed | a slot can no longer be moved, merged, drained or taken off a limping server in its last 4,096 epochs |

@@ -214,3 +214,17 @@ def test_clusterscan_goes_on_after_a_failover_and_keeps_to_a_slot(cluster):
     by_slot = [cluster_scan(client.call, "SLOT", slot) for slot in (10, 11, 12)]
     assert all(by_slot[:2]) and sorted(sum(by_slot, [])) == sorted(records)
     assert isinstance(client.call("CLUSTERSCAN", "7"), Error)
+
+
+def test_a_scan_of_other_threads_slots_lists_each_key_once(new_cluster):
+    cluster = new_cluster(servers=3, threads=3, disks=False)
+    keys = [f"sparse{i}" for i in range(3000)]
+    for slot in range(5, 16384, 1500):
+        keys += [f"{key_in(slot)}-crowded{i}" for i in range(400)]
+        keys += [f"{key_in(slot + 9)}-long{i:05000}" for i in range(5)]
+    assert set(cluster.client().pipeline([("SET", key, "v") for key in keys])) == {"OK"}
+    with Connection(cluster.add_proxy().port) as proxy:
+        for count in (10, 300, 100_000):
+            assert sorted(proxy.scan("COUNT", count)) == sorted(keys)
+        assert len(proxy.scan("MATCH", "*-long*", "COUNT", 1000)) == 55
+    assert sorted(scan(*primaries(cluster))) == sorted(keys)

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <numeric>
 #include <optional>
 #include <utility>
 
@@ -22,6 +23,12 @@ namespace {
 // One request replies after so many slots, or once it has so many bytes of keys.
 constexpr size_t kScanSlotsMax = 512;
 constexpr size_t kScanReplyBytes = size_t{1024} * 1024;
+
+// A round at another thread costs two wake-ups, so it also looks at the slots after its first. What
+// it finds there is kept only if it is a whole slot that fits in the page.
+constexpr size_t kRoundSlotsMax = 64;
+constexpr size_t kKeysAheadMax = 256;
+constexpr size_t kBytesAheadMax = kScanReplyBytes / kRoundSlotsMax;
 
 // An owner that has not answered by then may never have got the request.
 constexpr Duration kScanRepeatInterval = 100ms;
@@ -53,23 +60,46 @@ class ScanPage {
 
   void SkipTo(size_t slot) { place_ = std::max(place_, StartOfSlot(slot)); }
 
-  // What a step finds counts only once its round has ended well.
-  void RunStep(Transaction& transaction) {
-    step_ = {};
-    const std::optional<uint32_t> next = transaction.Scan(
-        static_cast<uint32_t>(place_), options_.count - visited_, [&](const Record& record) {
-          ++step_.visited;
-          if (Wants(record, transaction.meter())) step_.keys.emplace_back(record.key.bytes);
-        });
-    step_.next_place = next ? StartOfSlot(slot()) + *next : StartOfSlot(slot() + 1);
+  // Its slots, from the present one to `last` at most.
+  std::vector<Slot> BeginRound(const NodeView& node, Slot last) {
+    std::vector<Slot> slots(SlotsForARound(node, last));
+    std::iota(slots.begin(), slots.end(), static_cast<Slot>(slot()));
+    steps_.assign(slots.size(), {});
+    return slots;
   }
-  void AcceptStep() { Add(std::exchange(step_, {})); }
+
+  // The steps of a round may run on different threads at once.
+  void RunStep(Slot of, Transaction& transaction) {
+    const bool is_ahead = of != slot();
+    SweepReply step;
+    size_t bytes = 0;
+    const std::optional<uint32_t> next = transaction.Scan(
+        is_ahead ? 0 : static_cast<uint32_t>(place_),
+        is_ahead ? std::min(KeysLeft(), kKeysAheadMax) : KeysLeft(), [&](const Record& record) {
+          ++step.visited;
+          if (!Wants(record, transaction.meter())) return;
+          bytes += record.key.bytes.size();
+          if (!is_ahead || bytes <= kBytesAheadMax) step.keys.emplace_back(record.key.bytes);
+        });
+    step.next_place = next ? StartOfSlot(of) + *next : StartOfSlot(of + 1);
+    const bool is_of_use = !is_ahead || (!next && bytes <= kBytesAheadMax);
+    steps_[of - slot()] = is_of_use ? std::optional(std::move(step)) : std::nullopt;
+  }
+
+  // What the steps find counts only once their round has ended well.
+  void AcceptRound() {
+    for (size_t i = 0; i < steps_.size() && steps_[i]; ++i) {
+      if (i > 0 && (IsFull() || steps_[i]->visited > KeysLeft())) break;
+      Add(*std::move(steps_[i]));
+    }
+    steps_.clear();
+  }
 
   // The same by a peer, up to that slot at most.
   SweepRequest RequestThrough(Slot last) const {
     return {.slots = {static_cast<Slot>(slot()), last},
             .hash_from = static_cast<uint32_t>(place_),
-            .count = static_cast<uint32_t>(options_.count - visited_),
+            .count = static_cast<uint32_t>(KeysLeft()),
             .pattern = options_.pattern,
             .type = options_.type};
   }
@@ -86,12 +116,30 @@ class ScanPage {
 
   size_t MemoryBytes() const {
     size_t bytes = options_.pattern.capacity() + (options_.type ? options_.type->capacity() : 0) +
-                   key_bytes_ + (keys_.capacity() + step_.keys.capacity()) * sizeof(std::string);
-    for (const std::string& key : step_.keys) bytes += key.size();
+                   key_bytes_ + keys_.capacity() * sizeof(std::string) +
+                   steps_.capacity() * sizeof(steps_[0]);
+    for (const std::optional<SweepReply>& step : steps_) {
+      if (!step) continue;
+      bytes += step->keys.capacity() * sizeof(std::string);
+      for (const std::string& key : step->keys) bytes += key.size();
+    }
     return bytes;
   }
 
  private:
+  size_t KeysLeft() const { return options_.count - visited_; }
+
+  // As many as should fill the page, to judge by those so far. Where a slot may have to be waited
+  // for, it asks for none that it may not need.
+  size_t SlotsForARound(const NodeView& node, Slot last) const {
+    if (slots_ == 0) return 1;
+    const Tablet& tablet = *node.Map().FindTablet(static_cast<Slot>(slot()));
+    if (tablet.Owner() == node.Self() || !tablet.IsSettled()) return 1;
+    const size_t wanted = std::min(KeysLeft(), kRoundSlotsMax * kKeysAheadMax);
+    return std::min({wanted * slots_ / (visited_ + 1) + 1, kRoundSlotsMax, kScanSlotsMax - slots_,
+                     std::min(last, tablet.slots.last) + size_t{1} - slot()});
+  }
+
   bool Wants(const Record& record, WorkMeter& meter) const {
     return (!options_.type || IsWord(*options_.type, TypeName(record))) &&
            GlobMatches(options_.pattern, record.key.bytes, meter);
@@ -103,7 +151,8 @@ class ScanPage {
   size_t key_bytes_ = 0;
   size_t visited_ = 0;
   size_t slots_ = 0;
-  SweepReply step_;
+  // For each slot of the round that is under way.
+  std::vector<std::optional<SweepReply>> steps_;
 };
 
 // After a wait or a refusal, what has been found goes back, and the client asks again.
@@ -132,18 +181,18 @@ class ScanOwnedSlots final : public Procedure {
       reply.Raw(last.error);
       return {};
     }
-    if (steps_ > 0 && last.error.empty()) page_.AcceptStep();
+    if (steps_ > 0 && last.error.empty()) page_.AcceptRound();
     const auto slot = static_cast<Slot>(page_.slot());
     if (slot <= last_ && !EndsThePage(last) && !page_.IsFull() &&
         (steps_ == 0 || node_.Map().FindTablet(slot)->Owner().server == node_.Self().server)) {
       ++steps_;
-      return {slot};
+      return page_.BeginRound(node_, last_);
     }
     finish_(page_, reply);
     return {};
   }
 
-  void RunStep(Slot /*slot*/, Transaction& transaction) override { page_.RunStep(transaction); }
+  void RunStep(Slot slot, Transaction& transaction) override { page_.RunStep(slot, transaction); }
   size_t MemoryBytes() const override { return page_.MemoryBytes(); }
 
  private:
@@ -166,7 +215,7 @@ class ScanAddress final : public NodeSweep {
   ScanAddress(const NodeCall& call, ScanPage page, bool is_first)
       : NodeSweep(call, Sweep::kScan, is_first), page_(std::move(page)) {}
 
-  void RunStep(Slot /*slot*/, Transaction& transaction) override { page_.RunStep(transaction); }
+  void RunStep(Slot slot, Transaction& transaction) override { page_.RunStep(slot, transaction); }
   size_t MemoryBytes() const override { return page_.MemoryBytes(); }
 
  private:
@@ -196,7 +245,7 @@ class ScanAddress final : public NodeSweep {
     }
     asked_.reset();
     has_step_ = true;
-    return {run->first};
+    return page_.BeginRound(node_, run->last);
   }
 
   void GiveUp(Reply& reply) const override {
@@ -205,7 +254,7 @@ class ScanAddress final : public NodeSweep {
 
   // Of the step or the request that is under way. Returns its error.
   std::string TakeResult(const RoundOutcome& last) {
-    if (std::exchange(has_step_, false) && last.error.empty()) page_.AcceptStep();
+    if (std::exchange(has_step_, false) && last.error.empty()) page_.AcceptRound();
     std::optional<SweepReply> part = channel_.TakeReply();
     if (!part || !asked_) return last.error;
     if (!part->error.empty()) return part->error;
