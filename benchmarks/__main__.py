@@ -15,6 +15,7 @@ from pathlib import Path
 from . import (auctions, broken_move, bulk, comeback, connections, disk, failover, handover, hostile, hot_key,
                libraries, loader, memory, move, overload, priority_pulls, saturation, share, silence, steady,
                tls, writes)
+from . import commands, reconnect
 from .bad_day import one_machine as bad_day
 from .rig import table
 from .rig.generator import GENERATOR
@@ -33,6 +34,8 @@ BENCHMARKS = {
     "libraries": libraries,
     "share": share,
     "tls": tls,
+    "reconnect": reconnect,
+    "commands": commands,
     "writes": writes,
     "handover": handover,
     "broken-move": broken_move,

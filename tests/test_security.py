@@ -225,6 +225,24 @@ def test_sighup_reloads_certificates_users_and_the_token(secure):
     secure.wait_settled()
 
 
+@pytest.mark.sanitized
+def test_tls_1_3_is_resumed_until_a_reload_and_still_needs_a_password(secure):
+    def visit(port, context, session=None):
+        with context.wrap_socket(plain(port), server_hostname="127.0.0.1", session=session) as tls:
+            tls.sendall(encode("PING"))
+            assert tls.recv(100).startswith(b"-NOAUTH")
+            return tls.session, tls.session_reused
+
+    for process in (secure["s1"], secure.add_proxy()):
+        new, old = secure.secrets.tls(), secure.secrets.tls()
+        old.maximum_version = ssl.TLSVersion.TLSv1_2
+        assert not visit(process.port, old, visit(process.port, old)[0])[1]
+        ticket, _ = visit(process.port, new)
+        assert visit(process.port, new, ticket)[1]
+        assert reload(process) == "the credentials have been reloaded"
+        assert not visit(process.port, new, ticket)[1]
+
+
 @pytest.mark.parametrize("bad", ["token", "users", "node.pem", "node.key", "ca.pem"])
 def test_sighup_with_one_bad_file_changes_nothing(secure, bad):
     files, old = secure.secrets, secure.secrets.values

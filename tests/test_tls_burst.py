@@ -2,6 +2,7 @@
 
 import contextlib
 import resource
+import selectors
 import socket
 import ssl
 import threading
@@ -54,6 +55,18 @@ class Newcomer:
                 self.received.write(more)
 
 
+def as_they_are_answered(crowd):
+    with selectors.DefaultSelector() as waiting:
+        for one in crowd:
+            waiting.register(one.socket, selectors.EVENT_READ, one)
+        while waiting.get_map():
+            ready = waiting.select(PATIENCE)
+            assert ready
+            for key, _ in ready:
+                waiting.unregister(key.fileobj)
+                yield key.data
+
+
 def test_a_burst_of_handshakes_is_served_and_delays_nobody_for_2_s(new_cluster):
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
@@ -78,7 +91,7 @@ def test_a_burst_of_handshakes_is_served_and_delays_nobody_for_2_s(new_cluster):
         try:
             for one in crowd:
                 one.greet()
-            served = sum(one.log_in(password) for one in crowd)
+            served = sum(one.log_in(password) for one in as_they_are_answered(crowd))
         finally:
             over.set()
             for one in crowd:

@@ -20,7 +20,7 @@ def test_a_move_pauses_between_waves_and_a_cancel_takes_them_all_back(cluster):
         paused = cluster.admin("pause", move)
         assert (paused["phase"], paused["waves"]) == ("paused", 20)
         for slip in ('{"wave": 1}', '{"waves": 1.5}', '{"waves": -1}', '{"waves": "1"}'):
-            answer = cluster.request(cluster["c1"].address, "POST", f"/v1/moves/{move}/resume", slip)
+            answer = cluster.request(cluster.at, "POST", f"/v1/moves/{move}/resume", slip)
             assert answer[0].status == 400
         status = cluster.wait_for(lambda status: status["healthy"], "a healthy cluster")
         assert not any(tablet["filling"] for tablet in status["tablets"])

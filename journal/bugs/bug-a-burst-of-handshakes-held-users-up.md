@@ -18,3 +18,5 @@ A tester found that a second hello, which a client sends if its first offers no 
 That takes an attacker, and [security.md](../../docs/security.md) does not promise to withstand a determined flood.
 
 A first version kept a connection in the second queue until its handshake was over. Users were then served, but still none of the crowd got in.
+
+That queue has since given way to [threads for handshakes](../handshakes-off-the-shards.md).

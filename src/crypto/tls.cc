@@ -8,12 +8,18 @@
 
 #include <array>
 #include <cstdlib>
+#include <map>
 #include <mutex>
 #include <system_error>
 #include <utility>
 
 namespace gimbal {
 namespace {
+
+// The most that TLS allows. A ticket is given when a connection begins, and needed when it ends.
+constexpr int kTicketSeconds = 7 * 24 * 3600;
+// Several for each server of the largest cluster.
+constexpr size_t kTicketsMax = 4096;
 
 std::string TakeLibraryError() {
   const auto code = ERR_get_error();
@@ -85,7 +91,7 @@ size_t ExtensionBytes(SSL* ssl, unsigned type) {
 
 // OpenSSL compares the lists of a client's hello with each other, in quadratic time, and that comes
 // before anybody has logged in. So this looks at their lengths first.
-int RefuseLongHello(SSL* ssl, int* alert, void* /*unused*/) {
+int RefuseLongHello(SSL* ssl, int* alert) {
   // Of a list of two-byte numbers. Real clients name fewer than 200 ciphers, and far fewer groups.
   constexpr size_t kListBytesMax = 2 * 256;
   // Room for several post-quantum key shares.
@@ -102,6 +108,37 @@ int RefuseLongHello(SSL* ssl, int* alert, void* /*unused*/) {
   if (fits) return SSL_CLIENT_HELLO_SUCCESS;
   *alert = SSL_AD_ILLEGAL_PARAMETER;
   return SSL_CLIENT_HELLO_ERROR;
+}
+
+bool OffersTls13(SSL* ssl) {
+  const unsigned char* list = nullptr;
+  size_t size = 0;
+  if (SSL_client_hello_get0_ext(ssl, TLSEXT_TYPE_supported_versions, &list, &size) != 1)
+    return false;
+  for (size_t i = 1; i + 1 < size; i += 2) {
+    if ((list[i] << 8 | list[i + 1]) == TLS1_3_VERSION) return true;
+  }
+  return false;
+}
+
+// TLS 1.2 resumes with no new exchange of keys, so the key of the tickets would open recorded
+// traffic.
+int OnHello(SSL* ssl, int* alert, void* /*unused*/) {
+  if (OffersTls13(ssl)) SSL_clear_options(ssl, SSL_OP_NO_TICKET);
+  return RefuseLongHello(ssl, alert);
+}
+
+int OnTicket(SSL* ssl, SSL_SESSION* ticket) {
+  if (const auto& sink = PipeOf(SSL_get_rbio(ssl)).on_ticket) sink(ticket);
+  return 0;
+}
+
+// The client chooses the group, and one key in the largest of the others takes a long time.
+// OpenSSL has the post-quantum one from 3.5 on.
+void ChooseGroups(SSL_CTX* context) {
+  if (SSL_CTX_set1_groups_list(context, "X25519:X25519MLKEM768:P-256:P-384") == 1) return;
+  ERR_clear_error();
+  SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384");
 }
 
 // Null if there is none, or no certificate. OpenSSL leaves this check to the other end.
@@ -148,7 +185,8 @@ std::string Load(SSL_CTX* context, const TlsFiles& files) {
 
 }  // namespace
 
-TlsSession::TlsSession(SSL* ssl) : ssl_(ssl, SSL_free) {
+TlsSession::TlsSession(SSL* ssl, TicketSink on_ticket) : ssl_(ssl, SSL_free) {
+  pipe_->on_ticket = std::move(on_ticket);
   BIO* bio = ssl == nullptr ? nullptr : BIO_new(PipeMethod());
   if (bio == nullptr) {
     error_ = "TLS could not be set up: are its files readable?";
@@ -161,6 +199,8 @@ TlsSession::TlsSession(SSL* ssl) : ssl_(ssl, SSL_free) {
 bool TlsSession::Established() const {
   return error_.empty() && SSL_is_init_finished(ssl_.get()) == 1;
 }
+
+bool TlsSession::WasResumed() const { return Established() && SSL_session_reused(ssl_.get()) == 1; }
 
 size_t TlsSession::BufferBytes() const {
   constexpr size_t kRecordBytes = size_t{20} * 1024;
@@ -185,6 +225,17 @@ bool TlsSession::MayGoOn(int result) {
     error_ += std::string(": ") + X509_verify_cert_error_string(verdict);
   }
   return false;
+}
+
+bool TlsSession::ShakeHands(std::string_view& received, std::string& wire) {
+  if (!error_.empty()) return false;
+  ERR_clear_error();
+  pipe_->incoming = received;
+  const int result = SSL_do_handshake(ssl_.get());
+  received = std::exchange(pipe_->incoming, {});
+  has_received_ = true;
+  wire += std::exchange(pipe_->outgoing, {});
+  return result == 1 || MayGoOn(result);
 }
 
 bool TlsSession::Decrypt(std::string_view wire, const Sink& sink) {
@@ -251,6 +302,8 @@ struct TlsContext::Shared {
 
   std::mutex mutex;
   std::shared_ptr<SSL_CTX> context;
+  // Copies go in and out, since OpenSSL spoils the ticket of a connection that breaks.
+  std::map<std::pair<std::string, uint16_t>, std::shared_ptr<SSL_SESSION>> tickets;
 };
 
 TlsContext TlsContext::ForDialling(const TlsFiles& files) {
@@ -271,12 +324,12 @@ TlsContext::TlsContext(const TlsFiles& files, bool enabled) : enabled_(enabled) 
   shared_->context.reset(context, SSL_CTX_free);
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
   SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM:ECDHE+CHACHA20");
-  // The client chooses the group, and one key in the largest of the others takes a long time.
-  SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384");
-  SSL_CTX_set_client_hello_cb(context, RefuseLongHello, nullptr);
-  // Connections last long, so resuming them would save little.
+  ChooseGroups(context);
+  SSL_CTX_set_client_hello_cb(context, OnHello, nullptr);
   SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
-  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_CLIENT | SSL_SESS_CACHE_NO_INTERNAL);
+  SSL_CTX_sess_set_new_cb(context, OnTicket);
+  SSL_CTX_set_timeout(context, kTicketSeconds);
   SSL_CTX_set_num_tickets(context, 0);
   // An idle connection then holds no record buffers.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
@@ -293,6 +346,7 @@ void TlsContext::Adopt(const TlsContext& fresh) {
   std::shared_ptr<SSL_CTX> context = fresh.shared_->Get();
   const std::scoped_lock lock(shared_->mutex);
   shared_->context.swap(context);
+  shared_->tickets.clear();
 }
 
 // A session keeps its own reference to the context.
@@ -307,16 +361,47 @@ std::unique_ptr<TlsSession> TlsContext::Accept() const {
   return std::make_unique<TlsSession>(ssl);
 }
 
-std::unique_ptr<TlsSession> TlsContext::Dial(const std::string& host) const {
+std::unique_ptr<TlsSession> TlsContext::AcceptClient() const {
   if (!enabled_) return nullptr;
+  SSL* ssl = NewSsl();
+  if (ssl != nullptr) {
+    SSL_set_accept_state(ssl);
+    SSL_set_num_tickets(ssl, 1);
+  }
+  return std::make_unique<TlsSession>(ssl);
+}
+
+SSL* TlsContext::NewSslToDial(const std::string& host) const {
   SSL* ssl = NewSsl();
   if (ssl == nullptr || (!host.empty() && !ExpectHost(ssl, host))) {
     SSL_free(ssl);
-    return std::make_unique<TlsSession>(nullptr);
+    return nullptr;
   }
   SSL_set_connect_state(ssl);
   SSL_set_verify(ssl, SSL_VERIFY_PEER, nullptr);
-  return std::make_unique<TlsSession>(ssl);
+  return ssl;
+}
+
+std::unique_ptr<TlsSession> TlsContext::Dial(const std::string& host) const {
+  return enabled_ ? std::make_unique<TlsSession>(NewSslToDial(host)) : nullptr;
+}
+
+std::unique_ptr<TlsSession> TlsContext::DialOrResume(const std::string& host, uint16_t port) const {
+  if (!enabled_) return nullptr;
+  SSL* ssl = NewSslToDial(host);
+  if (ssl == nullptr) return std::make_unique<TlsSession>(nullptr);
+  const std::pair place(host, port);
+  if (const std::scoped_lock lock(shared_->mutex); shared_->tickets.contains(place)) {
+    SSL_SESSION* ticket = SSL_SESSION_dup(shared_->tickets[place].get());
+    SSL_set_session(ssl, ticket);
+    SSL_SESSION_free(ticket);
+  }
+  return std::make_unique<TlsSession>(ssl, [shared = shared_, place](const SSL_SESSION* ticket) {
+    const std::scoped_lock lock(shared->mutex);
+    if (shared->tickets.size() >= kTicketsMax) shared->tickets.clear();
+    if (SSL_SESSION* copy = SSL_SESSION_dup(ticket))
+      shared->tickets[place].reset(copy, SSL_SESSION_free);
+  });
 }
 
 }  // namespace gimbal

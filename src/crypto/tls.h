@@ -4,12 +4,14 @@
 // client library includes it, so it uses nothing but OpenSSL.
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
 
 struct ssl_st;
+struct ssl_session_st;
 
 namespace gimbal {
 
@@ -24,6 +26,7 @@ struct TlsFiles {
 class TlsSession {
  public:
   using Sink = std::function<void(std::string_view)>;
+  using TicketSink = std::function<void(const ssl_session_st*)>;
 
   // OpenSSL does not say what it has allocated, so these two are estimates from above. The first is
   // for a session that is established and idle, and the second is what it holds beyond that.
@@ -31,8 +34,10 @@ class TlsSession {
   size_t BufferBytes() const;
 
   // Null makes a session that has failed.
-  explicit TlsSession(ssl_st* ssl);
+  explicit TlsSession(ssl_st* ssl, TicketSink on_ticket = nullptr);
 
+  // Takes off `received` only what belongs to the handshake, and appends the answer to `wire`.
+  [[nodiscard]] bool ShakeHands(std::string_view& received, std::string& wire);
   // Takes bytes from the wire, and shows `sink` what they complete. False when it is all over.
   [[nodiscard]] bool Decrypt(std::string_view wire, const Sink& sink);
   // Appends to `wire` what the handshake has to say; once that is over, also all of `plain`, which
@@ -43,6 +48,7 @@ class TlsSession {
   std::string CloseNotify();
 
   bool Established() const;
+  bool WasResumed() const;
   bool HasHandshakeOutput() const { return !pipe_->outgoing.empty(); }
   // The same at both ends only if nobody is in between. Random unless it is Established().
   std::string Binding() const;
@@ -53,6 +59,7 @@ class TlsSession {
   struct Pipe {
     std::string_view incoming;
     std::string outgoing;
+    TicketSink on_ticket;
   };
 
  private:
@@ -80,8 +87,12 @@ class TlsContext {
   const std::string& error() const { return error_; }
 
   std::unique_ptr<TlsSession> Accept() const;
+  // The same, but a client of TLS 1.3 gets a ticket, with which it can resume until Adopt().
+  std::unique_ptr<TlsSession> AcceptClient() const;
   // The other end's certificate must come from the CA and, unless `host` is empty, name it.
   std::unique_ptr<TlsSession> Dial(const std::string& host) const;
+  // The same, but it resumes with the last ticket from that host and port, and keeps the next.
+  std::unique_ptr<TlsSession> DialOrResume(const std::string& host, uint16_t port) const;
 
   // From now on, this context and all its copies make sessions with the certificates of `fresh`.
   // Sessions that exist go on. It does nothing unless both have loaded their files.
@@ -94,6 +105,7 @@ class TlsContext {
 
   // Null if the files could not be used.
   ssl_st* NewSsl() const;
+  ssl_st* NewSslToDial(const std::string& host) const;
 
   bool enabled_ = false;
   std::shared_ptr<Shared> shared_;

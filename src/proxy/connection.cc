@@ -33,19 +33,18 @@ uint64_t BytesRead(const Stream& stream) { return stream.BytesMoved() - stream.B
 
 }  // namespace
 
-Connection::Connection(Services& services, Socket socket, std::unique_ptr<TlsSession> tls)
+Connection::Connection(Services& services, Newcomer newcomer)
     : services_(services),
-      stream_(services.loop, std::move(socket), std::move(tls), *this, Priority::kCostly,
-              kSpareBytes),
+      stream_(services.loop, std::move(newcomer.socket), std::move(newcomer.tls), *this,
+              Priority::kOrdinary, kSpareBytes),
       session_(std::make_unique<Session>(services.sessions, static_cast<Link&>(*this))),
       account_(services.memory, *this),
-      stranger_(services.strangers.Add(*this, services.loop.Now())) {
+      stranger_(services.strangers.Add(*this, newcomer.accepted_at)) {
   AskForTurn();
 }
 
-// The kernel gives out the lowest number that is free, so the highest eighth is the reserve.
 bool Connection::TakesAReservedDescriptor(const Socket& socket) {
-  return static_cast<size_t>(socket.fd()) >= DescriptorLimit() / 8 * 7;
+  return IsReservedDescriptor(socket, DescriptorLimit());
 }
 
 void Connection::OnReady(Readiness ready) {
@@ -169,7 +168,7 @@ bool Connection::IsBulky() const { return account_.buffered_bytes() > 2 * kIdleB
 
 bool Connection::MayStay() {
   if (account_.admitted()) return true;
-  if (!session_->Authenticated() || (stream_.tls() != nullptr && !stream_.tls()->Established())) {
+  if (!session_->Authenticated()) {
     return stream_.Unconsumed().size() + stream_.BytesAhead() + stream_.Unsent() <=
            Strangers<Connection>::kBytesMax;
   }

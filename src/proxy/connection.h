@@ -7,6 +7,7 @@
 
 #include "io/net/read_ahead.h"
 #include "io/net/stream.h"
+#include "node/server/handshaker.h"
 #include "node/server/strangers.h"
 #include "proxy/session.h"
 #include "shard/client_memory.h"
@@ -29,7 +30,7 @@ class Connection final : private Watcher, private Session::Link, private ClientM
     Instant review_at = Instant::max();
   };
 
-  Connection(Services& services, Socket socket, std::unique_ptr<TlsSession> tls);
+  Connection(Services& services, Newcomer newcomer);
   ~Connection() override { services_.strangers.Remove(stranger_); }
 
   // Whether its descriptor is among those that are kept for reaching the cluster, and for probes.

@@ -85,12 +85,12 @@ absl::StatusOr<std::unique_ptr<Proxy>> Proxy::Start(const ProxyOptions& options)
   if (!http.ok()) return http.status();
 
   auto proxy = std::make_unique<Proxy>(options);
-  proxy->AcceptFrom(*std::move(listener), identity.credentials.tls);
+  proxy->AcceptFrom(*std::move(listener), /*is_local=*/false);
   if (!options.socket_path.empty()) {
     auto local = ListenAtPath(options.socket_path);
     if (!local.ok()) return local.status();
     proxy->socket_path_ = options.socket_path;
-    proxy->AcceptFrom(*std::move(local), TlsContext());
+    proxy->AcceptFrom(*std::move(local), /*is_local=*/true);
   }
   for (const auto& worker : proxy->workers_) worker->Start();
   proxy->http_ = *std::move(http);
@@ -104,7 +104,8 @@ absl::StatusOr<std::unique_ptr<Proxy>> Proxy::Start(const ProxyOptions& options)
 Proxy::Proxy(const ProxyOptions& options)
     : name_(options.identity.name),
       credentials_(options.identity.credentials),
-      pool_(options.memory_bytes, MemoryPool::Backing::kMapped) {
+      pool_(options.memory_bytes, MemoryPool::Backing::kMapped),
+      handshaker_(credentials_.tls, options.threads, pool_) {
   const Worker::Setup setup = SetupFor(options);
   for (size_t i = 0; i < setup.workers; ++i) {
     workers_.push_back(std::make_unique<Worker>(setup, pool_));
@@ -117,12 +118,18 @@ Proxy::~Proxy() {
   if (!socket_path_.empty()) unlink(socket_path_.c_str());
 }
 
-void Proxy::AcceptFrom(Socket listener, TlsContext tls) {
-  acceptors_.emplace_back(
-      workers_.front()->loop(), std::move(listener), [this, tls = std::move(tls)](Socket socket) {
-        socket.GiveUpAfter(kSilenceMax);
-        workers_[next_worker_++ % workers_.size()]->Adopt(std::move(socket), tls);
-      });
+void Proxy::AcceptFrom(Socket listener, bool is_local) {
+  acceptors_.emplace_back(workers_.front()->loop(), std::move(listener),
+                          [this, is_local](Socket socket) {
+                            if (is_local)
+                              return Deal({std::move(socket), nullptr, SystemClock().Now()});
+                            socket.GiveUpAfter(kSilenceMax);
+                            handshaker_.Add(std::move(socket), std::bind_front(&Proxy::Deal, this));
+                          });
+}
+
+void Proxy::Deal(Newcomer newcomer) {
+  workers_[next_worker_++ % workers_.size()]->Adopt(std::move(newcomer));
 }
 
 // A sidecar may start before its cluster, so a wrong address or password is no reason to exit.
@@ -151,6 +158,7 @@ absl::StatusOr<Checkup> Proxy::CheckUp() const {
       checkup.serving = absl::UnavailableError("no map of the cluster yet: " + *vitals.trouble);
     }
   }
+  handshaker_.AddMetrics(checkup.metrics);
   if (leaving_) checkup.serving = absl::UnavailableError("stopping");
   checkup.readiness = checkup.serving;
   return checkup;

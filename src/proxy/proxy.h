@@ -48,7 +48,8 @@ class Proxy {
 
  private:
   // The first worker accepts, and the workers take the connections in turn.
-  void AcceptFrom(Socket listener, TlsContext tls);
+  void AcceptFrom(Socket listener, bool is_local);
+  void Deal(Newcomer newcomer);
   absl::StatusOr<Checkup> CheckUp() const;
   void ReportFirstContact() const;
 
@@ -58,7 +59,9 @@ class Proxy {
   MemoryPool pool_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::deque<Acceptor> acceptors_;
-  size_t next_worker_ = 0;
+  std::atomic<size_t> next_worker_ = 0;
+  // It calls the workers, so it must end before they are destroyed.
+  Handshaker handshaker_;
   // Empty unless it has made that file.
   std::string socket_path_;
   std::atomic<bool> leaving_ = false;

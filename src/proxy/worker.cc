@@ -119,13 +119,13 @@ void Worker::DrainConnections() {
   for (const auto& connection : connections_) connection->Drain(now);
 }
 
-void Worker::Adopt(Socket socket, const TlsContext& tls) {
-  loop_.Post([this, socket = std::make_shared<Socket>(std::move(socket)), tls] {
+void Worker::Adopt(Newcomer newcomer) {
+  loop_.Post([this, newcomer = std::make_shared<Newcomer>(std::move(newcomer))] {
     if (leave_by_) return;
-    if (Connection::TakesAReservedDescriptor(*socket)) {
+    if (Connection::TakesAReservedDescriptor(newcomer->socket)) {
       while (Connection* stranger = services_.strangers.NextToMakeRoom()) stranger->TurnAway();
     }
-    connections_.insert(std::make_unique<Connection>(services_, std::move(*socket), tls.Accept()));
+    connections_.insert(std::make_unique<Connection>(services_, std::move(*newcomer)));
   });
 }
 

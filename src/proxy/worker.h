@@ -50,7 +50,7 @@ class Worker final : private NodeView, private Watcher {
   Worker(const Setup& setup, MemoryPool& pool);
   ~Worker() override;
 
-  void Adopt(Socket socket, const TlsContext& tls);
+  void Adopt(Newcomer newcomer);
   void SetUsers(Users users);
   std::future<Vitals> AskForVitals();
   // It answers the requests that it has read, and closes its connections.

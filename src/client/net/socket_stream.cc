@@ -71,7 +71,7 @@ SocketStream::~SocketStream() {
 
 void SocketStream::Open(Target target) {
   target_ = std::move(target);
-  tls_ = reactor_.TlsWith(target_.tls_ca_file).Dial(target_.host);
+  tls_ = reactor_.TlsWith(target_.tls_ca_file).DialOrResume(target_.host, target_.port);
 }
 
 bool SocketStream::Send(std::string& bytes) {

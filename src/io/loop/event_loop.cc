@@ -20,10 +20,6 @@ constexpr Duration kWaitMax = 1s;
 // An older stamp is likelier to come from a change of the wall clock than from a wait.
 constexpr Duration kStampAgeMax = 10s;
 
-// A round serves this many costly descriptors, or as many as it found others if that is more, so
-// that a busy thread still lets new clients in.
-constexpr size_t kCostlyPerRoundMin = 4;
-
 // By default the kernel may wake a thread 50 us late, to save power.
 void AskForPreciseWakeUps() {
   [[maybe_unused]] static thread_local const int once = prctl(PR_SET_TIMERSLACK, 1000);
@@ -35,11 +31,6 @@ EventLoop::EventLoop()
     : scratch_(kScratchBytes), doorbell_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
   CHECK(doorbell_.valid());
   Watch(doorbell_.get(), *this, {.read = true}, Priority::kUrgent);
-  Watch(costly_.fd(), *this, {.read = true});
-}
-
-Poller& EventLoop::PollerOf(int fd) {
-  return watched_[fd].priority == Priority::kCostly ? costly_ : poller_;
 }
 
 uint64_t EventLoop::TokenOf(int fd) const {
@@ -49,39 +40,31 @@ uint64_t EventLoop::TokenOf(int fd) const {
 void EventLoop::Watch(int fd, Watcher& watcher, Readiness wanted, Priority priority) {
   if (static_cast<size_t>(fd) >= watched_.size()) watched_.resize(fd + 1);
   watched_[fd] = {&watcher, watched_[fd].generation, wanted};
-  Rank(fd, priority);
-  PollerOf(fd).Add(fd, TokenOf(fd), wanted);
+  SetPriority(fd, priority);
+  poller_.Add(fd, TokenOf(fd), wanted);
 }
 
 void EventLoop::Want(int fd, Readiness wanted) {
   if (std::exchange(watched_[fd].wanted, wanted) != wanted) {
-    PollerOf(fd).Change(fd, TokenOf(fd), watched_[fd].Polled());
+    poller_.Change(fd, TokenOf(fd), watched_[fd].Polled());
   }
 }
 
 void EventLoop::Mute(int fd, bool muted) {
   if (std::exchange(watched_[fd].muted, muted) != muted) {
-    PollerOf(fd).Change(fd, TokenOf(fd), watched_[fd].Polled());
+    poller_.Change(fd, TokenOf(fd), watched_[fd].Polled());
   }
 }
 
 void EventLoop::SetPriority(int fd, Priority priority) {
-  Poller& former = PollerOf(fd);
-  Rank(fd, priority);
-  if (&PollerOf(fd) == &former) return;
-  former.Remove(fd);
-  PollerOf(fd).Add(fd, TokenOf(fd), watched_[fd].Polled());
-}
-
-void EventLoop::Rank(int fd, Priority priority) {
   if (watched_[fd].priority == Priority::kUrgent) std::erase(urgent_, fd);
   if (priority == Priority::kUrgent) urgent_.push_back(fd);
   watched_[fd].priority = priority;
 }
 
 void EventLoop::Forget(int fd) {
-  PollerOf(fd).Remove(fd);
-  Rank(fd, Priority::kOrdinary);
+  poller_.Remove(fd);
+  SetPriority(fd, Priority::kOrdinary);
   watched_[fd] = {.generation = watched_[fd].generation + 1};
 }
 
@@ -94,7 +77,6 @@ bool EventLoop::Poll(Instant deadline, Duration run_for) {
     next_event_ = 0;
     const Instant now = Now();
     poller_.Wait(std::clamp(deadline, now, now + kWaitMax) - now, events_);
-    TakeSomeCostlyEvents();
     woke_at_ = Now();
     woke_since_1970_ = SystemClock::Since1970();
     for (const Poller::Event& event : events_) Dispatch(event, Priority::kUrgent);
@@ -107,13 +89,6 @@ bool EventLoop::Poll(Instant deadline, Duration run_for) {
   return std::ranges::any_of(events_, [&](const Poller::Event& event) {
     return watched_[event.token & UINT32_MAX].priority != Priority::kBackground;
   });
-}
-
-void EventLoop::TakeSomeCostlyEvents() {
-  const auto found = std::ranges::find(events_, TokenOf(costly_.fd()), &Poller::Event::token);
-  if (found == events_.end()) return;
-  events_.erase(found);
-  costly_.Wait(Duration{}, events_, std::max(kCostlyPerRoundMin, events_.size()));
 }
 
 Instant EventLoop::ArrivalOf(Duration stamp) const {

@@ -23,9 +23,7 @@ class Watcher {
 
 // Urgent descriptors are served first in every turn, however many ordinary ones are waiting.
 // Those for background work are served as ordinary ones, but leave the loop idle.
-// Costly ones wait in a queue of their own, of which only a few are served each time that the
-// ordinary ones have all had their turn.
-enum class Priority : uint8_t { kOrdinary, kUrgent, kBackground, kCostly };
+enum class Priority : uint8_t { kOrdinary, kUrgent, kBackground };
 
 // One thread's sockets. Its owner writes the loop, `while (...) { loop.Poll(deadline); ... }`, and
 // so decides what else a turn does. Only Post() may be called from other threads.
@@ -82,17 +80,12 @@ class EventLoop final : private Watcher {
   };
 
   uint64_t TokenOf(int fd) const;
-  Poller& PollerOf(int fd);
-  void Rank(int fd, Priority priority);
-  void TakeSomeCostlyEvents();
   void Dispatch(const Poller::Event& event, Priority priority);
   void ServeUrgentOutOfTurn();
   void OnReady(Readiness ready) override;
 
   SystemClock clock_;
   Poller poller_;
-  // It is itself one of the descriptors of `poller_`.
-  Poller costly_;
   std::vector<Watched> watched_;  // By descriptor.
   std::vector<int> urgent_;
   std::vector<Poller::Event> events_;

@@ -110,31 +110,6 @@ TEST(EventLoopTest, UnderOverloadUrgentWatchersRunEveryTurnAndOthersTakeTurns) {
   for (const Busy& watcher : slow) EXPECT_EQ(watcher.runs, 1);
 }
 
-TEST(EventLoopTest, ACrowdOfCostlyWatchersTakesTurnsAndHoldsAnOrdinaryOneUpForOnlyAFew) {
-  constexpr int kCrowd = 400;
-  EventLoop loop;
-  int in_a_row = 0;
-  std::list<Busy> crowd;
-  for (int i = 0; i < kCrowd; ++i) {
-    crowd.emplace_back(loop, Priority::kCostly, [&] { ASSERT_LE(++in_a_row, 4); });
-  }
-  const Busy ordinary(loop, Priority::kOrdinary, [&] { in_a_row = 0; });
-
-  while (crowd.back().runs == 0) loop.Poll(Instant{});
-
-  for (const Busy& watcher : crowd) EXPECT_EQ(watcher.runs, 1);
-}
-
-TEST(EventLoopTest, CostlyWatchersGetAShareOfABusyLoop) {
-  EventLoop loop;
-  std::list<Busy> watchers;
-  for (const Priority priority : {Priority::kOrdinary, Priority::kCostly}) {
-    for (int i = 0; i < 100; ++i) watchers.emplace_back(loop, priority, [] {});
-  }
-  loop.Poll(Instant{}, 1h);
-  for (const Busy& watcher : watchers) EXPECT_EQ(watcher.runs, 1);
-}
-
 TEST(EventLoopTest, AnEventDoesNotReachTheNextHolderOfItsDescriptor) {
   EventLoop loop;
   std::optional<Busy> second;

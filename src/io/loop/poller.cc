@@ -3,7 +3,6 @@
 #include <poll.h>
 #include <sys/epoll.h>
 
-#include <algorithm>
 #include <array>
 #include <cerrno>
 
@@ -35,18 +34,17 @@ void Poller::Change(int fd, uint64_t token, Readiness wanted) {
 
 void Poller::Remove(int fd) { Control(epoll_.get(), EPOLL_CTL_DEL, fd, 0, {}); }
 
-void Poller::Wait(Duration timeout, std::vector<Event>& events, size_t count_max) {
-  const auto room = static_cast<int>(std::min(count_max, kEventsMax));
+void Poller::Wait(Duration timeout, std::vector<Event>& events) {
   const timespec time = ToTimespec(timeout);
   std::array<epoll_event, kEventsMax> ready;
   int count = 0;
   if (has_precise_wait_) {
-    count = epoll_pwait2(epoll_.get(), ready.data(), room, &time, nullptr);
+    count = epoll_pwait2(epoll_.get(), ready.data(), kEventsMax, &time, nullptr);
     has_precise_wait_ = count >= 0 || errno == EINTR;
   } else {
     pollfd set{.fd = epoll_.get(), .events = POLLIN};
     if (timeout > 0s) ppoll(&set, 1, &time, nullptr);
-    count = epoll_wait(epoll_.get(), ready.data(), room, 0);
+    count = epoll_wait(epoll_.get(), ready.data(), kEventsMax, 0);
   }
   for (int i = 0; i < count; ++i) {
     const uint32_t flags = ready[i].events;

@@ -39,7 +39,7 @@ class Poller {
 
   // Appends what is ready, waiting at most `timeout` for there to be something. What does not fit
   // is reported by the next call, in turn.
-  void Wait(Duration timeout, std::vector<Event>& events, size_t count_max = SIZE_MAX);
+  void Wait(Duration timeout, std::vector<Event>& events);
 
  private:
   Descriptor epoll_;

@@ -55,7 +55,8 @@ absl::StatusOr<Address> Address::ToListenOn(const Endpoint& endpoint) {
   if (all.size() == 1) return all.front();
   return *std::ranges::min_element(all, {}, [](const Address& one) {
     const Descriptor trial(socket(one.storage.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-    const bool is_foreign = !trial.valid() || bind(trial.get(), one.WithPort(0).get(), one.size) != 0;
+    const bool is_foreign =
+        !trial.valid() || bind(trial.get(), one.WithPort(0).get(), one.size) != 0;
     return std::tuple(is_foreign, one.storage.ss_family != AF_INET, one.IsLoopback(),
                       std::string(reinterpret_cast<const char*>(&one.storage), one.size));
   });

@@ -109,6 +109,12 @@ std::optional<size_t> Socket::Receive(std::span<char> into) {
   return count > 0 ? static_cast<size_t>(count) : NothingMoved();
 }
 
+std::optional<size_t> Socket::Peek(std::span<char> into) const {
+  const ssize_t count = recv(fd(), into.data(), into.size(), MSG_PEEK);
+  if (count == 0) return std::nullopt;
+  return count > 0 ? static_cast<size_t>(count) : NothingMoved();
+}
+
 std::optional<size_t> Socket::Send(std::string_view bytes) {
   const ssize_t count = send(fd(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   was_reset_ |= count < 0 && (errno == ECONNRESET || errno == EPIPE);

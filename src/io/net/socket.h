@@ -31,6 +31,8 @@ class Socket {
   // How many bytes moved, which is 0 if it would have to wait. Nothing if the connection is over.
   std::optional<size_t> Receive(std::span<char> into);
   std::optional<size_t> Send(std::string_view bytes);
+  // As Receive(), but the bytes stay in the socket.
+  std::optional<size_t> Peek(std::span<char> into) const;
 
   // From now on Receive() also learns when the last of its bytes reached this machine, as a time
   // since 1970. It is zero when the kernel has not said.
@@ -71,5 +73,11 @@ class Socket {
 // Lets the process open as many sockets as its hard limit allows, and returns how many that is.
 size_t RaiseDescriptorLimit();
 size_t DescriptorLimit();
+
+// Whether it is among those that are kept for peers, probes and files. The kernel gives out the
+// lowest number that is free, so the highest eighth is the reserve.
+inline bool IsReservedDescriptor(const Socket& socket, size_t limit) {
+  return static_cast<size_t>(socket.fd()) >= limit / 8 * 7;
+}
 
 }  // namespace gimbal

@@ -6,12 +6,7 @@ namespace gimbal {
 
 Stream::Stream(EventLoop& loop, Socket socket, std::unique_ptr<TlsSession> tls, Watcher& watcher,
                Priority priority, size_t spare_bytes)
-    : loop_(loop),
-      socket_(std::move(socket)),
-      tls_(std::move(tls)),
-      spare_bytes_(spare_bytes),
-      is_costly_(priority == Priority::kCostly && tls_ != nullptr) {
-  if (priority == Priority::kCostly && !is_costly_) priority = Priority::kOrdinary;
+    : loop_(loop), socket_(std::move(socket)), tls_(std::move(tls)), spare_bytes_(spare_bytes) {
   loop_.Watch(socket_.fd(), watcher, {.read = true}, priority);
 }
 
@@ -53,8 +48,6 @@ bool Stream::ReadEncrypted(Consumer consume, std::span<char> scratch) {
       tls_->Decrypt({scratch.data(), *count}, [this](std::string_view plain) { Keep(plain); });
   if (tls_->HasHandshakeOutput() || (!was_established && tls_->Established())) {
     loop_.Want(socket_.fd(), {.read = reading_, .write = true});
-    // Were the rest of its handshake to queue behind a whole crowd, all of them might time out.
-    if (std::exchange(is_costly_, false)) loop_.SetPriority(socket_.fd(), Priority::kOrdinary);
   }
   Reoffer(consume);
   return open;

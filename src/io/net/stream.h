@@ -30,8 +30,7 @@ class Stream {
   // A stream keeps buffers of up to this size for reuse, and frees larger ones once they are empty.
   static constexpr size_t kSpareBytesDefault = 8192;
 
-  // With `tls` its users see only plain text, and output waits for the handshake. A costly stream
-  // is so only until it has answered the TLS hello, and is then an ordinary one.
+  // With `tls` its users see only plain text, and output waits for the handshake.
   Stream(EventLoop& loop, Socket socket, std::unique_ptr<TlsSession> tls, Watcher& watcher,
          Priority priority = Priority::kOrdinary, size_t spare_bytes = kSpareBytesDefault);
   Stream(Stream&&) = default;
@@ -100,7 +99,6 @@ class Stream {
   uint64_t bytes_received_ = 0;
   uint64_t bytes_sent_ = 0;
   bool reading_ = true;
-  bool is_costly_;
 
   std::unique_ptr<char[]> kept_;
   size_t kept_capacity_ = 0;

@@ -55,7 +55,8 @@ Answer Ask(CoordinatorThread& thread, const AdminRoute& route, const HttpMessage
     const bool typed = request.Header("Content-Type").starts_with("application/json");
     arguments = ParseArguments(request.body);
     if (!typed || !arguments.is_object()) {
-      return Answer::Refusal(absl::InvalidArgumentError("send a JSON object, as application/json, with no fraction or negative number"));
+      return Answer::Refusal(absl::InvalidArgumentError(
+          "send a JSON object, as application/json, with no fraction or negative number"));
     }
   }
   if (!id.empty()) arguments["id"] = std::strtoull(id.c_str(), nullptr, 10);

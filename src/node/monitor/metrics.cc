@@ -20,14 +20,18 @@ Metrics::Metrics(const std::string& role, const std::string& name) {
 
   // Under the names that stock dashboards know.
   const double cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
-  families_.push_back({"process_cpu_seconds_total", "CPU time of all its threads.",
-                       MetricType::Counter, {{.counter = {cpu_seconds}}}});
+  families_.push_back({"process_cpu_seconds_total",
+                       "CPU time of all its threads.",
+                       MetricType::Counter,
+                       {{.counter = {cpu_seconds}}}});
   int64_t mapped_pages = 0;
   int64_t resident_pages = 0;
   if (std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages) {
     const auto bytes = static_cast<double>(resident_pages * sysconf(_SC_PAGESIZE));
-    families_.push_back({"process_resident_memory_bytes", "Its resident memory.",
-                         MetricType::Gauge, {{.gauge = {bytes}}}});
+    families_.push_back({"process_resident_memory_bytes",
+                         "Its resident memory.",
+                         MetricType::Gauge,
+                         {{.gauge = {bytes}}}});
   }
 }
 

@@ -47,6 +47,14 @@ uint32_t HashOfHost(std::string_view address) {
   return static_cast<uint32_t>(HashWith({}, address.substr(0, address.rfind(':'))));
 }
 
+std::function<void(Socket)> Greeting(Handshaker& handshaker, Handshaker::Done done) {
+  return [&handshaker, done = std::move(done)](Socket socket) {
+    socket.GiveUpAfter(kSilenceMax);
+    socket.StampArrivals();
+    handshaker.Add(std::move(socket), done);
+  };
+}
+
 enum class Caller : uint8_t { kUnknown, kClient, kPeer };
 
 // A request starts with text. A peer starts with the length of its Hello, low byte first, so its
@@ -65,16 +73,16 @@ class ClientPort::Connection final : private Watcher,
                                      private InputQueue::Reader,
                                      private ClientMemory::Holder {
  public:
-  Connection(ClientPort& port, PortOffset offset, Socket socket)
+  Connection(ClientPort& port, PortOffset offset, Newcomer newcomer)
       : port_(port),
-        stream_(port.loop_, std::move(socket), port.tls_.Accept(), *this, Priority::kCostly),
+        stream_(port.loop_, std::move(newcomer.socket), std::move(newcomer.tls), *this),
         was_dealt_(offset < port.shard_.server().shards),
         caller_(was_dealt_ ? Caller::kClient : Caller::kUnknown),
         session_(port.shard_.Connect(*this, offset)),
         account_(port.shard_.client_memory(), *this) {
     // Only a peer may keep a reserved descriptor, so its holder must soon show that it is one.
-    if (!IsKnown() || port.TakesAReservedDescriptor(stream_.socket())) {
-      stranger_ = port.strangers_.Add(*this, port.loop_.Now());
+    if (!session_->Authenticated() || port.TakesAReservedDescriptor(stream_.socket())) {
+      stranger_ = port.strangers_.Add(*this, newcomer.accepted_at);
     }
     AskForFlush();
   }
@@ -148,10 +156,6 @@ class ClientPort::Connection final : private Watcher,
     // The same, but found while it was left unread.
     bool hung_up = false;
   };
-
-  bool IsKnown() const {
-    return session_->Authenticated() && (stream_.tls() == nullptr || stream_.tls()->Established());
-  }
 
   std::string& Output() override { return stream_.Output(); }
 
@@ -305,7 +309,7 @@ class ClientPort::Connection final : private Watcher,
   // A connection is admitted once it is known for a client's, so that a crowd keeps no peer out.
   bool MayStay() {
     if (account_.admitted()) return true;
-    if (!IsKnown()) {
+    if (!session_->Authenticated()) {
       const size_t buffered = stream_.Unconsumed().size() + stream_.BytesAhead() + stream_.Unsent();
       return buffered <= Strangers<Connection>::kBytesMax;
     }
@@ -393,38 +397,37 @@ class ClientPort::Connection final : private Watcher,
   ClientMemory::Account account_;
 };
 
-ClientPort::ClientPort(EventLoop& loop, Listeners listeners, TlsContext tls, Shard& shard,
+ClientPort::ClientPort(EventLoop& loop, Listeners listeners, Handshaker& handshaker, Shard& shard,
                        std::function<void(Stream)> on_peer)
     : loop_(loop),
-      tls_(std::move(tls)),
       shard_(shard),
       spread_(std::move(listeners.spread)),
       on_peer_(std::move(on_peer)),
       primary_(loop, Listening(std::move(listeners.primary)),
-               std::bind_front(&ClientSpread::Deal, spread_.get(), shard.id().shard)),
-      backup_(
-          loop, Listening(std::move(listeners.backup)),
-          std::bind_front(&ClientPort::Accept, this, shard.server().shards + shard.id().shard)) {
-  spread_->SetTaker(shard.id().shard, [this](PortOffset offset, Socket socket) {
-    loop_.Post([this, offset, socket = std::make_shared<Socket>(std::move(socket))] {
-      Accept(offset, std::move(*socket));
-    });
+               Greeting(handshaker,
+                        std::bind_front(&ClientSpread::Deal, spread_.get(), shard.id().shard))),
+      backup_(loop, Listening(std::move(listeners.backup)),
+              Greeting(handshaker, std::bind_front(&ClientPort::Take, this,
+                                                   shard.server().shards + shard.id().shard))) {
+  spread_->SetTaker(shard.id().shard, std::bind_front(&ClientPort::Take, this));
+}
+
+void ClientPort::Take(PortOffset offset, Newcomer newcomer) {
+  loop_.Post([this, offset, newcomer = std::make_shared<Newcomer>(std::move(newcomer))] {
+    Accept(offset, std::move(*newcomer));
   });
 }
 
-void ClientPort::Accept(PortOffset offset, Socket socket) {
-  socket.GiveUpAfter(kSilenceMax);
-  socket.StampArrivals();
-  if (TakesAReservedDescriptor(socket)) {
+void ClientPort::Accept(PortOffset offset, Newcomer newcomer) {
+  if (TakesAReservedDescriptor(newcomer.socket)) {
     Warn("few file descriptors are left: closing new clients' connections (raise `ulimit -n`)");
     while (Connection* stranger = strangers_.NextToMakeRoom()) stranger->TurnAway();
   }
-  connections_.insert(std::make_unique<Connection>(*this, offset, std::move(socket)));
+  connections_.insert(std::make_unique<Connection>(*this, offset, std::move(newcomer)));
 }
 
-// The kernel gives out the lowest number that is free, so the highest eighth is the reserve.
 bool ClientPort::TakesAReservedDescriptor(const Socket& socket) const {
-  return static_cast<size_t>(socket.fd()) >= descriptor_limit_ / 8 * 7;
+  return IsReservedDescriptor(socket, descriptor_limit_);
 }
 
 ClientPort::~ClientPort() { spread_->SetTaker(shard_.id().shard, nullptr); }

@@ -8,10 +8,10 @@
 #include <string_view>
 #include <vector>
 
-#include "crypto/tls.h"
 #include "io/net/acceptor.h"
 #include "io/net/stream.h"
 #include "node/server/client_spread.h"
+#include "node/server/handshaker.h"
 #include "node/server/strangers.h"
 #include "scheduler/input_queue.h"
 #include "shard/shard.h"
@@ -35,7 +35,7 @@ class ClientPort {
     std::shared_ptr<ClientSpread> spread;
   };
 
-  ClientPort(EventLoop& loop, Listeners listeners, TlsContext tls, Shard& shard,
+  ClientPort(EventLoop& loop, Listeners listeners, Handshaker& handshaker, Shard& shard,
              std::function<void(Stream)> on_peer);
   ~ClientPort();
 
@@ -58,18 +58,18 @@ class ClientPort {
  private:
   class Connection;
 
-  void Accept(PortOffset offset, Socket socket);
   void ResumeRead();
   // Saves reading the clock for each request.
   Instant TurnBegan() const { return std::max(loop_.woke_at(), flushed_at_); }
+  // Thread-safe.
+  void Take(PortOffset offset, Newcomer newcomer);
+  void Accept(PortOffset offset, Newcomer newcomer);
   void FlushWoken(bool gathers, Instant now);
-  // Whether its descriptor is among those that are kept for peers, probes and files.
   bool TakesAReservedDescriptor(const Socket& socket) const;
   // Logs it, unless there has just been a warning.
   void Warn(std::string_view text);
 
   EventLoop& loop_;
-  const TlsContext tls_;
   Shard& shard_;
   const std::shared_ptr<ClientSpread> spread_;
   const std::function<void(Stream)> on_peer_;

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "command/command.h"
-#include "io/net/socket.h"
+#include "node/server/handshaker.h"
 
 namespace gimbal {
 
@@ -16,8 +16,8 @@ namespace gimbal {
 // use it.
 class ClientSpread {
  public:
-  // Called on the thread that accepted the connection. It must not use the spread.
-  using Taker = std::function<void(PortOffset, Socket)>;
+  // Called on the thread that deals the connection. It must not use the spread.
+  using Taker = std::function<void(PortOffset, Newcomer)>;
 
   explicit ClientSpread(size_t threads) : threads_(threads) {}
 
@@ -27,7 +27,7 @@ class ClientSpread {
     threads_[thread].take = std::move(taker);
   }
 
-  void Deal(PortOffset port, Socket socket) {
+  void Deal(PortOffset port, Newcomer newcomer) {
     const std::lock_guard lock(mutex_);
     Thread* emptiest = nullptr;
     // Equals take turns, so that brief connections are spread too.
@@ -38,7 +38,7 @@ class ClientSpread {
     }
     if (emptiest == nullptr) return;
     ++emptiest->open;
-    emptiest->take(port, std::move(socket));
+    emptiest->take(port, std::move(newcomer));
   }
 
   void NoteClosed(uint16_t thread) {

@@ -164,6 +164,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   if (spare == SpareCore::kNone) {
     spdlog::info("the shards leave no core to spare, so moves will be slower");
   }
+  const size_t spare_cores = spare == SpareCore::kNone ? 0 : CountCores() - options.threads;
   LeaveCpusToShards(options.cpus);
   const size_t descriptors = RaiseDescriptorLimit();
   if (!LockCodeInMemory()) spdlog::info("not all code is locked in memory: raise ulimit -l to 64M");
@@ -193,8 +194,8 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   spdlog::info("serving at {}:{} as incarnation {:016x}: {} threads, {} MiB, {} descriptors",
                info.host, info.port, static_cast<uint64_t>(info.id), info.shards,
                info.memory_budget >> 20, descriptors);
-  auto server = std::make_unique<Server>(info, *std::move(bulk),
-                                         options.identity.credentials.ForPeers(), spare);
+  auto server = std::make_unique<Server>(
+      info, *std::move(bulk), options.identity.credentials.ForPeers(), spare, spare_cores);
   if (absl::Status opened = server->OpenDisks(options.data_dir, setups); !opened.ok()) {
     return opened;
   }
@@ -246,7 +247,7 @@ absl::Status Server::StartShards(std::vector<ShardThread::Setup> setups,
     };
     starting.push_back(std::async(std::launch::async, [&] {
       if (!cpus.empty()) MoveToCpu(cpus[setup.shard.index]);
-      return std::make_unique<ShardThread>(std::move(setup), pool_, resolver_, relay_);
+      return std::make_unique<ShardThread>(std::move(setup), pool_, resolver_, relay_, handshaker_);
     }));
   }
   for (auto& shard : starting) shards_.push_back(shard.get());
@@ -256,10 +257,11 @@ absl::Status Server::StartShards(std::vector<ShardThread::Setup> setups,
   return all;
 }
 
-Server::Server(const ServerInfo& info, Socket bulk_listener, PeerSecurity security, SpareCore spare)
+Server::Server(const ServerInfo& info, Socket bulk_listener, const PeerSecurity& security,
+               SpareCore spare, size_t spare_cores)
     : pool_(info.memory_budget, MemoryPool::Backing::kMapped, PagingWith(spare)),
-      relay_(info, std::move(bulk_listener), std::move(security), resolver_,
-             spare != SpareCore::kNone) {}
+      relay_(info, std::move(bulk_listener), security, resolver_, spare != SpareCore::kNone),
+      handshaker_(security.tls, spare_cores, pool_) {}
 
 absl::StatusOr<Checkup> Server::CheckUp(const std::string& name) const {
   if (!loaded_) return CheckUpServer(name, pool_, {});
@@ -272,7 +274,9 @@ absl::StatusOr<Checkup> Server::CheckUp(const std::string& name) const {
     }
     vitals.push_back(answer.get());
   }
-  return CheckUpServer(name, pool_, vitals);
+  Checkup checkup = CheckUpServer(name, pool_, vitals);
+  handshaker_.AddMetrics(checkup.metrics);
+  return checkup;
 }
 
 absl::Status Server::ReloadCredentials() {

@@ -51,7 +51,8 @@ class Server {
  public:
   static absl::StatusOr<std::unique_ptr<Server>> Start(const ServerOptions& options);
 
-  Server(const ServerInfo& info, Socket bulk_listener, PeerSecurity security, SpareCore spare);
+  Server(const ServerInfo& info, Socket bulk_listener, const PeerSecurity& security,
+         SpareCore spare, size_t spare_cores);
   ~Server();
 
   // See Credentials::Reload(). When it returns, every shard has the new users.
@@ -77,6 +78,8 @@ class Server {
   Resolver resolver_{[](const std::string& why) { spdlog::warn("{}", why); }};
   BulkRelay relay_;
   std::vector<std::unique_ptr<ShardThread>> shards_;
+  // It calls the shards, so it must end before they are destroyed.
+  Handshaker handshaker_;
   // From then on the HTTP threads may look at `shards_`.
   std::atomic<bool> loaded_ = false;
   bool stopped_ = false;

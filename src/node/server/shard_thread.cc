@@ -53,7 +53,8 @@ void StopTheProcess(std::string_view why) {
 
 }  // namespace
 
-ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, BulkRelay& relay)
+ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, BulkRelay& relay,
+                         Handshaker& handshaker)
     : coordinators_(std::move(setup.coordinators), resolver),
       resolver_(resolver),
       mesh_(loop_, {setup.shard.server.id, setup.shard.index}, std::nullopt, *this,
@@ -64,7 +65,7 @@ ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, Bulk
              disk_ == nullptr ? nullptr : disk_->setup()),
       runs_(setup.await_all_loaded(disk_ == nullptr ? absl::OkStatus()
                                                     : shard_.disk()->load_status())),
-      clients_(loop_, std::move(setup.listeners), setup.credentials.tls, shard_,
+      clients_(loop_, std::move(setup.listeners), handshaker, shard_,
                std::bind_front(&Mesh::Adopt, &mesh_)),
       map_log_({setup.shard.server.id, setup.shard.index}),
       thread_(&ShardThread::Run, this, setup.shard.index, setup.witness) {}

@@ -42,7 +42,8 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
   };
 
   // Returns when the folder is loaded. The shard runs on the calling thread's CPUs.
-  ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, BulkRelay& relay);
+  ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, BulkRelay& relay,
+              Handshaker& handshaker);
   ~ShardThread() override;
 
   // The steps of a departure, as in Shard. All are thread-safe.

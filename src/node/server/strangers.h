@@ -1,7 +1,7 @@
 #pragma once
 
 #include <cstddef>
-#include <list>
+#include <map>
 #include <optional>
 #include <utility>
 
@@ -9,10 +9,10 @@
 
 namespace gimbal {
 
-// A shard's connections that have yet to finish TLS or to give a password.
+// A thread's connections that have yet to finish TLS or to give a password.
 template <typename Connection>
 class Strangers {
-  struct Stranger;
+  using ByDeadline = std::multimap<Instant, Connection*>;
 
  public:
   // All that one gets. Stock clients authenticate at once, and wait for the answer; a pipeline
@@ -20,10 +20,10 @@ class Strangers {
   static constexpr size_t kBytesMax = size_t{16} * 1024;
 
   // Empty unless its connection is listed.
-  using Place = std::optional<typename std::list<Stranger>::iterator>;
+  using Place = std::optional<typename ByDeadline::iterator>;
 
-  Place Add(Connection& connection, Instant now) {
-    return oldest_first_.insert(oldest_first_.end(), {&connection, now + kTimeMax});
+  Place Add(Connection& connection, Instant accepted_at) {
+    return oldest_first_.emplace_hint(oldest_first_.end(), accepted_at + kTimeMax, &connection);
   }
 
   void Remove(Place& place) {
@@ -33,13 +33,17 @@ class Strangers {
   // One that should be turned away and removed, or null.
   Connection* NextUnwelcome(Instant now) const {
     if (oldest_first_.empty()) return nullptr;
-    const auto [connection, deadline] = oldest_first_.front();
+    const auto [deadline, connection] = *oldest_first_.begin();
     return oldest_first_.size() > kCountMax || now >= deadline ? connection : nullptr;
   }
 
   // The same for a process that is short of file descriptors, and keeps only the newest few.
   Connection* NextToMakeRoom() const {
-    return oldest_first_.size() > kCountMin ? oldest_first_.front().connection : nullptr;
+    return oldest_first_.size() > kCountMin ? oldest_first_.begin()->second : nullptr;
+  }
+
+  Instant NextDeadline() const {
+    return oldest_first_.empty() ? Instant::max() : oldest_first_.begin()->first;
   }
 
  private:
@@ -48,12 +52,7 @@ class Strangers {
   static constexpr size_t kCountMax = 4096;
   static constexpr size_t kCountMin = 32;
 
-  struct Stranger {
-    Connection* connection;
-    Instant deadline;
-  };
-
-  std::list<Stranger> oldest_first_;
+  ByDeadline oldest_first_;
 };
 
 }  // namespace gimbal
