@@ -64,6 +64,18 @@ bool AddToDense(Args elements, collection::Bitmap& bitmap, WorkMeter& meter) {
   return changed;
 }
 
+void CountOne(std::string_view key, Transaction& transaction, Reply& reply) {
+  const Found found = FindString(key, transaction, reply);
+  if (found.refused) return;
+  if (!found.record) return reply.Integer(0);
+  transaction.meter().Charge(kWorkPerSketchPass);
+  const std::string_view value = found.record->value;
+  if (const auto count = sketch::EstimateOf(value))
+    return reply.Integer(static_cast<int64_t>(*count));
+  reply.Error(sketch::FormOf(value, value.size()) == sketch::Form::kNone ? kNotASketch
+                                                                         : kDamagedSketch);
+}
+
 }  // namespace
 
 void PfAdd(Args args, Transaction& transaction, Reply& reply) {
@@ -93,6 +105,7 @@ void PfAdd(Args args, Transaction& transaction, Reply& reply) {
 }
 
 void PfCount(Args args, Transaction& transaction, Reply& reply) {
+  if (args.size() == 2) return CountOne(args[1], transaction, reply);
   SketchUnion all;
   for (const std::string_view key : args.subspan(1)) {
     if (!all.Add(key, transaction, reply)) return;

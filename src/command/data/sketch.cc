@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 #include <cstring>
+#include <functional>
 #include <optional>
 
 namespace gimbal::sketch {
@@ -65,7 +66,8 @@ std::optional<std::string> EncodeSparse(const Registers& registers) {
   return encoded;
 }
 
-bool MergeSparse(std::string_view codes, Registers& registers) {
+// Calls visit(first, end, value) for each run of registers. False if the codes are damaged.
+bool VisitRuns(std::string_view codes, const auto& visit) {
   size_t index = 0;
   for (size_t i = 0; i < codes.size(); ++i) {
     const auto code = static_cast<uint8_t>(codes[i]);
@@ -77,9 +79,7 @@ bool MergeSparse(std::string_view codes, Registers& registers) {
     }
     const size_t end = index + run + 1;
     if (end > kRegisters) return false;
-    for (; is_value && index < end; ++index) {
-      registers[index] = std::max<uint8_t>(registers[index], (code >> 2 & 0x1f) + 1);
-    }
+    visit(index, end, static_cast<uint8_t>(is_value ? (code >> 2 & 0x1f) + 1 : 0));
     index = end;
   }
   return index == kRegisters;
@@ -106,6 +106,37 @@ double Tau(double x) {
     sum -= (1 - x) * (1 - x) * weight;
   }
   return sum / 3;
+}
+
+// How many registers have each value.
+using Histogram = std::array<int, kRegisterMask + 1>;
+
+uint64_t EstimateFrom(const Histogram& histogram) {
+  constexpr double kAlpha = 0.721347520444481703680;  // 1 / (2 ln 2)
+  constexpr auto kCount = static_cast<double>(kRegisters);
+  double sum = kCount * Tau((kCount - histogram[kValueBits + 1]) / kCount);
+  for (int value = kValueBits; value >= 1; --value) sum = (sum + histogram[value]) / 2;
+  sum += kCount * Sigma(histogram[0] / kCount);
+  return std::llround(std::min(kAlpha * kCount * kCount / sum, 0x1p62));
+}
+
+// Neighbours often have one value. In a single histogram each would wait for the last one's store.
+Histogram HistogramOfDense(std::string_view body) {
+  std::array<Histogram, 4> parts{};
+  for (size_t at = 0; at < body.size(); at += 3) {
+    uint16_t low = 0;
+    uint16_t high = 0;
+    std::memcpy(&low, &body[at], sizeof low);
+    std::memcpy(&high, &body[at + 1], sizeof high);
+    ++parts[0][low & kRegisterMask];
+    ++parts[1][low >> 6 & kRegisterMask];
+    ++parts[2][high >> 4 & kRegisterMask];
+    ++parts[3][high >> 10];
+  }
+  Histogram whole{};
+  for (const Histogram& part : parts)
+    std::ranges::transform(whole, part, whole.begin(), std::plus());
+  return whole;
 }
 
 }  // namespace
@@ -139,7 +170,12 @@ bool Observation::RaiseIn(std::array<char, 2>& bytes) const {
 // Four registers fill three bytes.
 bool MergeInto(std::string_view encoded, Registers& registers) {
   const std::string_view body = encoded.substr(kHeaderBytes);
-  if (FormOf(encoded, encoded.size()) == Form::kSparse) return MergeSparse(body, registers);
+  if (FormOf(encoded, encoded.size()) == Form::kSparse) {
+    return VisitRuns(body, [&](size_t index, size_t end, uint8_t value) {
+      for (; value != 0 && index < end; ++index)
+        registers[index] = std::max(registers[index], value);
+    });
+  }
   for (size_t index = 0; index < kRegisters; index += 4) {
     uint32_t bits = 0;
     std::memcpy(&bits, &body[index / 4 * 3], 3);
@@ -165,14 +201,21 @@ std::string Encode(const Registers& registers, Form least) {
 }
 
 uint64_t Estimate(const Registers& registers) {
-  constexpr double kAlpha = 0.721347520444481703680;  // 1 / (2 ln 2)
-  constexpr auto kCount = static_cast<double>(kRegisters);
-  std::array<int, kRegisterMask + 1> histogram{};
+  Histogram histogram{};
   for (const uint8_t value : registers) ++histogram[value];
-  double sum = kCount * Tau((kCount - histogram[kValueBits + 1]) / kCount);
-  for (int value = kValueBits; value >= 1; --value) sum = (sum + histogram[value]) / 2;
-  sum += kCount * Sigma(histogram[0] / kCount);
-  return std::llround(std::min(kAlpha * kCount * kCount / sum, 0x1p62));
+  return EstimateFrom(histogram);
+}
+
+std::optional<uint64_t> EstimateOf(std::string_view encoded) {
+  const Form form = FormOf(encoded, encoded.size());
+  if (form == Form::kNone) return std::nullopt;
+  const std::string_view body = encoded.substr(kHeaderBytes);
+  if (form == Form::kDense) return EstimateFrom(HistogramOfDense(body));
+  Histogram histogram{};
+  const bool is_sound = VisitRuns(body, [&](size_t first, size_t end, uint8_t value) {
+    histogram[value] += static_cast<int>(end - first);
+  });
+  return is_sound ? std::optional(EstimateFrom(histogram)) : std::nullopt;
 }
 
 }  // namespace gimbal::sketch

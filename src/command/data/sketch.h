@@ -7,6 +7,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -43,5 +44,7 @@ bool MergeInto(std::string_view encoded, Registers& registers);
 // The result is dense if it must be, or if that is asked for.
 std::string Encode(const Registers& registers, Form least);
 uint64_t Estimate(const Registers& registers);
+// The same for one string, without unpacking it. Nothing if it is no sketch, or is damaged.
+std::optional<uint64_t> EstimateOf(std::string_view encoded);
 
 }  // namespace gimbal::sketch
