@@ -36,6 +36,10 @@ Only the backup's half for `ZINCRBY` is clearly beyond the noise. The profile is
 **A move has some pages and not others.** Each page is pulled like any key, and a run that missed one is thrown away. Stopping at the first missing page would make `HGETALL` take one round trip for each page.
 So a tree treats a missing page as empty, goes on, and marks the result as void. A whole set of 5,000 members then takes at most five pulls.
 
+That still left a round trip for each level, and a rank needs two trees. Now a pull of a page says where in the tree the command was going, and the donor sends the pages on that way:
+one round trip for the head, and one for each tree. A pull that goes on to an older donor asks for no path, since a leaf can be newer than its parent. Sending only the pages' *names* would have
+needed no such rule, but a round trip more for each tree. The story also showed that the head was pulled twice in turn, because its first pull was only a glimpse.
+
 **Pages that no key holds.** A plain `SET` reads nothing, so it cannot know that it has replaced a head. In a move to three new members, no member has ever seen that head.
 
 | way to find them | why not |

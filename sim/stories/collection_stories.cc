@@ -63,6 +63,45 @@ void ACollectionIsPulledALevelAtATime(Story& s) {
   s.See("ZSCORE z m77", "77.5");
 }
 
+// Long names make the trees deep.
+void AFirstReadTakesAPullForTheHeadAndOneForEachTree(Story& s) {
+  const auto name = [](int i) { return fmt::format("{:0>100}", i); };
+  for (int i = 0; i < 2000;) {
+    std::string line = "ZADD z";
+    for (const int end = i + 200; i < end; ++i) line += " 1 " + name(i);
+    s.See(line, ":200");
+  }
+  const auto bulk = s.Lose<SlotPull>();
+  s.MoveTo(s.Outsider());
+  int pulls = 0;
+  const auto counting = s.Watch<KeyPull>([&](const Envelope&, const KeyPull& pull) {
+    pulls += std::ranges::count(pull.asks, Story::kSlot, &KeyAsk::slot) > 0 ? 1 : 0;
+  });
+  s.See("ZRANK z " + name(1777), ":1777\r\n");
+  Expect(pulls <= 3, "a rank took {} pulls", pulls);
+  pulls = 0;
+  s.See("ZRANGE z 321 321", "*1\r\n$100\r\n" + name(321));
+  Expect(pulls <= 1, "a member by its rank took {} pulls", pulls);
+  s.Saw("key_pull.brought_a_path");
+}
+
+// A new value changes only its leaf, so the donors in the middle have that leaf and not the root.
+void AnOlderDonorsPathHidesNoNewerPage(Story& s) {
+  std::string line = "HSET h";
+  for (int i = 0; i < 500; ++i) line += fmt::format(" f{} old", i);
+  s.See(line, ":500");
+  auto bulk = s.Lose<SlotPull>();
+  const NodeId writer = s.MoveTo(s.Outsider(), /*new_backups=*/true);
+  s.See("HSET h f7 new", ":0");
+  auto shortcut = s.Lose<KeyPull>([&](const Envelope& pull) { return pull.to == writer; });
+  s.MoveTo(s.Outsider(), /*new_backups=*/true);
+  s.See("HGET h f7", "new");
+  s.Saw("key_pull.went_on_to_an_older_donor");
+  shortcut.Lift();
+  bulk.Lift();
+  s.AwaitSettled();
+}
+
 // The sweep is in the order of hashes, so it stops with some anchors that are ahead of their heads.
 auto LoseSecondHalfOfSweep(Story& s) {
   // The cursor of such a sweep ends in the next hash.
@@ -199,6 +238,9 @@ void FieldsThatNobodyReadsArePurgedAfterAMove(Story& s) {
 
 std::vector<Script> CollectionStories() {
   return {{"a-collection-is-pulled-a-level-at-a-time", ACollectionIsPulledALevelAtATime},
+          {"a-first-read-takes-a-pull-for-the-head-and-one-for-each-tree",
+           AFirstReadTakesAPullForTheHeadAndOneForEachTree},
+          {"an-older-donors-path-hides-no-newer-page", AnOlderDonorsPathHidesNoNewerPage},
           {"a-head-that-has-not-arrived-keeps-its-pages", AHeadThatHasNotArrivedKeepsItsPages},
           {"pages-go-though-their-head-was-only-glimpsed", PagesGoThoughTheirHeadWasOnlyGlimpsed},
           {"pages-go-after-a-blind-write-in-a-move", PagesGoAfterABlindWriteInAMove},

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "base/marks.h"
+#include "command/collection/tree.h"
 
 namespace gimbal {
 namespace {
@@ -59,6 +60,7 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
                 standstills_,  reader_,        Lookahead(*group_, options.index, tablets_.slots())},
       forwarder_(services_) {
   context_.disk_counts = &disk_counts_;
+  context_.next_page = collection::Tree::NextPage;
   if (options.scripts_are_off) commands_.TurnScriptsOff();
   AddBackgroundTasks();
   group_->SetSlots(options.index, &tablets_.slots());

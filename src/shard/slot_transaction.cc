@@ -62,6 +62,7 @@ void SlotTransaction::Begin(const Replica& replica, Slot slot, const Copy& copy,
   time_.reset();
   now_max_ = std::numeric_limits<WallMs>::max();
   missed_.clear();
+  glimpsed_head_.reset();
   depends_on_ = {};
   missed_slot_.reset();
   looked_up_ = false;
@@ -139,6 +140,7 @@ std::optional<Record> SlotTransaction::FindStored(const Key& key, Version since)
   // A complete copy has dropped the tombstone that may stand above a glimpse.
   if (!stored && (copy_->MayLackKeys() || Planted("read.glimpses_past_a_complete_copy"))) {
     stored = glimpses_.Find(copy_->id, key);
+    if (stored && IdInHead(*stored)) glimpsed_head_.emplace(key);
   }
   const bool guess = key.space == KeySpace::kOnce ? Planted("read.does_not_pull_once_records")
                                                   : Planted("read.takes_missing_for_absent");
@@ -147,6 +149,14 @@ std::optional<Record> SlotTransaction::FindStored(const Key& key, Version since)
     missed_.emplace_back(key);
   }
   return stored;
+}
+
+void SlotTransaction::NoteGoal(const Key& page, std::string_view goal) {
+  if (missed_.empty() || missed_.back().key() != page) return;
+  missed_.back().SetGoal(goal);
+  // The glimpse will be gone when the page is here, and would then cost a round trip of its own.
+  if (glimpsed_head_)
+    missed_.insert(missed_.end() - 1, *std::exchange(glimpsed_head_, std::nullopt));
 }
 
 std::optional<Record> SlotTransaction::DoGet(const Key& key, Version since) {

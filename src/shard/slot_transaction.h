@@ -53,6 +53,7 @@ class SlotTransaction final : public Transaction {
   uint32_t ScanPositionOf(const Key& key) const override {
     return copy_->records->IndexHashOf(key);
   }
+  void NoteGoal(const Key& page, std::string_view goal) override;
   void NoteExpiry(const Key& key) override {
     if (key.space == KeySpace::kUser) expired_.emplace_back(key.bytes);
   }
@@ -134,6 +135,8 @@ class SlotTransaction final : public Transaction {
   WallMs now_max_ = 0;
 
   std::vector<MissedKey> missed_;
+  // The latest head of a collection with pages that was found only as a glimpse.
+  std::optional<MissedKey> glimpsed_head_;
   mutable std::optional<Slot> missed_slot_;
   bool looked_up_ = false;
   uint32_t hits_ = 0;

@@ -1,11 +1,15 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
 
 #include "base/ids.h"
 #include "base/slot.h"
 #include "base/time.h"
 #include "store/memory/memory_pool.h"
+#include "store/record/page_key.h"
 #include "store/store.h"
 #include "tablet/cluster_clock.h"
 #include "wire/cluster_map.h"
@@ -41,6 +45,9 @@ struct Context {
   ClusterClock time{clock, map, self.server};
   // Set by the shard, for the commands that it runs.
   DiskCounts* disk_counts = nullptr;
+  // Also set by the shard, since only commands know what is in a collection's pages. Gives the page
+  // below this one on the way to `goal`, and leaves in `goal` what to look for there.
+  std::optional<PageNumber> (*next_page)(std::string_view page, std::string& goal) = nullptr;
 
   Room OwnRoom() const { return {pool.Unreserved(), pool.Allowance()}; }
 };

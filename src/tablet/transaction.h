@@ -43,6 +43,10 @@ class Transaction {
     return DoGet(key, since);
   }
 
+  // Says that the page which was just looked up is missing, and where in its tree the command was
+  // going. A pull of it then brings the pages on that way too. See Context::next_page.
+  virtual void NoteGoal(const Key& /*page*/, std::string_view /*goal*/) {}
+
   // Returns a number that is equal at two moments only if the key was not written in between, even
   // if it is absent at both. For an absent key it may also change without a write.
   virtual uint64_t StampOf(const Key& key) = 0;

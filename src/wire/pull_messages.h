@@ -24,7 +24,9 @@ struct KeyAsk {
   Version since{};
   // The slot's last recovery. A donor that has not heard of it cannot tell which copies are void.
   Epoch recovered{};
-  GIMBAL_FIELDS(slot, space, key, since, recovered)
+  // For a page: where in its tree a request is going, if that is known.
+  std::string_view goal;
+  GIMBAL_FIELDS(slot, space, key, since, recovered, goal)
 
   bool Valid() const { return slot < kSlotCount; }
 };
@@ -42,7 +44,9 @@ struct KeyAnswer {
   // With no record: nothing was written to the key after this. 0 means absent; the `since` that
   // was asked means that the donor cannot help.
   Version since{};
-  GIMBAL_FIELDS(record, since)
+  // The records of the pages below it on the way to the goal, as far as the donor has them.
+  std::string_view path;
+  GIMBAL_FIELDS(record, since, path)
 };
 
 struct KeyReply {

@@ -34,6 +34,10 @@ class Pages {
   PageNumber Allocate();
 
   void NoteMissing() { any_missing_ = true; }
+  // See Transaction::NoteGoal().
+  void NoteGoal(PageNumber missing, std::string_view goal) {
+    transaction_.NoteGoal(PageKey(id_, missing).key(), goal);
+  }
   bool any_missing() const { return any_missing_; }
 
   void Save(Transaction::Growth growth);

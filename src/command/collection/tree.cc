@@ -15,6 +15,22 @@ constexpr Duration kWorkPerVisitedPair = 15ns;
 // The byte for the level comes first.
 constexpr size_t kFirstPairAt = 1;
 
+// A goal is one of these, and then the start of a key, or a rank below the page.
+constexpr char kGoalIsAKey = 'k';
+constexpr char kGoalIsARank = 'r';
+// A key that is cut short may lead astray, which only costs another pull.
+constexpr size_t kGoalBytesMax = 128;
+
+std::string GoalOf(std::string_view key) {
+  return kGoalIsAKey + std::string(key.substr(0, kGoalBytesMax));
+}
+
+std::string GoalOf(size_t rank) {
+  std::string goal(1, kGoalIsARank);
+  AppendFixed(static_cast<uint32_t>(rank), goal);
+  return goal;
+}
+
 struct Link {
   static constexpr int kCountBits = 24;
 
@@ -85,6 +101,21 @@ std::vector<Tree::Child> Tree::ChildrenOf(std::string_view page) {
   return children;
 }
 
+std::optional<PageNumber> Tree::NextPage(std::string_view stored, std::string& goal) {
+  const std::vector<Child> children = ChildrenOf(Pages::WithoutPadding(stored));
+  if (children.empty() || goal.empty()) return std::nullopt;
+  std::string_view sought = std::string_view(goal).substr(1);
+  size_t at = 0;
+  if (goal.front() == kGoalIsAKey) {
+    while (at + 1 < children.size() && children[at + 1].least_key <= sought) ++at;
+  } else {
+    size_t rank = TakeFixed<uint32_t>(sought);
+    for (; at + 1 < children.size() && rank >= children[at].count; ++at) rank -= children[at].count;
+    goal = GoalOf(rank);
+  }
+  return children[at].page;
+}
+
 std::string_view Tree::ReadChild(PageNumber number, std::string_view parent) {
   const std::string_view page = pages_.Read(number);
   if (!page.empty() && static_cast<uint8_t>(page[0]) + 1 == static_cast<uint8_t>(parent[0])) {
@@ -125,6 +156,7 @@ void Tree::Seek(std::string_view key) {
     number = link.child;
     page = ReadChild(number, page);
   }
+  if (size_ > 0) pages_.NoteGoal(number, GoalOf(key));
   path_.clear();
 }
 
@@ -140,12 +172,12 @@ size_t Tree::CountBelow(std::string_view key) {
 }
 
 void Tree::Visit(size_t first, size_t count, absl::FunctionRef<void(const Pair&)> visit) {
-  if (count > 0 && first < size_) VisitPage(pages_.Read(root_), first, count, visit);
+  if (count > 0 && first < size_) VisitPage(root_, pages_.Read(root_), first, count, visit);
 }
 
-void Tree::VisitPage(std::string_view page, size_t first, size_t count,
+void Tree::VisitPage(PageNumber number, std::string_view page, size_t first, size_t count,
                      absl::FunctionRef<void(const Pair&)> visit) {
-  if (page.empty()) return;
+  if (page.empty()) return pages_.NoteGoal(number, GoalOf(first));
   pages_.meter().Charge(kWorkPerSearchedPage);
   for (std::string_view rest = page.substr(kFirstPairAt); count > 0 && !rest.empty();) {
     const Pair pair = TakePair(rest);
@@ -159,7 +191,8 @@ void Tree::VisitPage(std::string_view page, size_t first, size_t count,
       pages_.meter().Charge(kWorkPerVisitedPair);
       visit(pair);
     } else {
-      VisitPage(ReadChild(Link::Of(pair.value).child, page), first, taken, visit);
+      const PageNumber child = Link::Of(pair.value).child;
+      VisitPage(child, ReadChild(child, page), first, taken, visit);
     }
     first = 0;
     count -= taken;

@@ -59,6 +59,9 @@ class Tree {
   };
   static std::vector<Child> ChildrenOf(std::string_view page);
 
+  // See Context::next_page. Any bytes may be given.
+  static std::optional<PageNumber> NextPage(std::string_view stored, std::string& goal);
+
  private:
   // The place of a pair in a page, or in a leaf the place where it would go.
   struct Step {
@@ -73,7 +76,7 @@ class Tree {
   void Seek(std::string_view key);
   // Empty if the page is missing, or is not of the level that its parent implies.
   std::string_view ReadChild(PageNumber number, std::string_view parent);
-  void VisitPage(std::string_view page, size_t first, size_t count,
+  void VisitPage(PageNumber number, std::string_view page, size_t first, size_t count,
                  absl::FunctionRef<void(const Pair&)> visit);
 
   void AddToCounts(int64_t change);

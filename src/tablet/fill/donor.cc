@@ -39,6 +39,21 @@ bool ComesTooEarly(const SlotTable& slots, const auto& pull) {
   });
 }
 
+void AppendPath(const Context& context, const SlotStore& records, Record page, std::string goal,
+                std::string& out) {
+  if (page.key.space != KeySpace::kPage || page.key.bytes.size() != PageKey::kBytes) return;
+  CollectionId id;
+  page.key.bytes.copy(id.data(), id.size());
+  // The bound also ends a loop among the pages of a torn collection.
+  while (out.size() <= kKeyReplyBytesMax) {
+    const std::optional<PageNumber> number = context.next_page(page.value, goal);
+    const auto next = number ? records.Find(PageKey(id, *number).key()) : std::nullopt;
+    if (!next) return;
+    page = *next;
+    AppendRecord(page, out);
+  }
+}
+
 }  // namespace
 
 bool Donor::Reaches(SlotState& state, Copy& copy, Version since) {
@@ -67,21 +82,26 @@ void Donor::OnKeyPull(NodeId from, const KeyPull& pull) {
   prefetcher.Fetch();
   Message message{KeyReply{.id = pull.id}};
   auto& answers = std::get<KeyReply>(message).answers;
-  std::vector<size_t> ends;
+  // Of each answer's record, and of its path.
+  std::vector<std::pair<size_t, size_t>> ends;
   scratch_.clear();
   for (const KeyAsk& ask : pull.asks) {
     if (scratch_.size() > kKeyReplyBytesMax) break;
     const Copy* copy = BestCopy(ask.slot, ask.since);
     answers.push_back({.since = copy == nullptr ? ask.since : copy->since});
-    if (copy != nullptr) {
-      if (const auto record = copy->records->Find({ask.key, ask.space})) {
-        AppendRecord(*record, scratch_);
-      }
+    const auto record = copy == nullptr ? std::nullopt : copy->records->Find({ask.key, ask.space});
+    if (record) AppendRecord(*record, scratch_);
+    const size_t record_end = scratch_.size();
+    if (record && !ask.goal.empty()) {
+      AppendPath(context_, *copy->records, *record, std::string(ask.goal), scratch_);
     }
-    ends.push_back(scratch_.size());
+    ends.emplace_back(record_end, scratch_.size());
   }
-  for (size_t i = 0, begin = 0; i < ends.size(); begin = ends[i++]) {
-    answers[i].record = std::string_view(scratch_).substr(begin, ends[i] - begin);
+  const std::string_view all = scratch_;
+  for (size_t i = 0, begin = 0; i < ends.size(); begin = ends[i++].second) {
+    const auto [record_end, path_end] = ends[i];
+    answers[i].record = all.substr(begin, record_end - begin);
+    answers[i].path = all.substr(record_end, path_end - record_end);
   }
   context_.outbox.Send(from, message);
 }

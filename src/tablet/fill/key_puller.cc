@@ -134,8 +134,8 @@ void KeyPuller::SendBatch(Instant now) {
   pull.asks.clear();
   for (const Wanted& wanted : batch.keys) {
     const Key key = wanted.missed.key();
-    pull.asks.push_back(
-        {wanted.slot, key.space, key.bytes, wanted.since, slots_[wanted.slot].recovered});
+    pull.asks.push_back({wanted.slot, key.space, key.bytes, wanted.since,
+                         slots_[wanted.slot].recovered, wanted.missed.goal()});
   }
   Mark("key_pull.sent");
   context_.outbox.Send(batch.donor, pull_);
@@ -241,6 +241,7 @@ void KeyPuller::Settle(Wanted& wanted, NodeId donor, const KeyAnswer& answer) {
       const size_t needed_before = copy.records->NeededBytes();
       copy.records->Merge(*record);
       fill->NoteStored(*copy.records, needed_before);
+      StorePath(*fill, wanted.slot, answer.path);
     }
     return Finish(wanted);
   }
@@ -253,11 +254,26 @@ void KeyPuller::Settle(Wanted& wanted, NodeId donor, const KeyAnswer& answer) {
   if (answer.since < wanted.since) {
     Mark("key_pull.went_on_to_an_older_donor");
     wanted.since = answer.since;
+    // This donor has seen no write to the page, but may have seen one to a page below it.
+    if (!Planted("key_pull.takes_a_path_from_an_older_donor")) wanted.missed.SetGoal({});
     wanted.refused.clear();
   } else {
     wanted.refused.push_back(donor);
   }
   Enqueue(std::move(wanted));
+}
+
+void KeyPuller::StorePath(Fill& fill, Slot slot, std::string_view path) {
+  if (path.empty() || path.size() > context_.pool.RoomForCopies()) return;
+  const Copy& copy = *slots_[slot].copy;
+  while (const std::optional<Record> page = TakeRecord(path)) {
+    if (page->version > slots_[slot].CommitOf(copy)) return;
+    if (copy.Find(page->key)) continue;
+    Mark("key_pull.brought_a_path");
+    const size_t needed_before = copy.records->NeededBytes();
+    copy.records->Merge(*page);
+    fill.NoteStored(*copy.records, needed_before);
+  }
 }
 
 // Any key shows whether the holders reach back to the slot's beginning, if it is not found sooner.

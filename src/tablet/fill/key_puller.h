@@ -83,6 +83,9 @@ class KeyPuller {
   void ConfirmDoubtedLoss(Fill& fill, Slot slot);
   void NoteRoundTrip(Duration sample);
   void Settle(Wanted& wanted, NodeId donor, const KeyAnswer& answer);
+  // Stores those of the pages that a pull of their own would. The others get one if they are
+  // missed.
+  void StorePath(Fill& fill, Slot slot, std::string_view path);
   void Finish(const Wanted& wanted);
   void Retire(Batches& from, Batches::iterator batch);
 
