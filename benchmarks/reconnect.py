@@ -2,7 +2,8 @@
 
 They are pooled clients: each closes a connection whose answer is late, dials again for its next
 request, and does not back off. A bystander stays connected to the same server, and is timed
-until the last of them has had an answer.
+until the last of them has had an answer. The first half second, in which the server also closes
+all the old connections, is reported by itself.
 """
 
 import argparse
@@ -24,6 +25,8 @@ from harness import SecureCluster, encode, key_in
 from .rig.cores import Cores, confined_to, cpus_flag
 from .rig.generator import Generator
 from .rig.gimbal import gimbal_cluster
+
+CLOSING_SECONDS = 0.5
 
 
 def define(parser: argparse.ArgumentParser) -> None:
@@ -138,12 +141,16 @@ def storm(args: argparse.Namespace, server: tuple[int, Path, str, str], resumes:
         together.wait()
         crowd.run(rate, args.timeout, seconds=2, until_back=False)
         together.wait()
+        crowd.disconnect(keeps_tickets=resumes)
+        seconds = crowd.run(rate, args.timeout, args.seconds, until_back=True)
+        together.wait()
+        # Its connections stay open until the bystander has ended.
+        together.wait()
+        return seconds
     except BaseException:
         traceback.print_exc()
         together.abort()
         raise
-    crowd.disconnect(keeps_tickets=resumes)
-    return crowd.run(rate, args.timeout, args.seconds, until_back=True)
 
 
 def measure(args: argparse.Namespace, cores: Cores, bystander: Generator,
@@ -158,11 +165,18 @@ def measure(args: argparse.Namespace, cores: Cores, bystander: Generator,
             for period in ("before", "during"):
                 together.wait()
                 begin(period)
-            seconds = max(crowd.result() for crowd in crowds)
+            time.sleep(CLOSING_SECONDS)
+            begin("after")
+            time.sleep(args.timeout)
+            together.wait()
+        together.wait()
+        seconds = max(crowd.result() for crowd in crowds)
     phases = bystander.summary(case)["phases"]
-    before, during = (float(phases[phase]["all"]["p99_us"]) for phase in ("before", "during"))
+    before, closing, greeting = (float(phases[phase]["all"]["p99_us"])
+                                 for phase in ("before", "during", "after"))
     return {"handshakes": case, "seconds until all are back": seconds,
-            "bystander's p99, us: before / meanwhile": (before, during), "ratio": during / before}
+            "bystander's p99, us: before / closing / later": (before, closing, greeting),
+            "ratio: closing / later": (closing / before, greeting / before)}
 
 
 def run(args: argparse.Namespace, folder: Path) -> list[dict]:

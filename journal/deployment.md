@@ -37,6 +37,7 @@ its machine has, and a dial that fails puts that address last. Taking the addres
 
 | mismatch | why |
 |---|---|
+| Clients cannot log in by a certificate | Not built. They log in with a password, inside TLS. |
 | No watchdog for systemd | A hung server is replaced within a second anyway, and `/healthz` shows it. Killing one that was only paused would throw its copies away. |
 | `CLUSTER SHARDS` calls a filling member `online` | Health is a node's, and that node serves its other slots. Clients would shun all of them. |
 | `gimbal_last_move_info` has free text, and a value other than 1 | 0.1.0 documented it so. It is one series, which each move replaces. |

@@ -15,6 +15,16 @@ A handshake costs about a millisecond, so one core can let 4,000 clients in with
 
 With the server and its handshakes on *one* core, the same clients were all served again 4 to 5 s after the blip (one run, on a shared machine). They do not resume, so that is the gain of the order and the thread.
 
+`./dev bench reconnect` closes all 4,000 connections at once, beside a bystander with 21,000 requests a second. Three runs in turn, on a quiet machine:
+
+| | seconds until all are back: full handshakes | resumed | the bystander's p99 meanwhile, ms (0.3 to 1 at rest) |
+|---|---|---|---|
+| before | not within 8 | not within 8 | 34 to 45 |
+| after | 3.2, 3.4, 3.4 | 2.3, 2.4, 2.8 | 42 to 84 |
+
+**So the goal of 1.5 times for those who stay connected is missed.** In a timeline from a shared machine, the worst came in the first 0.4 s, while the shard closed the old connections.
+Closing and accepting are still its work. The benchmark now reports that time apart.
+
 **A wrong guess.** At first every hello was answered, and the clients' memory limit closed what did not fit. Four threads then answered a crowd faster than it could finish, and closed its
 handshakes to answer more of it. Leaving 1 MiB free was not enough, since those who got in took it. Now a hello waits while half of that memory is in use,
 unless it came a second after another was answered; so those who stall cannot keep later clients out.
