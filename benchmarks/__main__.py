@@ -14,7 +14,7 @@ from pathlib import Path
 
 from . import (auctions, broken_move, bulk, comeback, connections, disk, failover, handover, hostile, hot_key,
                libraries, loader, memory, move, overload, priority_pulls, saturation, share, silence, steady,
-               tls, writes)
+               tls, writes, zone_loss)
 from . import commands, reconnect
 from .bad_day import one_machine as bad_day
 from .rig import table
@@ -44,6 +44,7 @@ BENCHMARKS = {
     "silence": silence,
     "auctions": auctions,
     "memory": memory,
+    "zone-loss": zone_loss,
     "disk": disk,
     "priority-pulls": priority_pulls,
 }

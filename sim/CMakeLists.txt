@@ -30,6 +30,7 @@ else()
            swarm-collections-memory:840
            swarm-collections-with-disks:840
            swarm-compound:840
+           swarm-crowded-moves:60
            swarm-limping:840
            swarm-lists-and-sets:400
            swarm-memory:840
@@ -58,9 +59,7 @@ else()
            swarm-waves-with-disks:100
            swarm-with-disks:840)
   # These show open bugs. Each passes here if it fails with its own message.
-  foreach(known "donors-give-up-the-memory-that-a-move-needs:waited in vain for the move to end"
-                "a-server-that-is-cut-off-names-no-replaced-owner:sent to the owner that was replaced"
-                "a-granted-copy-is-not-stopped-by-much-garbage:waited in vain for the granted copy")
+  foreach(known "a-server-that-is-cut-off-names-no-replaced-owner:sent to the owner that was replaced")
     string(REPLACE ":" ";" known ${known})
     list(GET known 0 story)
     list(GET known 1 failure)

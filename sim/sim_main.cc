@@ -43,6 +43,8 @@ std::vector<Case> AllCases() {
       SwarmCase("swarm-waves-sigterm-memory", {.waves = true, .memory = true, .sigterms = true}));
   all.push_back(SwarmCase("swarm-waves-with-disks", {.disks = true, .waves = true}));
   all.push_back(SwarmCase("swarm-memory", {.memory = true}));
+  all.push_back(SwarmCase("swarm-crowded-moves",
+                          {.collections = true, .memory = true, .crowded_moves = true}));
   all.push_back(SwarmCase("swarm-sigterm", {.sigterms = true}));
   all.push_back(SwarmCase("swarm-sigterm-with-disks", {.disks = true, .sigterms = true}));
   all.push_back(SwarmCase("swarm-planned-restarts",

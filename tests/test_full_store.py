@@ -96,3 +96,20 @@ def test_a_repair_that_cannot_fit_is_foretold_and_leaves_room_to_serve(new_clust
 
     assert set(client.pipeline([("DEL", key) for key in list(records)[::2]])) == {1}
     cluster.wait_settled()
+
+
+def test_the_loss_of_a_zone_is_foretold(new_cluster):
+    cluster = new_cluster(servers=0, init=False, memory="32M", threads=1, disks=False)
+    for zone in "aabbcc":
+        cluster.add_server("--zone", zone)
+    cluster.init()
+
+    def await_forecast(at_risk, words):
+        wait_until(lambda: words in cluster.gimbal("status").stdout)
+        metric = f"\ngimbal_zones_at_risk {at_risk}\n"
+        wait_until(lambda: metric in get(cluster["c1"].port, "/metrics").text)
+
+    await_forecast(0, "The cluster would survive the loss of any one zone.")
+    # Three copies of this fill six servers to 70%.
+    load(cluster.client(), (0, 16383), 16384, value_bytes=2700)
+    await_forecast(3, "would not survive the loss of zone b: the others lack the memory")

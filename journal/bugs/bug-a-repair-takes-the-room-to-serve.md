@@ -1,9 +1,9 @@
 # A server may refuse writes for a repair that cannot end
 
 - Row: none
-- State: partly fixed
+- State: fixed
 - Found by: the outside review of 3e19b13
-- Cost: a new message, `RepairOutlook`. While the servers are too small for three copies of everything, some tablets that could have had their third copy do not get it.
+- Cost: a flag in the map. While the servers are too small for three copies of everything, some tablets that could have had their third copy do not get it.
 
 Seed 3005214 of `swarm-sigterm-memory` at 3e19b13, one of 11,000, found a tablet that answered `OOM` while a repair waited.
 
@@ -19,6 +19,5 @@ besides the old condition, the cluster has the memory for all its copies. Withou
 An independent tester found a plainer way there. Five servers were 86% full, and one crashed. One pass of overwrites of the same size took the other four to 98.4%, and every write then got `OOM`.
 A copy that waits for memory is a member, and stores every new write. `tests/known/test_memory.py::test_overwrites_go_on_while_a_repair_cannot_end` shows it.
 
-That part is open, and some of those overwrites must be refused whatever we do. Every acknowledged write is on three servers, so after a whole pass all the data would be, and that takes 107% of the four servers' memory.
-What could be done is to refuse the writes of the waiting tablets sooner, and so keep room for the other tablets. That only moves the refusals, and was not built.
-We had no time for another attempt.
+Some of those overwrites must be refused whatever we do. Every acknowledged write is on three servers, so after a whole pass all the data would be, and that takes 107% of the four servers' memory.
+That is now under the limits in `docs/sizing.md`. The rest is [mended](../charging-for-memory.md): such a repair copies nothing, and a key that all three members have can always be overwritten again.

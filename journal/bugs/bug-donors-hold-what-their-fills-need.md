@@ -3,7 +3,7 @@
 - Row: H8
 - State: partly fixed
 - Found by: the outside review of 3e19b13
-- Cost: a server that is 97% full may give up its last room for writes to a copy that releases a donor. A copy may take a server to 511/512 of its budget, not 255/256.
+- Cost: a server that is 97% full may give up its last room for writes to a copy that releases a donor.
 
 Seed 3003806 of `swarm-sigterm-memory` at 3e19b13 did not heal, with no fault left. By the review's account, servers kept copies as donors of tablets that could not settle, and so had no room for their own fills.
 
@@ -28,7 +28,7 @@ The judge and the seed are unchanged. Of 600 fresh seeds, one failed before the 
 
 The swarm used to count all that donors hold against the cluster, and delete data if the sum was too much. It now counts only the donors of tablets that have two or more members still filling.
 
-**What is left.** Those tablets can still wait for good. `gimbal-sim --cases known/donors-give-up-the-memory-that-a-move-needs` shows it, with one large slot. With a tablet of many small slots the same story settled, piece by piece.
+**What was left then.** Those tablets can still wait for good. `gimbal-sim --cases known/donors-give-up-the-memory-that-a-move-needs` shows it, with one large slot. With a tablet of many small slots the same story settled, piece by piece.
 No donor can be released there. A fix would have to trade other tablets, piece by piece, for the parts of the slot that have been copied.
 
 The cleaner may leave a 256th of the memory as garbage, and a fill gets only half of that back, since deletions need the rest. So a granted fill can still stop short, and then depends on the coordinator to find it another server.
@@ -41,3 +41,5 @@ The cleaner may leave a 256th of the memory as garbage, and a fill gets only hal
 - 1094 is this bug, and still fails. Three moves of one range, each sent on before it had ended, and a cancel left six donors of tablets whose members were all filling. The data was 0.899 of the memory, donors held 0.26, and every server was full. It had not healed 100 s later.
   Two servers that had been replaced as fillers each kept 0.7 MB of their 4 in unfinished copies. A throwaway change erased the pulled records of such copies. If it did so only while a member was complete, as a filler does with its own, the seed still failed.
   Without that condition it passed, by another course. We did not keep that: with no complete member, those records may be the last that `accept-loss` could find.
+
+**Since then** both of those stories pass, and `swarm-crowded-moves` has found [three more causes](../charging-for-memory.md#donors-and-fillers-that-wait-for-each-other). What is left is a single slot whose old and new halves fit together nowhere, after its reservation was given up by a second move or a cancel.

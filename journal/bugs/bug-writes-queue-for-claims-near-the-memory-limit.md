@@ -1,7 +1,7 @@
 # Near the memory limit a tablet admits about one write per round trip
 
 - Row: none
-- State: open
+- State: fixed
 - Found by: the check from outside
 - Cost: none
 
@@ -41,3 +41,7 @@ A claim is now made at the end of the turn, so smaller writes can first use the 
 That alone mended seed 420, and seeds 465 and 715 then failed in the same way. A guess that waiting writes were woken in the order of their slots was wrong: they go oldest first, and the queue was simply long.
 So a claim now also covers the writes that wait, up to a sixth of the least room. None of 2,500 seeds then missed the bound. The table above was not measured again, nor was the known issue's own test.
 Seeds 1094, 1387 and 1972 failed otherwise, with a tablet that did not settle; before the sixth, one seed of 2,000 had a membership that flapped. Neither was traced.
+
+## The fix
+
+An overwrite is now [charged for what it adds](../charging-for-memory.md), and so needs no claim. Writes that add data still do, but there is room for only a few dozen of those, and the rest get `OOM`.

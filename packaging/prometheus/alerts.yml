@@ -71,6 +71,13 @@ groups:
         annotations:
           summary: The servers that would be left could not repair another crash
 
+      - alert: GimbalCannotLoseAZone
+        expr: gimbal_zones_at_risk > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster would not survive the loss of some zone
+
       - alert: GimbalMemoryHigh
         expr: gimbal_memory_used_bytes / gimbal_memory_budget_bytes > 0.8
         for: 10m

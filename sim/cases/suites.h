@@ -20,6 +20,9 @@ struct SwarmOptions {
   bool collections = false;
   // Small servers, which are anything from roomy to full.
   bool memory = false;
+  // With `memory`: clients fill the servers amid moves to new backups, which are sent on, steered
+  // and cancelled.
+  bool crowded_moves = false;
   // SIGTERMs, and rolling restarts that wait only for the probe.
   bool sigterms = false;
   // A server limps, and the other faults come at about the time of its ejection.

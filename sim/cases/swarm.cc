@@ -114,13 +114,17 @@ class Swarm {
     scenario_.world.scheduler.After(random_.Scale(20ms, 300ms), [this] { AddWaves(); });
   }
 
-  void AddBallast() {
+  // For crowded moves, more of it is in the slots that move, and there is room for them to begin.
+  void AddBallast(bool for_crowded_moves) {
+    const size_t hot_stride = for_crowded_moves ? 6 : 32;
+    const double scale = for_crowded_moves ? 0.7 : 1;
     std::vector<Slot> slots(random_.OneOf<size_t>({200, 1000}));
     for (size_t i = 0; i < slots.size(); ++i) {
-      slots[i] = i % 32 == 0 ? random_.Between(hot_.first, hot_.last) : random_.Below(kSlotCount);
+      slots[i] =
+          i % hot_stride == 0 ? random_.Between(hot_.first, hot_.last) : random_.Below(kSlotCount);
     }
     ballast_.emplace(scenario_, std::move(slots), scenario_.cluster.shape().memory_budget / 256);
-    ballast_->FillTo(random_.OneOf({0.3, 0.5, 0.6, 0.7, 0.8, 0.9, 1.0}));
+    ballast_->FillTo(scale * random_.OneOf({0.3, 0.5, 0.6, 0.7, 0.8, 0.9, 1.0}));
   }
 
   Tally Run() {
@@ -159,6 +163,28 @@ class Swarm {
       ballast_->ExpectIntact();
     }
     if (scanner_) scenario_.Await("the scans to end", [&] { return scanner_->IsIdle(); });
+    return Conclude(scenario_, losses_);
+  }
+
+  Tally RunCrowdedMoves() {
+    scenario_.traffic.Start();
+    scenario_.traffic.Burst(300, 40ms);
+    scenario_.RunFor(random_.OneOf<Duration>({50ms, 1200ms}));
+    const int64_t moves = random_.Between(1, 4);
+    const int64_t fills_after = random_.Between(1, moves);
+    for (int64_t number = 1; number <= moves; ++number) {
+      MoveRequest move = DrawMove();
+      move.new_backups = scenario_.cluster.shape().servers >= 6 && random_.Chance(0.8);
+      if (random_.Chance(0.7)) move.way = Way::kOwnershipFirst;
+      move.rate_max = 600'000;
+      scenario_.OrderMove(move);
+      MaybeSteer();
+      scenario_.RunFor(random_.Scale(200us, 200ms));
+      if (number == fills_after) ballast_->FillTo(1);
+    }
+    scenario_.RunFor(500ms);
+    AwaitHealing();
+    ballast_->ExpectIntact();
     return Conclude(scenario_, losses_);
   }
 
@@ -466,10 +492,10 @@ Tally RunSwarm(World& world, SwarmOptions options) {
   Swarm swarm(world, traffic, options);
   if (options.planned_restarts) swarm.PlanRestarts();
   if (options.clocks) swarm.AddClockFaults();
-  if (options.memory) swarm.AddBallast();
+  if (options.memory) swarm.AddBallast(options.crowded_moves);
   if (options.compound) swarm.AddScans();
   if (options.waves) swarm.AddWaves();
-  return swarm.Run();
+  return options.crowded_moves ? swarm.RunCrowdedMoves() : swarm.Run();
 }
 
 }  // namespace gimbal::sim

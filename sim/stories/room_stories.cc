@@ -2,12 +2,14 @@
 
 #include <algorithm>
 
-#include "sim/stories/stories.h"
+#include "sim/stories/room_steps.h"
+#include "wire/memory_limits.h"
 
 namespace gimbal::sim {
 namespace {
 
-constexpr uint64_t kBudget = 4 << 20;
+using room::FillUp;
+using room::kBudget;
 
 // The keys are nearly all of this data, so a tombstone is as large as the record that it deletes.
 constexpr int kLongKeys = 1200;
@@ -22,15 +24,6 @@ void StoreLongKeys(Story& s, SlotRange slots) {
 
 void DeleteLongKeys(Story& s, SlotRange slots, int first, int end) {
   for (int i = first; i < end; ++i) s.See(s.console.Send({"DEL", LongKey(slots, i)}), ":1");
-}
-
-void FillUp(Story& s, NodeId member) {
-  for (const auto held = s.cluster.SharedMap(); const Tablet& tablet : held->tablets()) {
-    if (Includes(tablet.members, member) && tablet.IsSettled()) {
-      Ballast(s, {tablet.slots.last}, 1000).FillTo(1);
-    }
-  }
-  Expect(s.ServerOf(member).pool().Room() < kBudget / 100, "the server is not full");
 }
 
 // Half of the keys are deleted before clients fill the target, and most of the rest afterwards.
@@ -136,38 +129,46 @@ void AFullServerFinishesTheCopyThatReleasesADonor(Story& s) {
   undecided.Lift();
 }
 
-// The copy is granted its room, since it fits beside what the full target has committed. Some of
-// that room is garbage that the cleaner leaves alone.
-void AGrantedCopyIsNotStoppedByGarbage(Story& s) {
-  constexpr int kRecords = 56;
-  for (int i = 0; i < kRecords; ++i) {
-    s.See(fmt::format("SET record-{} {}", i, std::string(1000, 'x')), "+OK");
-  }
+// The copy is made smaller until it is just granted its room, beside what the full target has
+// committed. Some of that room is garbage, and more if keys have been deleted there.
+void GrantACopyBesideGarbage(Story& s, int deleted) {
+  constexpr int kRecords = 72;
+  const std::string value(1000, 'x');
+  for (int i = 0; i < kRecords; ++i) s.See(fmt::format("SET record-{} {}", i, value), "+OK");
   auto stalled = s.Lose<SlotPull>();
   auto unmeasured = s.Lose<SizeReply>();
   s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(s.Outsider())});
   s.RunFor(100ms);
   const NodeId target = s.tablet().Owner();
+  const Slot own = std::ranges::find_if(s.cluster.map().tablets(), [&](const Tablet& tablet) {
+                     return Includes(tablet.members, target) && tablet.IsSettled();
+                   })->slots.last;
+  const auto key = [&](int i) { return KeyIn(own, fmt::format("garbage-{}", i)); };
+  for (int i = 0; i < deleted; ++i) s.See(s.console.Send({"SET", key(i), value}), "+OK");
   auto undecided = s.Lose<MapUpdate>();
   FillUp(s, target);
   unmeasured.Lift();
-  const MemoryPool& pool = s.ServerOf(target).pool();
   s.RunFor(5s);
-  const auto nearly_fits = [&] {
-    return pool.Incoming() > 0 && pool.Incoming() < pool.RoomForCopies() + kBudget / 1024;
-  };
-  for (int i = 0; i < kRecords && !nearly_fits(); ++i) {
+  for (int i = 0; i < deleted; ++i) s.See(s.console.Send({"DEL", key(i)}), ":1");
+  const MemoryPool& pool = s.ServerOf(target).pool();
+  for (int i = 0; i < kRecords && pool.Incoming() == 0; ++i) {
     s.See(fmt::format("DEL record-{}", i), ":1");
     s.RunFor(1100ms);
   }
-  Expect(pool.Incoming() > pool.RoomForCopies(), "the copy fits beside the garbage");
+  Expect(pool.Incoming() > 0, "the copy has not been granted its room");
+  Expect(pool.Used() + pool.Incoming() > kBudget * kFullnessToFinish - 2 * value.size(),
+         "the copy is not at the limit of what is granted");
   stalled.Lift();
   const SlotTable& slots = s.cluster.ShardOf(target).tablets().slots();
   s.Await(
-      "the copy", [&] { return slots[Story::kSlot].copy->IsComplete(); }, 7s);
+      "the granted copy", [&] { return slots[Story::kSlot].copy->IsComplete(); }, 7s);
   ExpectWithinBudgets(s);
   undecided.Lift();
 }
+
+void AGrantedCopyIsNotStoppedByGarbage(Story& s) { GrantACopyBesideGarbage(s, 0); }
+
+void AGrantedCopyIsNotStoppedByMuchGarbage(Story& s) { GrantACopyBesideGarbage(s, 9); }
 
 // No member is complete, so only a donor can tell the size. The target has more than that in newer
 // writes, and one tombstone, and still lacks all that the donor has.
@@ -195,6 +196,30 @@ void ADonorsSizeJustifiesNoOverdraft(Story& s) {
   s.RunFor(2s);
   ExpectWithinBudgets(s);
   others_stalled.Lift();
+  undecided.Lift();
+}
+
+// The members have as much in new keys as the donors have in old ones, and still lack all of those.
+void NewKeysUseUpNoReservation(Story& s) {
+  const auto write = [&](std::string_view name) {
+    for (int i = 0; i < 100; ++i) {
+      s.See(fmt::format("SET {}-{} {}", name, i, std::string(4000, 'x')), "+OK");
+    }
+  };
+  write("older");
+  auto stalled = s.Lose<SlotPull>();
+  s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(s.Outsider()), .new_backups = true});
+  s.RunFor(100ms);
+  write("newer");
+  s.RunFor(5s);
+  const NodeId target = s.tablet().Owner();
+  auto undecided = s.Lose<MapUpdate>();
+  FillUp(s, target);
+  stalled.Lift();
+  const SlotTable& slots = s.cluster.ShardOf(target).tablets().slots();
+  s.Await(
+      "the copy", [&] { return slots[Story::kSlot].copy->IsComplete(); }, 7s);
+  ExpectWithinBudgets(s);
   undecided.Lift();
 }
 
@@ -244,6 +269,34 @@ Ballast BallastIn(Story& s, SlotRange range) {
   std::vector<Slot> slots;
   for (size_t slot = range.first; slot <= range.last; slot += 40) slots.push_back(slot);
   return {s, slots, kBudget / 512};
+}
+
+// Clients fill the cluster before a move to new backups has heard its size. The donors then have
+// the older half of the slot and the members the newer, so the members must have kept the room for
+// both.
+void DonorsGiveUpTheMemoryThatAMoveNeeds(Story& s) {
+  Ballast ballast = BallastIn(s, kAllSlots);
+  Ballast large(s, {Story::kSlot}, kBudget / 512);
+  large.FillTo(0.06);
+  ballast.FillTo(0.5);
+  s.RunFor(2s);
+  auto stalled = s.Lose<SlotChunk>();
+  auto unmeasured = s.Lose<SizeReply>();
+  s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(s.Outsider()), .new_backups = true});
+  s.RunFor(100ms);
+  auto undecided = s.Lose<MapUpdate>();
+  for (int i = 0; i < 100; ++i) {
+    s.See(fmt::format("SET newer-{} {}", i, std::string(kBudget / 512, 'x')), "+OK");
+  }
+  ballast.FillTo(1);
+  for (const auto held = s.cluster.SharedMap(); const Tablet& tablet : held->tablets()) {
+    BallastIn(s, tablet.slots).FillTo(1);
+  }
+  undecided.Lift();
+  unmeasured.Lift();
+  stalled.Lift();
+  s.Await(
+      "the move to end", [&] { return s.cluster.IsSettled(); }, 60s);
 }
 
 // All servers are over half full, so a filler waits a while for its size, and then goes on without.
@@ -299,6 +352,33 @@ void ARepairThatCannotEndLeavesEveryServerRoom(Story& s) {
   Expect(pool.Room() > kBudget / 100, "a server has given up its room to serve");
   // With the two back it can end, and the server must not hold back any more.
   s.faults.EndAll();
+}
+
+// Four servers of ten go. The repair of the first crash fits, and has been granted its room when
+// the others come.
+void ALostZoneLeavesTheRoomToWrites(Story& s) {
+  Ballast ballast = BallastIn(s, kAllSlots);
+  ballast.FillTo(0.65);
+  s.RunFor(2s);
+  auto stalled = s.Lose<SlotChunk>();
+  const std::string zone = s.ServerOf(s.tablet().Owner()).info().zone;
+  for (ServerProcess& server : s.cluster.servers()) {
+    if (server.info().zone != zone) continue;
+    s.faults.Crash(server);
+    s.RunFor(200ms);
+  }
+  stalled.Lift();
+  s.RunFor(10s);
+  size_t room = 0;
+  for (const ServerProcess& server : s.cluster.servers()) {
+    if (!server.alive()) continue;
+    const MemoryPool& pool = server.pool();
+    s.world.trace.Note("{} uses {} bytes, and awaits {}", server.name(), pool.Used(),
+                       pool.Awaited());
+    room += pool.Room();
+  }
+  Expect(room > 6 * kBudget / 5, "the repair has left only {} bytes for writes", room);
+  ballast.ExpectIntact();
 }
 
 // Its one large slot does not fit twice. It is restarted while it catches up, so its disk has an
@@ -361,43 +441,6 @@ void AMemberThatIsRestartedWhileItCatchesUpEnds(Story& s) {
 
 }  // namespace
 
-// A known issue. The target has more garbage than a fill may take of the headroom, and less than
-// the cleaner minds.
-void AGrantedCopyIsNotStoppedByMuchGarbage(Story& s) {
-  constexpr int kRecords = 72;
-  constexpr int kDeletedAtTheTarget = 9;
-  const std::string value(1000, 'x');
-  for (int i = 0; i < kRecords; ++i) s.See(fmt::format("SET record-{} {}", i, value), "+OK");
-  auto stalled = s.Lose<SlotPull>();
-  auto unmeasured = s.Lose<SizeReply>();
-  s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(s.Outsider())});
-  s.RunFor(100ms);
-  const NodeId target = s.tablet().Owner();
-  const Slot own = std::ranges::find_if(s.cluster.map().tablets(), [&](const Tablet& tablet) {
-                     return Includes(tablet.members, target) && tablet.IsSettled();
-                   })->slots.last;
-  const auto key = [&](int i) { return KeyIn(own, fmt::format("garbage-{}", i)); };
-  for (int i = 0; i < kDeletedAtTheTarget; ++i)
-    s.See(s.console.Send({"SET", key(i), value}), "+OK");
-  auto undecided = s.Lose<MapUpdate>();
-  FillUp(s, target);
-  unmeasured.Lift();
-  s.RunFor(5s);
-  for (int i = 0; i < kDeletedAtTheTarget; ++i) s.See(s.console.Send({"DEL", key(i)}), ":1");
-  const MemoryPool& pool = s.ServerOf(target).pool();
-  for (int i = 0; i < kRecords && pool.Incoming() == 0; ++i) {
-    s.See(fmt::format("DEL record-{}", i), ":1");
-    s.RunFor(1100ms);
-  }
-  Expect(pool.Incoming() > 0, "the copy has not been granted its room");
-  stalled.Lift();
-  const SlotTable& slots = s.cluster.ShardOf(target).tablets().slots();
-  s.Await(
-      "the granted copy", [&] { return slots[Story::kSlot].copy->IsComplete(); }, 20s);
-  ExpectWithinBudgets(s);
-  undecided.Lift();
-}
-
 std::vector<Script> RoomStories() {
   const Shape small{.chunk_bytes = 32 * 1024, .memory_budget = kBudget};
   return {
@@ -410,6 +453,13 @@ std::vector<Script> RoomStories() {
       {"a-full-server-finishes-the-copy-that-releases-a-donor",
        AFullServerFinishesTheCopyThatReleasesADonor, small},
       {"a-granted-copy-is-not-stopped-by-garbage", AGrantedCopyIsNotStoppedByGarbage, small},
+      {"a-granted-copy-is-not-stopped-by-much-garbage", AGrantedCopyIsNotStoppedByMuchGarbage,
+       small},
+      {"donors-give-up-the-memory-that-a-move-needs", DonorsGiveUpTheMemoryThatAMoveNeeds, small},
+      {"new-keys-use-up-no-reservation", NewKeysUseUpNoReservation, small},
+      {"a-lost-zone-leaves-the-room-to-writes",
+       ALostZoneLeavesTheRoomToWrites,
+       {.zones = 3, .tablets_per_shard = 4, .chunk_bytes = 32 * 1024, .memory_budget = kBudget}},
       {"a-donors-size-justifies-no-overdraft", ADonorsSizeJustifiesNoOverdraft, small},
       {"a-repair-that-cannot-end-leaves-every-server-room",
        ARepairThatCannotEndLeavesEveryServerRoom, small},

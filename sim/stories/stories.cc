@@ -25,6 +25,7 @@ std::vector<Script> CollectionStories();
 std::vector<Script> IslandStories();
 std::vector<Script> SalvageStories();
 std::vector<Script> DeathStories();
+std::vector<Script> OverwriteStories();
 std::vector<Script> PaceStories();
 std::vector<Script> SilenceStories();
 std::vector<Script> SnapshotStories();
@@ -51,6 +52,7 @@ std::vector<Case> Stories() {
     for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
   }
   for (const Script& script : ClientStories()) cases.push_back(CaseOf("story", script));
+  for (const Script& script : OverwriteStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : KnownStories()) cases.push_back(CaseOf("known", script));
   return cases;
 }

@@ -120,6 +120,12 @@ struct HotKeyStatus {
   bool owner_saturated = false;
 };
 
+struct ZoneStatus {
+  std::string name;
+  // Why the cluster would not keep its data and go on taking writes without it; empty if it would.
+  std::string risk;
+};
+
 struct ClusterStatus {
   // Every tablet has three complete copies on live servers. False before init.
   bool replicated = false;
@@ -132,7 +138,8 @@ struct ClusterStatus {
   bool balancer_on = false;
   // How many more servers could be lost, with the memory left to make their copies again.
   uint32_t repairable_crashes = 0;
-  // By name.
+  // Both by name.
+  std::vector<ZoneStatus> zones;
   std::vector<ServerStatus> servers;
   std::vector<TabletStatus> tablets;
   // Busiest first.

@@ -7,6 +7,7 @@
 #include "coordinator/decide/memory_account.h"
 #include "coordinator/decide/recovery_checks.h"
 #include "coordinator/decide/survey.h"
+#include "coordinator/decide/zone_risks.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -267,7 +268,9 @@ ClusterStatus DescribeCluster(const Context& context) {
   ClusterStatus status{.replicated = !map.tablets().empty() && hears_any,
                        .map_version = map.version(),
                        .balancer_on = map.balancer_on()};
-  status.repairable_crashes = MemoryAccount(context).RepairableCrashes();
+  const MemoryAccount memory(context);
+  status.repairable_crashes = memory.RepairableCrashes();
+  status.zones = DescribeZones(context, memory);
 
   std::map<std::string, ServerStatus> servers;
   for (const auto& [id, info] : map.servers()) {

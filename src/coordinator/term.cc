@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "coordinator/decide/layout.h"
-#include "coordinator/decide/memory_account.h"
 #include "coordinator/decide/planned_absences.h"
 #include "coordinator/decide/restarts.h"
 #include "coordinator/decide/settling.h"
@@ -74,6 +73,7 @@ void Term::Decide() {
   moves_.Review(ledger_.map().version(), balancer_.HandoversThatWait());
   balancer_.Review();
   NoteFullThirdMachines(context_, roster_);
+  outlook_.Review();
   coverage_.Review();
 
   if (context_.clock.Now() < next_upkeep_) return;
@@ -85,21 +85,6 @@ void Term::Decide() {
   NoteUnavailable();
   NoteSharedMachines();
   RepeatStopAnyway();
-  TellFillersTheOutlook();
-}
-
-// A filler gives up its room to serve in order to finish, and only the coordinator can see that the
-// repair would not end even then.
-void Term::TellFillersTheOutlook() {
-  std::set<NodeId> waiting;
-  for (const Tablet& tablet : draft_.Unsettled()) {
-    for (const NodeId filler : tablet.filling) {
-      if (context_.reports.LacksMemory(filler, tablet)) waiting.insert(filler);
-    }
-  }
-  if (waiting.empty()) return;
-  const RepairOutlook outlook{MemoryAccount(context_).SurelyLacksMemory()};
-  for (const NodeId filler : waiting) outbox_.Send(filler, outlook);
 }
 
 void Term::RepeatStopAnyway() {

@@ -12,6 +12,7 @@
 #include "coordinator/decide/coverage_keeper.h"
 #include "coordinator/decide/recovery.h"
 #include "coordinator/decide/repair.h"
+#include "coordinator/decide/repair_outlook.h"
 #include "coordinator/decide/roster.h"
 #include "coordinator/ledger/draft.h"
 #include "coordinator/ledger/ledger.h"
@@ -71,7 +72,6 @@ class Term : public Admin {
   void ReviewAmnesia();
   void NoteUnavailable();
   void RepeatStopAnyway();
-  void TellFillersTheOutlook();
   void NoteSharedMachines();
 
   void ConfirmWhenRecorded(const absl::Status& status, Done done);
@@ -92,6 +92,7 @@ class Term : public Admin {
   Orders orders_{context_, moves_};
   Absentees absentees_{context_};
   Repair repair_;
+  RepairOutlook outlook_{context_};
   Recovery recovery_{context_, survey_, commit_notes_, repair_};
   Balancer balancer_;
   CoverageKeeper coverage_;

@@ -261,7 +261,8 @@ void Executor::Count(const Call& call, Args args, SlotState& state) {
 Admission::Verdict Executor::Admit(Owner& owner, const Attempt& attempt) {
   if (!owner.CanOrder() || !attempt.may_wait) return Admission::Verdict::kLater;
   tablets_.replicas().Touch(owner);
-  return owner.Admit(transaction_.MemoryDemand());
+  return owner.Admit(transaction_.MemoryDemand(),
+                     [this](Version after) { return transaction_.ReplacedBytes(after); });
 }
 
 Executor::Result Executor::PullMissedKeys(const Call& call, const Attempt& attempt, Reply& reply) {

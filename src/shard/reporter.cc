@@ -121,6 +121,7 @@ void Reporter::SendReport(Instant now) {
                 .leaving = leaving_,
                 .interval = now - std::exchange(reported_at_, now),
                 .memory_committed = context_.pool.Committed(),
+                .memory_overhead = context_.pool.Overhead(),
                 .ahead_of_its_map = tablets_.IsAheadOfItsMap(),
                 .lists_as_of = lists_as_of_,
                 .apart = tablets_.peers().PeersApart()};

@@ -409,6 +409,20 @@ Demand SlotTransaction::MemoryDemand() {
   return {added_bytes - std::min(added_bytes, freed_bytes), added_records <= replaced_records};
 }
 
+size_t SlotTransaction::ReplacedBytes(Version after) {
+  // What deletions free is not in their demand to begin with.
+  if (!stored_) return 0;
+  if (writes_.size() > 1) IndexWrites();
+  size_t bytes = 0;
+  for (size_t i = 0; i < writes_.size(); ++i) {
+    const Key key = Decoded(writes_[i]).key;
+    if (writes_.size() > 1 && latest_write_.at(key) != i) continue;
+    const std::optional<Record> old = FindReplaced(key);
+    if (old && old->version > after) bytes += EncodedSize(*old) + kRecordOverheadBytes;
+  }
+  return bytes;
+}
+
 Entry SlotTransaction::TakeEntry() {
   CountDeletions();
   Entry entry{.slot = slot_, .version = WriteVersion()};

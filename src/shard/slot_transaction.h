@@ -90,6 +90,8 @@ class SlotTransaction final : public Transaction {
   bool wrote() const { return !writes_.empty(); }
   // What the entry would ask of each member's memory.
   Demand MemoryDemand();
+  // Its `replaced`, at members that have only the records with later versions than that.
+  size_t ReplacedBytes(Version after);
   Entry TakeEntry();
 
  private:

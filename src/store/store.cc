@@ -21,6 +21,8 @@ constexpr double kLendingRoomShare = 2 * kCrowdedRoomShare;
 constexpr double kWastePerRoom = 3;
 constexpr double kUrgentWastePerRoom = 8;
 constexpr double kWasteShareMin = 1.0 / 256;
+// Copies are granted their room as if there were no waste; see kFullnessToFinish.
+constexpr double kWasteShareBesideCopies = 1.0 / 512;
 
 // Cleaning takes a few segments' worth of room before it gives any back.
 constexpr size_t kWorkingBytesMax = 4 * SlotLog::kSegmentBytesMax;
@@ -185,7 +187,8 @@ bool Store::IsCrowded(double waste_per_room) const {
   const size_t working_bytes = std::min(kWorkingBytesMax, pool_.Budget() / kWorkingBudgetShare);
   const size_t spare = room_bytes - std::min(room_bytes, working_bytes);
   const double room = static_cast<double>(spare) / static_cast<double>(pool_.Budget());
-  const double tolerated = std::max(kWasteShareMin, room * waste_per_room);
+  const double least = pool_.Incoming() > 0 ? kWasteShareBesideCopies : kWasteShareMin;
+  const double tolerated = std::max(least, room * waste_per_room);
   const size_t waste =
       usage_.dead_bytes + usage_.loose_bytes + arena_.HoleBytes() + discarded_usage_.held_bytes;
   return room < kCrowdedRoomShare && Excess(waste, tolerated) > 0;

@@ -49,7 +49,7 @@ struct Context {
   // below this one on the way to `goal`, and leaves in `goal` what to look for there.
   std::optional<PageNumber> (*next_page)(std::string_view page, std::string& goal) = nullptr;
 
-  Room OwnRoom() const { return {pool.Unreserved(), pool.Allowance()}; }
+  Room OwnRoom() const { return {pool.Unreserved(), pool.Allowance(), pool.Leeway()}; }
 };
 
 }  // namespace gimbal

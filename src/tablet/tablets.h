@@ -56,7 +56,6 @@ class Tablets {
   void On(NodeId from, const SizeQuery& query) { reservations_.OnQuery(from, query); }
   void On(NodeId from, const SizeReply& reply);
   void On(NodeId from, const SpanQuery& query);
-  void On(NodeId from, const RepairOutlook& outlook) { reservations_.OnOutlook(from, outlook); }
 
   // A turn ends with Advance(), then the requests that it let go on, then Flush().
   void Advance(Instant now);

@@ -164,6 +164,8 @@ struct Tablet {
   // Its copies share a machine because no third has room. Its owner then refuses all writes but
   // deletions, since the loss of two machines would lose them.
   bool third_machine_is_full = false;
+  // It is being repaired, and the servers are too small for three copies of everything.
+  bool repair_cannot_end = false;
   // Two members have synced whole copies, so older ones may leave their disks.
   bool saved_twice = false;
 
@@ -179,7 +181,8 @@ struct Tablet {
 
   GIMBAL_FIELDS(slots, epoch, members, started, history, settled, filling, donors, absentees,
                 operation, next_members, rate_max, voids, recovery, frozen, third_machine_is_full,
-                saved_twice, cause, turn, bytes_expected, awaits_absentee, stand_ins, returned)
+                saved_twice, cause, turn, bytes_expected, awaits_absentee, stand_ins, returned,
+                repair_cannot_end)
 
   bool Valid() const { return members.size() >= kCopies && AreWithin(voids, slots, epoch); }
   NodeId Owner() const { return members.front(); }

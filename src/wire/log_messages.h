@@ -49,11 +49,12 @@ inline constexpr size_t kPendingBytesMax = size_t{2} << 20;
 // The handover of a merged tablet carries the logs of all its parts.
 inline constexpr size_t kTabletsPerMergeMax = 16;
 
-// A server's memory for writes: MemoryPool::Unreserved() and MemoryPool::Allowance().
+// A server's memory for writes: its pool's Unreserved(), Allowance() and Leeway().
 struct Room {
   uint64_t bytes = 0;
   uint64_t allowance = 0;
-  GIMBAL_FIELDS(bytes, allowance)
+  uint64_t leeway = 0;
+  GIMBAL_FIELDS(bytes, allowance, leeway)
 };
 
 // Memory set aside for an owner's next entries. Only a claim with a higher id can be larger.
@@ -94,7 +95,10 @@ struct Ack {
   bool can_wait = false;
   // Clients have lately read from this backup.
   bool has_readers = false;
-  GIMBAL_FIELDS(tablet, through, room, granted, wants_commit, gap, can_wait, has_readers)
+  // Replica::LacksThrough().
+  Version lacks_through{};
+  GIMBAL_FIELDS(tablet, through, room, granted, wants_commit, gap, can_wait, has_readers,
+                lacks_through)
 };
 
 // A member to the others, when reads have waited too long for a commit.

@@ -32,9 +32,9 @@ using Message =
     std::variant<Append, Ack, Ping, Pong, Seal, Sealed, Install, Outcome, KeyPull, KeyReply,
                  SlotPull, SlotChunk, Report, LoadReport, MapWanted, MapUpdate, Probe, Echo,
                  Relayed, LatencyReport, MapCheck, MapChecked, Piece, SizeQuery, SizeReply,
-                 LinkReport, StopAnyway, RepairOutlook, ExpiryWanted, ExpiryRefused, SweepRequest,
-                 SweepReply, SpanQuery, SpanReply, SyncQuery, SyncReply, RelayedRead, RelayedReply,
-                 DeathNotice, CommitQuery, CommitReply, LoadNotice>;
+                 LinkReport, StopAnyway, ExpiryWanted, ExpiryRefused, SweepRequest, SweepReply,
+                 SpanQuery, SpanReply, SyncQuery, SyncReply, RelayedRead, RelayedReply, DeathNotice,
+                 CommitQuery, CommitReply, LoadNotice>;
 
 // The longest message is the Install or Sealed of a merge. A backup may hold two of the owner's
 // windows, since it hears of commits late, and encoding less than triples the smallest entries.

@@ -1,7 +1,7 @@
 #pragma once
 
 // What shards tell the coordinators. All that comes back is MapUpdate, MapChecked, ScansGoOn,
-// RepairOutlook, StopAnyway and SpanQuery.
+// StopAnyway and SpanQuery.
 
 #include <cstdint>
 #include <map>
@@ -98,8 +98,9 @@ struct Report {
   uint16_t coordinators_reached = 0;
   // Since a client last sent it a SCAN or a FLUSHALL, perhaps on its way through the whole cluster.
   BySweep<std::optional<Duration>> swept_ago;
-  // Of the whole server: MemoryPool::Committed().
+  // Of the whole server: MemoryPool::Committed(), and the Overhead() in that.
   uint64_t memory_committed = 0;
+  uint64_t memory_overhead = 0;
   std::vector<CopySize> copy_sizes;
   // It has been sealed for an epoch that its map does not have yet.
   bool ahead_of_its_map = false;
@@ -113,7 +114,8 @@ struct Report {
   bool restarting = false;
   GIMBAL_FIELDS(sequence, server, cluster, map_version, silent, replicas, memory_used, records,
                 freeing, disk, leaving, interval, swept_ago, memory_committed, copy_sizes,
-                ahead_of_its_map, lists_as_of, apart, clock_ahead, coordinators_reached, restarting)
+                ahead_of_its_map, lists_as_of, apart, clock_ahead, coordinators_reached, restarting,
+                memory_overhead)
 };
 
 struct SlotLoad {
@@ -254,13 +256,6 @@ struct MapChecked {
   // That map has the asker's server, and not as down.
   bool lists_asker = false;
   GIMBAL_FIELDS(check_sent_at, version, age, lists_asker)
-};
-
-// From the active coordinator, each second, to a shard that has a fill which lacks memory.
-struct RepairOutlook {
-  // The servers are too small for three copies of everything, wherever those were put.
-  bool cannot_end = false;
-  GIMBAL_FIELDS(cannot_end)
 };
 
 // From a server's witness: every thread that could answer a client has died. A coordinator sends it

@@ -145,7 +145,6 @@ def fill_to(cluster, level, measure):
     return keys
 
 
-@known_issue("journal/bugs/bug-a-repair-takes-the-room-to-serve.md")
 def test_overwrites_go_on_while_a_repair_cannot_end(new_cluster):
     cluster = new_cluster(machines=5, memory="32M", disks=False, **SLEEPY, **PATIENT)
     cluster.admin("balancer", "on")
@@ -216,7 +215,6 @@ def test_keys_that_live_for_100_ms_do_not_fill_a_server(new_cluster):
 
 
 @depends_on_speed
-@known_issue("journal/bugs/bug-writes-queue-for-claims-near-the-memory-limit.md")
 def test_writes_do_not_queue_for_the_last_of_the_memory(new_cluster):
     cluster, slot, writers = new_cluster(servers=3, memory="96M", **PATIENT), 10, 200
     client, stored, refusals, replies = cluster.client(), [], 0, []

@@ -74,6 +74,7 @@ tests:
       - {series: gimbal_memory_used_bytes, values: 70x10 95x20}
       - {series: gimbal_etcd_slow_elections_total, values: 0x10 1x20}
       - {series: gimbal_repairable_crashes, values: 1x10 0x20}
+      - {series: gimbal_zones_at_risk, values: 0x10 1x20}
       - {series: gimbal_memory_room_bytes, values: 20x10 0x20}
       - {series: gimbal_server_disk_alarms, values: 0x10 1x20}
       - {series: gimbal_server_clock_ahead_seconds, values: 0.5x10 -2x20}
@@ -93,6 +94,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="GimbalEtcdElectsSlowly"}', value: 1}
           - {labels: '{alertname="GimbalCannotRepair"}', value: 1}
+          - {labels: '{alertname="GimbalCannotLoseAZone"}', value: 1}
           - {labels: '{alertname="GimbalMemoryHigh"}', value: 1}
           - {labels: '{alertname="GimbalMemoryFull"}', value: 1}
           - {labels: '{alertname="GimbalDiskTrouble"}', value: 1}

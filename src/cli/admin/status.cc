@@ -139,6 +139,18 @@ std::string ShowMemoryForRepairs(const Json& status) {
                             crashes == 1 ? "crash" : "crashes");
 }
 
+std::string ShowZones(const Json& status) {
+  const Json zones = status.value("zones", Json::array());
+  std::string text;
+  for (const Json& zone : zones) {
+    if (zone["loss_is_survivable"]) continue;
+    text += fmt::format("The cluster would not survive the loss of zone {}: {}.\n",
+                        zone["name"].get<std::string>(), zone["risk"].get<std::string>());
+  }
+  return text.empty() && !zones.empty() ? "The cluster would survive the loss of any one zone.\n"
+                                        : text;
+}
+
 std::string Verdict(const Json& status) {
   if (status["tablets"].empty()) {
     const bool has_data = std::ranges::any_of(
@@ -180,7 +192,7 @@ std::string Describe(const Json& status) {
   text += ShowOperations(status.value("operations", Json::array()));
   text += ShowLoneCoordinator(status["servers"]);
   text += ShowDisks(status) + ShowWrongClocks(status) + ShowSharedMachines(status) +
-          ShowMemoryForRepairs(status);
+          ShowMemoryForRepairs(status) + ShowZones(status);
   return text + fmt::format("{}. Coordinator {} is active; the balancer is {}.", Verdict(status),
                             status["coordinator"].get<std::string>(),
                             status["balancer"] ? "on" : "off");

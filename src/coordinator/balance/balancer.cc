@@ -281,7 +281,9 @@ bool Balancer::MustYieldToRepair() const {
 bool Balancer::HasARepairThatWaitsForMemory() const {
   return std::ranges::any_of(context_.draft.Unsettled(), [&](const Tablet& tablet) {
     const auto waits = [&](NodeId filler) { return context_.reports.LacksMemory(filler, tablet); };
-    return std::ranges::any_of(tablet.filling, waits) && context_.map().IsRestoring(tablet);
+    // A move with several donors cannot simply go back to one of them.
+    return std::ranges::any_of(tablet.filling, waits) &&
+           (context_.map().IsRestoring(tablet) || tablet.donors.size() > 1);
   });
 }
 

@@ -38,12 +38,14 @@ double LevelAbove(double level, const auto& fit) {
 
 MemoryAccount::MemoryAccount(const Context& context) : context_(context) {
   double held_by_donors = 0;
+  double overhead = 0;
   for (const auto& [id, info] : context.map().servers()) {
     Server& server = servers_[id];
     server.budget = static_cast<double>(info.memory_budget);
     const Reports::Server* heard = context.reports.Find(id);
     if (heard == nullptr || info.state == ServerState::kDown) continue;
     server.committed = static_cast<double>(heard->memory_committed);
+    overhead += static_cast<double>(heard->memory_overhead);
     bool has_stalled = false;
     for (const Reports::Shard& shard : heard->shards) {
       for (const CopySize& size : shard.report.copy_sizes) {
@@ -78,11 +80,13 @@ MemoryAccount::MemoryAccount(const Context& context) : context_(context) {
   }
   const auto by_owners = static_cast<double>(kCopies * context.load.Of(kAllSlots).memory_bytes);
   bytes_needed_ = std::max(promised, by_owners);
-  surely_lacks_memory_ = std::min(promised, by_owners) > live_budgets;
+  surely_lacks_memory_ = std::min(promised, by_owners + overhead) > live_budgets;
   const std::vector<double> budgets = Budgets();
   has_memory_for_all_copies_ = AllCopiesFit(budgets, 1);
+  // Donors free nothing until the repairs have ended, so those must fit beside them.
+  const double margin = kUnevenness + held_by_donors / std::max(1.0, live_budgets);
   while (has_memory_for_all_copies_ && repair_level_ < kFullnessToFinish &&
-         !AllCopiesFit(budgets, repair_level_ - kUnevenness)) {
+         !AllCopiesFit(budgets, repair_level_ - margin)) {
     repair_level_ = std::min(repair_level_ + kLevelStep, kFullnessToFinish);
   }
 }
@@ -252,6 +256,15 @@ bool MemoryAccount::AllCopiesFit(std::span<const double> budgets, double level) 
   double usable = 1;
   for (const double budget : budgets) usable += std::min(level * budget, bytes_needed_ / kCopies);
   return budgets.size() >= kCopies && usable >= bytes_needed_;
+}
+
+bool MemoryAccount::CouldRepairWithout(std::string_view zone) const {
+  std::vector<double> budgets;
+  for (const auto& [id, info] : context_.map().servers()) {
+    if (info.state == ServerState::kUp && info.zone != zone)
+      budgets.push_back(servers_.at(id).budget);
+  }
+  return AllCopiesFit(budgets, kFullnessForAnyCopy);
 }
 
 size_t MemoryAccount::RepairableCrashes() const {

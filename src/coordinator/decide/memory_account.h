@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "coordinator/decide/context.h"
@@ -13,9 +14,9 @@
 
 namespace gimbal::coordination {
 
-// A fill can stop this much short of the limit that it was granted by, because the cleaner leaves
-// some garbage alone, and because records come whole.
-inline constexpr double kUnusableShare = 1.0 / 128;
+// A server can be this much fuller than its reports say, or a copy larger: the cleaner leaves some
+// garbage alone, and no two servers lay records out alike.
+inline constexpr double kUnusableShare = 1.0 / 256;
 // So this is as far as a fill is sure to get. It is still beyond where writes stop.
 inline constexpr double kFullnessWithSlack = kFullnessToFinish - kUnusableShare;
 
@@ -70,6 +71,8 @@ class MemoryAccount {
   // How many of the largest servers could be lost, with three copies of everything still fitting on
   // the others and leaving them room to serve.
   size_t RepairableCrashes() const;
+  // The same for the loss of all the servers in one zone.
+  bool CouldRepairWithout(std::string_view zone) const;
 
  private:
   // By first slot.

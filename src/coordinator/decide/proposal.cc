@@ -44,6 +44,7 @@ Tablet Propose(const Tablet& old, SlotRange slots, const Nodes& members) {
   Tablet next{.slots = slots, .epoch = Next(old.epoch), .members = members};
   next.settled = old.settled;
   next.third_machine_is_full = old.third_machine_is_full;
+  next.repair_cannot_end = old.repair_cannot_end;
   next.recovery = old.recovery;
   for (Void given_up : old.voids) {
     if (!given_up.slots.Overlaps(slots)) continue;

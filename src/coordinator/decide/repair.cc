@@ -25,6 +25,7 @@ constexpr size_t kRepairsPerRoundMax = 2048;
 constexpr Duration kGrantedWithin = 7s;
 // Healing a full cluster takes a tablet about half as many epochs.
 constexpr uint32_t kEpochsOfABounce = 16;
+constexpr int kHalvingsToFreeDonors = 4;
 constexpr std::string_view kCopiesWereLost = "too many copies were lost";
 
 // The next epoch of some of a tablet's slots, with a server that would accept them for `member`.
@@ -91,6 +92,34 @@ std::optional<Tablet> ProposeWhatFits(const Context& context, const Placement& p
   return std::nullopt;
 }
 
+// Donors may hold the very memory that their fillers wait for, and free it only when the whole
+// tablet settles. In pieces, what is complete settles at once, and makes room for the rest.
+std::vector<Tablet> SplitToFreeDonors(const Context& context, const MemoryAccount& memory,
+                                      const Tablet& tablet, NodeId filler) {
+  if (!memory.HasMemoryForAllCopies() || context.draft.Age(tablet) <= kGrantedWithin ||
+      context.Live(NotIn(tablet.members, tablet.donors)).size() < 2 ||
+      context.map().tablets().size() >= TabletsMax(context.map()) * 7 / 8) {
+    return {};
+  }
+  std::vector<SlotRange> ranges = {tablet.slots};
+  for (int halvings = 0; halvings < kHalvingsToFreeDonors; ++halvings) {
+    for (SlotRange range : std::exchange(ranges, {})) {
+      if (const std::optional<SlotRange> half = memory.FirstHalf(range, filler.server)) {
+        ranges.push_back(*half);
+        range.first = half->last + 1;
+      }
+      ranges.push_back(range);
+    }
+  }
+  if (ranges.size() == 1) return {};
+  std::vector<Tablet> pieces;
+  pieces.reserve(ranges.size());
+  for (const SlotRange range : ranges) {
+    pieces.push_back(Propose(tablet, range, ServingMembers(tablet)));
+  }
+  return pieces;
+}
+
 // Takes parts of the copy off a filler that lacks memory, until the rest fits or nobody has room.
 // Failing any, the filler at least stops being the owner. The census is left as it was.
 std::vector<Tablet> RelieveOfMemory(const Context& context, Placement& placement,
@@ -131,7 +160,9 @@ std::vector<Tablet> RelieveOfMemory(const Context& context, Placement& placement
   }
 
   const NodeId heir = KeptWithout(context, census, tablet, filler).front();
-  if (filler != tablet.Owner() || Includes(tablet.filling, heir)) return {};
+  if (filler != tablet.Owner() || Includes(tablet.filling, heir)) {
+    return SplitToFreeDonors(context, census.memory(), tablet, filler);
+  }
   return {Propose(tablet, tablet.slots, OwnedBy(heir, ServingMembers(tablet)))};
 }
 

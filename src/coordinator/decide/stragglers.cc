@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kStuckFor = 2s;
 // Sooner than the filler would give up its room to serve (see FillReservations).
 constexpr Duration kOutOfMemoryFor = 1s;
+// A tablet that has changed its members several times rests for longer. The servers' reports then
+// show the last change, and a copy is not passed to and fro between two that are nearly full.
+constexpr Duration kRestAfterSeveralEpochs = 1750ms;
 // How often room is looked for again while there is none.
 constexpr Duration kRetryInterval = 500ms;
 
@@ -64,6 +67,9 @@ void Stragglers::WatchFillers() {
 }
 
 std::optional<NodeId> Stragglers::FindOutOfMemory(const Tablet& tablet) {
+  if (tablet.epoch > Next(tablet.settled) && context_.draft.Age(tablet) < kRestAfterSeveralEpochs) {
+    return std::nullopt;
+  }
   for (const NodeId filler : NotIn(tablet.stand_ins, tablet.filling)) {
     const auto due = due_at_.find({{tablet.slots, tablet.epoch}, filler});
     if (due == due_at_.end() || context_.clock.Now() < due->second) continue;

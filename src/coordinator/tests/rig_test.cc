@@ -151,7 +151,6 @@ void Rig::Step() {
 
 void Rig::Send(NodeId to, const Message& message) {
   Server& server = servers_.at(to.server);
-  if (std::holds_alternative<RepairOutlook>(message)) return;
   if (const auto* query = std::get_if<SpanQuery>(&message)) {
     if (MapOf(server).version() >= query->map_version) span_queries_.emplace_back(to, *query);
     return;

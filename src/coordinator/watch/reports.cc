@@ -48,6 +48,7 @@ bool Reports::Take(NodeId from, const Report& report) {
   const bool is_scanned = report.swept_ago.scan.value_or(kScanPauseMax) < kScanPauseMax;
   if (is_scanned && std::exchange(scanned_until_, now + kUnheard) <= now) scanned_since_ = now;
   server.memory_used = report.memory_used;
+  server.memory_overhead = report.memory_overhead;
   server.memory_committed =
       report.memory_committed > 0 ? report.memory_committed : report.memory_used;
   if (report.map_version > server.map_version) {

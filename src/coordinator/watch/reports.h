@@ -41,6 +41,7 @@ class Reports {
     // From the newest report of any shard.
     uint64_t memory_used = 0;
     uint64_t memory_committed = 0;
+    uint64_t memory_overhead = 0;
     // From the shard whose map is newest.
     uint64_t cluster = 0;
     MapVersion map_version = 0;

@@ -100,6 +100,10 @@ void to_json(Json& json, const HotKeyStatus& key) {
 }
 
 void to_json(Json& json, const ClusterStatus& cluster) {
+  Json zones = Json::array();
+  for (const auto& [name, risk] : cluster.zones) {
+    zones.push_back({{"name", name}, {"loss_is_survivable", risk.empty()}, {"risk", risk}});
+  }
   json = {{"healthy", cluster.healthy},
           {"replicated", cluster.replicated},
           {"unheard_ms", cluster.unheard / 1.0ms},
@@ -107,6 +111,7 @@ void to_json(Json& json, const ClusterStatus& cluster) {
           {"map_version", cluster.map_version},
           {"balancer", cluster.balancer_on},
           {"repairable_crashes", cluster.repairable_crashes},
+          {"zones", zones},
           {"servers", cluster.servers},
           {"tablets", cluster.tablets},
           {"hot_keys", cluster.hot_keys}};

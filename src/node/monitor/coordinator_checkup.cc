@@ -176,6 +176,8 @@ absl::StatusOr<Checkup> CheckUpCoordinator(const std::string& name, CoordinatorT
     out.Add("balancer_on", "1 if the balancer is on.", cluster->balancer_on);
     out.Add("repairable_crashes", "How many more crashes there is the memory to repair.",
             cluster->repairable_crashes);
+    out.Add("zones_at_risk", "Zones whose loss the cluster would not survive.",
+            std::ranges::count_if(cluster->zones, [](auto& zone) { return !zone.risk.empty(); }));
     AddServers(out, cluster->servers);
     AddTablets(out, cluster->tablets);
     AddHotKeys(out, *cluster);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cstddef>
+#include <utility>
 
 #include "store/memory/memory_pool.h"
 
@@ -40,6 +41,12 @@ class CopyReservation {
     } while (!pool_.incoming_.compare_exchange_weak(incoming, incoming + bytes_));
     pool_.awaited_ -= bytes_;
     granted_ = true;
+  }
+  // It is awaited again.
+  void Withdraw() {
+    if (!std::exchange(granted_, false)) return;
+    pool_.awaited_ += bytes_;
+    pool_.incoming_ -= bytes_;
   }
 
  private:

@@ -15,6 +15,9 @@ namespace {
 constexpr size_t kHeadroomShare = 64;
 constexpr size_t kCopiesHeadroomShare = 256;
 constexpr size_t kAllowancesShare = 16;
+constexpr size_t kLeewayShare = 8;
+// Uncommitted entries are on the heap. This is 250 MB/s for a tablet that commits in a millisecond.
+constexpr size_t kLeewayBytesMax = 256 * kKiB;
 
 // Below this, rounding each shard up to a huge page would overrun the headroom.
 constexpr size_t kHugePagesBudgetMin = 512 * kMiB;
@@ -74,6 +77,10 @@ void MemoryPool::MeasureOverhead() {
 
 size_t MemoryPool::Allowance() const {
   return Unreserved() / (kAllowancesShare * std::max<size_t>(reservations_, 1));
+}
+
+size_t MemoryPool::Leeway() const {
+  return std::min((budget_ - std::min(budget_, Taken())) / kLeewayShare, kLeewayBytesMax);
 }
 
 size_t MemoryPool::AssuredClientBytes() const {

@@ -53,6 +53,9 @@ class MemoryPool {
   // What the holder of a Reservation may admit without enlarging it. All of them together get so
   // small a part of the room that the figure can be used when it is a little out of date.
   size_t Allowance() const;
+  // How much one tablet may have uncommitted of writes that replace records, even with no Room().
+  // It shrinks as the garbage that those leave takes the rest of the budget.
+  size_t Leeway() const;
   // For records from other servers. It goes further than writes do, so that what a full server held
   // fits on another like it, though no two lay it out alike.
   size_t RoomForCopies() const { return copied_max_ - std::min(copied_max_, Taken() + reserved_); }

@@ -313,7 +313,7 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
   } else if (!copy.records->MergeBulk(part.records)) {
     return false;
   }
-  fill.NoteStored(*copy.records, needed_before);
+  fill.NoteStored(copy, needed_before);
   const bool ended = part.status == SlotPart::Status::kEnd;
   if (ended && HasCaughtUp(task.slot, part.commit)) {
     sizes_.erase(task.slot);

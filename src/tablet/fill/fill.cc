@@ -15,24 +15,6 @@ namespace {
 constexpr ptrdiff_t kHotSlots = 16;
 // Of the shard's share of the memory. It must cover the rest of one slot.
 constexpr size_t kOverdraftShare = 32;
-// Of the budget. It is half of the headroom that copies leave, so the rest stays for deletions.
-constexpr size_t kFinishingShare = 512;
-
-// A reservation is granted by what is committed, but the room for copies ends by what is taken, and
-// the cleaner leaves some garbage alone. So a fill could stop just short of its end, and keep its
-// donors from ever freeing their copies. It may go into the headroom if all of its rest fits there,
-// which only a complete member's size can show.
-size_t RoomToFinish(const Context& context, const Fill& fill, const Tablet* lineage) {
-  const MemoryPool& pool = context.pool;
-  const size_t share = pool.Budget() / kFinishingShare;
-  const size_t limit = pool.Budget() - share;
-  // Writes may have claimed some of what is not taken.
-  const size_t room = std::min(limit - std::min(limit, pool.Used() + pool.Overhead()),
-                               pool.RoomForCopies() + share);
-  const bool can_finish = fill.reservation->granted() && fill.reservation->bytes() <= room &&
-                          lineage != nullptr && context.map.CountCompleteCopies(*lineage) > 0;
-  return can_finish ? room : 0;
-}
 
 }  // namespace
 
@@ -127,7 +109,7 @@ int64_t Fills::OverdraftMax() const {
 
 size_t Fills::RoomFor(const Fill& fill) const {
   const size_t room = context_.pool.RoomForCopies();
-  if (!fill.ends_smaller) return std::max(room, RoomToFinish(context_, fill, Lineage(fill)));
+  if (!fill.ends_smaller) return room;
   // It may always ask, since a slot may have nothing left to bring.
   return std::max<size_t>(room, std::max<int64_t>(OverdraftMax() - overdraft_, 1));
 }
@@ -155,6 +137,8 @@ bool Fills::PostponeIfStandingIn(Fill& fill, Instant now) const {
   if (lineage == nullptr || !Includes(lineage->stand_ins, context_.self)) return false;
   fill.began_at = fill.size_heard_at = now;
   fill.bytes_whole.reset();
+  fill.bytes_newer = 0;
+  replicas_.Find(fill.tablet)->SetHasRoomForAll(false);
   fill.reservation.emplace(context_.pool);
   return true;
 }
@@ -226,6 +210,7 @@ void Fills::Extend(Fill& fill, Slot slot, Version since) {
   if (--fill.slots_incomplete > 0) return;
   Mark("fill.complete");
   fill.reservation->Resize(0);
+  replicas_.Find(fill.tablet)->SetHasRoomForAll(true);
   --incomplete_fills_;
   context_.events.OnNews();
 }

@@ -67,12 +67,18 @@ struct Fill {
   // These are kept by FillReservations. The reservation is for what the copy still lacks.
   std::optional<CopyReservation> reservation;
   bool waits_for_memory = false;
+  // The reservation is for every record that the new copy lacks, and counts on no old copy.
+  bool reserves_all = false;
   // Its tombstones take more than it still lacks, so that finishing it frees memory.
   bool ends_smaller = false;
   // Its tombstones take much memory for what it still lacks.
   bool has_many_tombstones = false;
   // The size of a complete copy, once a holder has told it.
   std::optional<uint64_t> bytes_whole;
+  // While no member is complete that size is a donor's, and this is what the log has brought since.
+  // Nobody knows how much of it replaces the donor's records, and how much adds to them.
+  uint64_t bytes_newer = 0;
+  uint64_t bytes_held = 0;
   // Its keys, and those of them that expire, as told with that.
   uint64_t keys_whole = 0;
   uint64_t expiring_keys_whole = 0;
@@ -86,9 +92,11 @@ struct Fill {
   Instant pulled_at;
 
   bool IsLost(Slot slot) const { return lost[slot - tablet.slots.first]; }
-  // Pulled records have gone into `store`, whose NeededBytes() was `before`.
-  void NoteStored(const SlotStore& store, size_t before) {
-    reservation->Consume(std::max(store.NeededBytes(), before) - before);
+  // Pulled records have gone into the copy's store, whose NeededBytes() was `before`.
+  void NoteStored(Copy& copy, size_t before) {
+    const size_t added = std::max(copy.records->NeededBytes(), before) - before;
+    copy.pulled_bytes += added;
+    reservation->Consume(added);
   }
 };
 

@@ -18,8 +18,6 @@ constexpr Duration kAnswerTimeout = 2s;
 // A fill waits this long before it takes the server's room to serve. By then the other fills of the
 // same failure are known, and the coordinator has had time to find or make more room.
 constexpr Duration kSqueezeAfter = 5s;
-// The coordinator's word outlasts a takeover, but not for good.
-constexpr Duration kOutlookLasts = 1min;
 // A fill that ran into the pool's limit counts as short of memory for this long, so that one which
 // gets a little room now and then does not pass for healthy.
 constexpr Duration kShortOfMemoryFor = 1s;
@@ -46,6 +44,24 @@ bool ReleasesADonor(const ClusterMap& map, const Tablet& tablet) {
 bool LacksMemory(const Context& context, const Fills& fills, const Fill& fill) {
   return (fill.waits_for_memory && fill.bytes_whole) ||
          context.clock.Now() < fills.lacked_room_at() + kShortOfMemoryFor;
+}
+
+uint64_t BytesOfNewCopies(const SlotTable& table, SlotRange slots) {
+  uint64_t bytes = 0;
+  for (const Slot slot : slots.Each()) bytes += table[slot].copy->NeededBytes();
+  return bytes;
+}
+
+uint64_t BytesFromTheLog(const SlotTable& table, SlotRange slots) {
+  uint64_t bytes = 0;
+  for (const Slot slot : slots.Each()) {
+    const Copy& copy = *table[slot].copy;
+    // One that was never filled has no such part.
+    if (copy.IsComplete() && copy.pulled_bytes == 0) continue;
+    const size_t others = copy.pulled_bytes + copy.records->TombstoneBytes();
+    bytes += copy.NeededBytes() - std::min(copy.NeededBytes(), others);
+  }
+  return bytes;
 }
 
 // Loaded copies make way when a pull shows a complete copy. But a fill that lacks memory does not
@@ -82,6 +98,8 @@ void FillReservations::OnReply(const SizeReply& reply) {
   if (LacksMemory(context_, fills_, *fill)) {
     FreeLoadedCopiesInTheWay(slots_, *fill, fills_.Lineage(*fill));
   }
+  // What was granted by the map's estimate is granted anew by the true size.
+  if (!fill->bytes_whole) fill->reservation->Withdraw();
   // The bound keeps the pool's sums from overflowing.
   fill->bytes_whole = std::min<uint64_t>(reply.bytes, 16 * context_.pool.Budget());
   fill->keys_whole = reply.keys;
@@ -101,7 +119,16 @@ void FillReservations::OnReply(const SizeReply& reply) {
   // tombstones.
   const uint64_t granted = fill->reservation->granted() ? fill->reservation->bytes() : 0;
   const bool had_plenty = HasPlentyOfRoom(context_.pool);
-  fill->reservation->Resize(std::clamp(granted, beyond(held), beyond(held - tombstones)));
+  fill->bytes_held = held;
+  const bool is_a_donors =
+      CountCompleteCopies(*fill) == 0 && !Planted("fill.takes_new_keys_for_old");
+  fill->bytes_newer =
+      is_a_donors ? std::min(held - tombstones, BytesFromTheLog(slots_, reply.tablet.slots)) : 0;
+  // It is granted by the least that it may lack, and then keeps the room for the most.
+  const uint64_t arrived = held - (fill->reservation->granted() ? fill->bytes_newer : 0);
+  fill->reservation->Resize(std::clamp(granted, beyond(arrived), beyond(arrived - tombstones)));
+  fill->reserves_all =
+      fill->reservation->bytes() >= beyond(BytesOfNewCopies(slots_, reply.tablet.slots));
   fill->has_many_tombstones = tombstones > beyond(held - tombstones) / kManyTombstonesShare;
   Review(*fill, fill->size_heard_at);
   if (!had_plenty || HasPlentyOfRoom(context_.pool)) return;
@@ -109,11 +136,6 @@ void FillReservations::OnReply(const SizeReply& reply) {
   for (auto& [ref, other] : fills_.all()) {
     if (!other.bytes_whole && other.slots_incomplete > 0) Review(other, fill->size_heard_at);
   }
-}
-
-void FillReservations::OnOutlook(NodeId from, const RepairOutlook& outlook) {
-  if (!from.IsCoordinator()) return;
-  keeps_room_until_ = outlook.cannot_end ? context_.clock.Now() + kOutlookLasts : Instant::min();
 }
 
 // An older copy counts, since it is either completed or freed when its slot has been filled. One
@@ -199,35 +221,67 @@ void FillReservations::Tick(Instant now) {
   std::vector<std::pair<size_t, Fill*>> due;
   for (auto& [ref, fill] : fills_.all()) {
     if (fill.slots_incomplete == 0) continue;
-    if (fill.reservation->granted() && now < fill.next_size_query_at) continue;
+    if (fill.reservation->granted() && now < fill.next_size_query_at && !IsPutOff(fill)) continue;
     due.emplace_back(CountCompleteCopies(fill), &fill);
   }
   std::ranges::stable_sort(due, {}, [](const auto& entry) { return entry.first; });
   for (const auto& [complete_copies, fill] : due) Review(*fill, now);
 }
 
+// In a repair that cannot end, a server makes its third copies only if they all fit beside its room
+// to serve. Otherwise each would take room that the writes to the others need.
+bool FillReservations::IsPutOff(const Fill& fill) const {
+  const Tablet* tablet = fills_.Lineage(fill);
+  if (tablet == nullptr || !tablet->repair_cannot_end || Planted("fill.takes_the_room_of_writes")) {
+    return false;
+  }
+  if (!fill.bytes_whole) return CountCompleteCopies(fill) >= 2;
+  const MemoryPool& pool = context_.pool;
+  const double limit =
+      FullnessForOneCopy(fill.reservation->bytes(), *fill.bytes_whole, CountCompleteCopies(fill));
+  const auto with_all = static_cast<double>(pool.Committed() + pool.Incoming() + pool.Awaited());
+  return limit == kFullnessForAnyCopy && with_all > limit * static_cast<double>(pool.Budget());
+}
+
+void FillReservations::TryToGrant(Fill& fill, const Tablet& tablet, Instant now) const {
+  CopyReservation& reservation = *fill.reservation;
+  if (RestsOnItsDonors(context_.map, tablet) && !tablet.repair_cannot_end) {
+    if (!fill.bytes_whole) {
+      const uint64_t expected = std::min<uint64_t>(tablet.bytes_expected, context_.pool.Budget());
+      reservation.Resize(expected - std::min(expected, BytesHeld(fill.tablet.slots)));
+    }
+    if (fill.bytes_whole || reservation.bytes() > 0) reservation.TryToGrant(kFullnessToFinish, 0);
+    return;
+  }
+  if (!fill.bytes_whole) return;
+  const bool may_squeeze = (now - fill.began_at >= kSqueezeAfter && !tablet.repair_cannot_end) ||
+                           PartsCopies(context_.map, tablet, context_.self);
+  // A server that is full has no room to serve to keep, and the memory that its other fills wait
+  // for may be what this one would release.
+  const bool goes_alone =
+      may_squeeze && IsFull(context_.pool) && ReleasesADonor(context_.map, tablet);
+  const double limit =
+      FullnessForOneCopy(reservation.bytes(), *fill.bytes_whole, CountCompleteCopies(fill));
+  reservation.TryToGrant(goes_alone ? kFullnessToFinish : limit,
+                         may_squeeze ? kFullnessToFinish : 0);
+}
+
 void FillReservations::Review(Fill& fill, Instant now) {
   if (Planted("fill.reserves_nothing") || fills_.PostponeIfStandingIn(fill, now)) return;
-  const MemoryPool& pool = context_.pool;
   CopyReservation& reservation = *fill.reservation;
-  if (fill.bytes_whole && !reservation.granted()) {
-    const Tablet* tablet = fills_.Lineage(fill);
-    const bool may_squeeze =
-        (now - fill.began_at >= kSqueezeAfter && now >= keeps_room_until_) ||
-        (tablet != nullptr && PartsCopies(context_.map, *tablet, context_.self));
-    // A server that is full has no room to serve to keep, and the memory that its other fills wait
-    // for may be what this one would release.
-    const bool goes_alone =
-        may_squeeze && tablet != nullptr && IsFull(pool) && ReleasesADonor(context_.map, *tablet);
-    const double limit =
-        FullnessForOneCopy(reservation.bytes(), *fill.bytes_whole, CountCompleteCopies(fill));
-    reservation.TryToGrant(goes_alone ? kFullnessToFinish : limit,
-                           may_squeeze ? kFullnessToFinish : 0);
-    if (!reservation.granted()) Mark("fill.waited_for_memory");
+  const Tablet* tablet = fills_.Lineage(fill);
+  const bool is_put_off = IsPutOff(fill);
+  if (is_put_off) {
+    reservation.Withdraw();
+  } else if (tablet != nullptr && !reservation.granted()) {
+    TryToGrant(fill, *tablet, now);
   }
-  const bool may_begin = !fill.bytes_whole && HasPlentyOfRoom(pool);
+  const bool is_granted = reservation.granted() && fill.bytes_whole;
+  if (fill.bytes_whole && !is_granted) Mark("fill.waited_for_memory");
+  const bool may_begin = !fill.bytes_whole && HasPlentyOfRoom(context_.pool);
   fill.waits_for_memory =
-      !reservation.granted() && !may_begin && now - fill.size_heard_at < kAnswerTimeout;
+      is_put_off || (!is_granted && !may_begin && now - fill.size_heard_at < kAnswerTimeout);
+  slots_[fill.tablet.slots.first].replica->SetHasRoomForAll(is_granted && fill.reserves_all);
   if (now >= fill.next_size_query_at) Ask(fill, now);
 }
 
@@ -258,11 +312,13 @@ std::vector<CopySize> FillReservations::CopySizes() const {
   if (!fills_.AnyIncomplete()) return sizes;
   for (const auto& [ref, fill] : fills_.all()) {
     if (fill.slots_incomplete == 0) continue;
-    const uint64_t whole = fill.bytes_whole.value_or(0);
-    sizes.push_back({.tablet = ref,
-                     .bytes_held = whole - fill.reservation->bytes(),
-                     .bytes_whole = whole,
-                     .lacks_memory = LacksMemory(context_, fills_, fill)});
+    const uint64_t whole = fill.bytes_whole.value_or(0) + fill.bytes_newer;
+    const uint64_t unreserved = whole - std::min(whole, fill.reservation->bytes());
+    sizes.push_back(
+        {.tablet = ref,
+         .bytes_held = fill.reservation->granted() ? unreserved : std::min(whole, fill.bytes_held),
+         .bytes_whole = whole,
+         .lacks_memory = LacksMemory(context_, fills_, fill)});
   }
   return sizes;
 }

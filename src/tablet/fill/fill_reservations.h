@@ -12,7 +12,8 @@ namespace gimbal {
 // Reserves the memory for each of a shard's fills. A fill asks a holder of a complete copy how
 // large the tablet is, and reserves what this shard lacks of that.
 //
-// - A granted reservation lasts as long as its fill, and writes cannot take its memory.
+// - Writes cannot take the memory of a granted reservation. It lasts as long as its fill, unless
+//   the map comes to say that the repair cannot end.
 // - A fill whose reservation is refused stores no pulled records. It still follows the log and
 //   serves requests, and the coordinator looks for a server that has the room.
 // - While no holder answers, a fill goes on without a reservation. The holders may be of an older
@@ -24,7 +25,6 @@ class FillReservations {
 
   void OnQuery(NodeId from, const SizeQuery& query);
   void OnReply(const SizeReply& reply);
-  void OnOutlook(NodeId from, const RepairOutlook& outlook);
   // Measures the copies of these tablets that this shard keeps without being a member: as a donor,
   // or loaded from its disk.
   void OnMapChanged(std::span<const Tablet> changed);
@@ -38,6 +38,8 @@ class FillReservations {
  private:
   // Grants its reservation if that fits now, and asks for its size if that is due.
   void Review(Fill& fill, Instant now);
+  bool IsPutOff(const Fill& fill) const;
+  void TryToGrant(Fill& fill, const Tablet& tablet, Instant now) const;
   void CountTheNextWave();
   void Ask(Fill& fill, Instant now);
   size_t CountCompleteCopies(const Fill& fill) const;
@@ -54,8 +56,6 @@ class FillReservations {
   size_t loaded_when_measured_ = 0;
   Instant next_measuring_at_;
   Instant next_freeing_at_;
-  // Until then the cluster's repairs are known not to end, so none may take the room to serve.
-  Instant keeps_room_until_ = Instant::min();
 };
 
 }  // namespace gimbal

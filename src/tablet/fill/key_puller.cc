@@ -240,7 +240,7 @@ void KeyPuller::Settle(Wanted& wanted, NodeId donor, const KeyAnswer& answer) {
     } else {
       const size_t needed_before = copy.records->NeededBytes();
       copy.records->Merge(*record);
-      fill->NoteStored(*copy.records, needed_before);
+      fill->NoteStored(*slots_[copy.slot].copy, needed_before);
       StorePath(*fill, wanted.slot, answer.path);
     }
     return Finish(wanted);
@@ -272,7 +272,7 @@ void KeyPuller::StorePath(Fill& fill, Slot slot, std::string_view path) {
     Mark("key_pull.brought_a_path");
     const size_t needed_before = copy.records->NeededBytes();
     copy.records->Merge(*page);
-    fill.NoteStored(*copy.records, needed_before);
+    fill.NoteStored(*slots_[copy.slot].copy, needed_before);
   }
 }
 

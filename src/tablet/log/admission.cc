@@ -18,6 +18,9 @@ constexpr uint64_t kShareForQueuedWrites = 6;
 
 Admission::Verdict Admission::Admit(Demand demand, size_t uncommitted) {
   if (demand.bytes == 0) return Verdict::kNow;
+  if (demand.replaced > 0 && demand.bytes <= LeastRoom().leeway) {
+    return AdmitOverwrite(demand, uncommitted);
+  }
   const Verdict verdict = AdmitWithinRoom(demand.bytes, uncommitted);
   if (verdict != Verdict::kNoRoom || !demand.deletes) return verdict;
   if (overdraft_ + demand.bytes > overdraft_max_ && !Planted("admission.overdraft_has_no_bound")) {
@@ -28,11 +31,26 @@ Admission::Verdict Admission::Admit(Demand demand, size_t uncommitted) {
   return Verdict::kNow;
 }
 
+Admission::Verdict Admission::AdmitOverwrite(Demand demand, size_t uncommitted) {
+  if (uncommitted + demand.bytes <= LeastRoom().leeway) {
+    if (demand.bytes <= demand.replaced) return Verdict::kNow;
+    return AdmitWithinRoom(demand.bytes - demand.replaced, uncommitted);
+  }
+  if (AdmitWithinRoom(demand.bytes, uncommitted) == Verdict::kNow) return Verdict::kNow;
+  awaits_leeway_ = true;
+  return Verdict::kLater;
+}
+
+Version Admission::AnyLacksThrough() const {
+  return std::ranges::max(members_, {}, &Member::lacks_through).lacks_through;
+}
+
 Room Admission::LeastRoom() const {
   Room least = members_.front().room;
   for (const Member& member : members_) {
     least = {std::min(least.bytes, member.room.bytes),
-             std::min(least.allowance, member.room.allowance)};
+             std::min(least.allowance, member.room.allowance),
+             std::min(least.leeway, member.room.leeway)};
   }
   return least;
 }

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <limits>
+#include <utility>
 
 #include "wire/log_messages.h"
 
@@ -16,11 +17,16 @@ struct Demand {
   size_t bytes = 0;
   // It only deletes stored keys, with at most one ONCE record for each.
   bool deletes = false;
+  // How much of `bytes` every member gets back, from the records that it replaces.
+  size_t replaced = 0;
 };
 
 // An owner's account of its members' memory. Many owners write to one server, and none sees what
 // the others have on the way. So each may use only a small allowance unasked; for more it makes a
 // claim, and waits for every member to set the room aside.
+//
+// A write is charged for what it adds. Until it commits it is held beside what it replaces, so one
+// that is larger than the members' leeway is charged in full.
 //
 // Deleting a stored key must be possible when the members are full. Mostly that adds nothing, but
 // the ONCE record of a deletion can be larger than the value that goes. Such entries may take a
@@ -35,6 +41,14 @@ class Admission {
 
   // For an entry behind `uncommitted` bytes of others. After kNow it must be ordered.
   Verdict Admit(Demand demand, size_t uncommitted);
+  // Otherwise it is admitted whatever it replaces, which then need not be looked up.
+  bool ExceedsAllowance(size_t bytes) const { return bytes > LeastRoom().allowance; }
+  // Whether a write has got kLater for lack of leeway since the last call. A commit may let it in.
+  bool TakeWaitForLeeway() { return std::exchange(awaits_leeway_, false); }
+
+  // Every member has each record with a later version, or has reserved the room for it.
+  Version AnyLacksThrough() const;
+  void OnLacksThrough(size_t member, Version version) { members_[member].lacks_through = version; }
 
   // Call it before claim() is sent. Until then smaller writes can use the rest of the last claim,
   // and need not queue behind the large one that wants the next.
@@ -53,12 +67,16 @@ class Admission {
   void Tick();
 
  private:
+  static constexpr uint64_t kUnknown = std::numeric_limits<uint64_t>::max();
+
   struct Member {
-    Room room{std::numeric_limits<uint64_t>::max(), std::numeric_limits<uint64_t>::max()};
+    Room room{kUnknown, kUnknown, kUnknown};
+    Version lacks_through{kUnknown};
     RoomClaim granted;
   };
 
   Room LeastRoom() const;
+  Verdict AdmitOverwrite(Demand demand, size_t uncommitted);
   Verdict AdmitWithinRoom(size_t bytes, size_t uncommitted);
   void Claim(uint64_t bytes);
 
@@ -71,6 +89,7 @@ class Admission {
   uint64_t queued_ = 0;
   bool awaited_ = false;
   bool used_ = false;
+  bool awaits_leeway_ = false;
 };
 
 }  // namespace gimbal

@@ -32,5 +32,17 @@ TEST(Admission, AClaimCoversWritesThatWaitUpToAPartOfTheRoom) {
   }
 }
 
+TEST(Admission, AWriteIsChargedForWhatItAddsWithinTheLeeway) {
+  using enum Admission::Verdict;
+  Admission admission(/*members=*/1, /*overdraft_max=*/0);
+  admission.OnRoom(0, {.leeway = 1000});
+  EXPECT_EQ(admission.Admit({.bytes = 600, .replaced = 600}, /*uncommitted=*/0), kNow);
+  EXPECT_EQ(admission.Admit({.bytes = 600, .replaced = 599}, /*uncommitted=*/0), kNoRoom);
+  EXPECT_EQ(admission.Admit({.bytes = 1001, .replaced = 1001}, /*uncommitted=*/0), kNoRoom);
+  EXPECT_FALSE(admission.TakeWaitForLeeway());
+  EXPECT_EQ(admission.Admit({.bytes = 600, .replaced = 600}, /*uncommitted=*/600), kLater);
+  EXPECT_TRUE(admission.TakeWaitForLeeway());
+}
+
 }  // namespace
 }  // namespace gimbal

@@ -68,7 +68,8 @@ void Backup::Flush() {
                                               .wants_commit = std::exchange(wants_commit_, false),
                                               .gap = std::exchange(gap_, false),
                                               .can_wait = can_wait,
-                                              .has_readers = has_readers()});
+                                              .has_readers = has_readers(),
+                                              .lacks_through = LacksThrough()});
 }
 
 void Backup::Tick(Instant /*now*/) {
@@ -76,6 +77,7 @@ void Backup::Tick(Instant /*now*/) {
     commits_known_at_ = std::exchange(logged_at_, context_.clock.WallNow());
     logged_ = log().empty() ? commit() : last();
   }
+  if (std::exchange(lacked_through_, LacksThrough()) != LacksThrough()) ack_due_ = true;
   // No later entry has come to carry the commit point.
   const bool quiet = std::exchange(last_at_tick_, last()) == last();
   if (quiet && !log().empty()) wants_commit_ = ack_due_ = true;

@@ -43,6 +43,8 @@ class Backup final : public Replica {
   // last() when the commit point was last asked for, and at the last tick.
   Version asked_at_last_{};
   Version last_at_tick_{};
+  // LacksThrough() at the last tick.
+  Version lacked_through_ = LacksThrough();
   // No entry beyond `logged_` had come by `logged_at_`.
   Version logged_{};
   WallMs logged_at_ = 0;

@@ -54,12 +54,28 @@ bool Owner::IsThirdMachineFull() {
   return third_machine_is_full_ && !Planted("write.lands_on_two_machines");
 }
 
-Admission::Verdict Owner::Admit(Demand demand) {
+// The map makes up for an Ack that was lost, or has not come yet.
+Version Owner::AnyLacksThrough() {
+  admission_.OnLacksThrough(0, LacksThrough());
+  const Version told = admission_.AnyLacksThrough();
+  if (told == Version{}) return told;
+  const Tablet* tablet = context_.map.FindTablet(ref().slots.first);
+  const bool is_whole =
+      tablet != nullptr && tablet->epoch == ref().epoch && tablet->filling.empty();
+  return is_whole ? Version{} : told;
+}
+
+Admission::Verdict Owner::Admit(Demand demand, absl::FunctionRef<size_t(Version)> replaced_after) {
   if (IsThirdMachineFull() && demand.bytes > 0 && !demand.deletes) {
     return Admission::Verdict::kNoRoom;
   }
   admission_.OnRoom(0, context_.OwnRoom());
-  return admission_.Admit(demand, log().bytes() + unacked_bytes_);
+  const size_t uncommitted = log().bytes() + unacked_bytes_;
+  if (admission_.ExceedsAllowance(uncommitted + demand.bytes)) {
+    demand.replaced = replaced_after(
+        Planted("admission.credits_what_a_filler_lacks") ? Version{} : AnyLacksThrough());
+  }
+  return admission_.Admit(demand, uncommitted);
 }
 
 void Owner::OnGranted(size_t member, const RoomClaim& granted) {
@@ -92,6 +108,7 @@ void Owner::OnAck(NodeId from, const Ack& ack) {
   if (follower == nullptr || ack.through > last() || EpochOf(ack.through) != ref().epoch) return;
   const Instant now = context_.clock.Now();
   admission_.OnRoom(NumberOf(*follower), ack.room);
+  admission_.OnLacksThrough(NumberOf(*follower), ack.lacks_through);
   OnGranted(NumberOf(*follower), ack.granted);
   follower->has_readers = ack.has_readers;
   if (ack.through > follower->acked) {
@@ -138,7 +155,9 @@ Version Owner::AckedByAll() const {
 void Owner::Commit() {
   const Version everywhere = CommitDue();
   const bool is_acked = everywhere == AckedByAll();
-  if (is_acked) unacked_bytes_ = 0;
+  if (is_acked && std::exchange(unacked_bytes_, 0) > 0 && admission_.TakeWaitForLeeway()) {
+    context_.events.OnChanged(ref().slots);
+  }
   if (everywhere <= commit()) return;
   const bool starting = !HasStarted();
   if (starting && !promises().InheritedHaveRunOut(context_.clock.Now())) {
@@ -152,7 +171,9 @@ void Owner::Commit() {
   if (log().empty() && !BackupsHaveReaders()) guarded_after_ = {};
   if (starting) AnnounceStart();
   draining_ = was_full && log().bytes() > kPendingBytesMax / 2;
-  if ((was_full && !draining_) || starting) context_.events.OnChanged(ref().slots);
+  if (admission_.TakeWaitForLeeway() || (was_full && !draining_) || starting) {
+    context_.events.OnChanged(ref().slots);
+  }
 }
 
 void Owner::AnnounceStart() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstddef>
 #include <cstdint>
@@ -26,7 +27,8 @@ class Owner final : public Replica {
   // As the map says of this epoch. If so, only deletions are admitted.
   bool IsThirdMachineFull();
   // Whether every member has memory for an entry. After kLater, OnChanged() says when to ask again.
-  Admission::Verdict Admit(Demand demand);
+  // `replaced_after` gives Demand::replaced, counting only records with later versions than that.
+  Admission::Verdict Admit(Demand demand, absl::FunctionRef<size_t(Version)> replaced_after);
   // The entry's version must be Next(last()).
   void Order(Entry entry) { Add(std::move(entry)); }
   void Hurry() override { hurried_ = last(); }
@@ -68,6 +70,7 @@ class Owner final : public Replica {
     Instant rewound_at = Instant::min();
   };
 
+  Version AnyLacksThrough();
   Follower* Find(NodeId node);
   size_t NumberOf(const Follower& follower) const { return 1 + (&follower - followers_.data()); }
   bool IsUpToDate(const Follower& follower) const;

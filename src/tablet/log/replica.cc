@@ -116,6 +116,7 @@ void Replica::Adopt(const LogTail& tail, const Install& install,
     }
     slots_.NoteAdopted(*copy);
     copy->pending = std::vector<Entry>();
+    joined_at_ = std::max(joined_at_, copy->since);
     state.fence = ref_.epoch;
     state.replica = this;
   }

@@ -52,6 +52,10 @@ class Replica {
     return guarded_after_ != Version{} && version > guarded_after_;
   }
 
+  // It has each record with a later version, or has reserved the room for it.
+  Version LacksThrough() const { return has_room_for_all_ ? Version{} : joined_at_; }
+  void SetHasRoomForAll(bool has_room) { has_room_for_all_ = has_room; }
+
   // Notes the keys that Flush() is about to apply, or as many of them as fit.
   void Foresee(Prefetcher& prefetcher) { Foresee(CommitDue(), prefetcher); }
   // Applies what this turn has shown to be committed, and sends what it has gathered.
@@ -124,6 +128,9 @@ class Replica {
   TabletTraffic traffic_;
   Reservation reservation_;
   RoomClaim granted_;
+  // The latest `since` that any of its copies began this epoch with.
+  Version joined_at_{};
+  bool has_room_for_all_ = false;
   Version commit_{};
   Version last_;
   std::optional<Version> wake_at_;

@@ -98,6 +98,9 @@ struct alignas(kCacheLineBytes) Copy {
   // It must stay as it is, since a cut may be chosen from what it is now.
   bool frozen = false;
 
+  // How much of its memory came by pulling, and not by the log.
+  size_t pulled_bytes = 0;
+
   // Only while sealed.
   std::vector<Entry> pending;
   std::shared_ptr<const GivenPromises> promises;
