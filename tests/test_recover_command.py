@@ -2,7 +2,7 @@
 
 import time
 
-from harness import epochs
+from harness import epochs, wait_until
 from test_disk import crash, keep, put_back, start, values, wait_on_disk, wait_unavailable, write
 
 ALL = [[0, 16383]]
@@ -72,3 +72,16 @@ def test_the_loss_is_called_unknown_if_no_coordinator_was_watching(new_cluster):
     done = cluster.gimbal("recover")
     assert done.returncode == 0 and "the loss is unknown for: 0-16383" in done.stdout
     assert values(cluster) == {"saved-value"}
+
+
+def test_with_auto_recover_a_power_cut_needs_no_command(new_cluster):
+    cluster = new_cluster(servers=3, coordinator_flags=["--auto-recover"])
+    write(cluster, "saved-value")
+    wait_on_disk(cluster, "saved-value")
+    before = values(cluster)
+    time.sleep(UNTIL_NOTED)
+    crash(cluster.servers)
+    start(cluster.servers)
+    wait_until(lambda: cluster.events("--auto-recover has taken"))
+    cluster.wait_settled()
+    assert values(cluster) == before

@@ -21,3 +21,5 @@ A failing shard that had no copies left needed no room, and so counted as having
 A round can still fail, and its files then stay: if the writes meanwhile take more than that quarter, or if something else takes the room, such as another server on the same disk.
 `KnownIssueCatchesUpThoughHeavyWritesTakeEachBitOfRoom` shows the first. By reading, a restarted server also tries once without looking, and a disk that fails again and again for another reason still collects such files.
 We did not try to remove the files of a failed round. They can hold the only image of a copy that was pulled meanwhile, which its donors have let go of.
+
+A shard now [starts afresh](../fresh-starts-and-unattended-recovery.md) once two other disks have its tablets. So the bug is left only where two of a tablet's disks are full at once.

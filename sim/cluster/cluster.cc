@@ -95,7 +95,8 @@ void Cluster::StartCoordinator(uint16_t index) {
   const CoordinatorConfig config{.name = fmt::format("c{}", index),
                                  .address = fmt::format("c{}:7400", index),
                                  .seed = world_.random.Next(),
-                                 .tablets_per_shard = shape_.tablets_per_shard};
+                                 .tablets_per_shard = shape_.tablets_per_shard,
+                                 .auto_recover = shape_.auto_recover};
   if (coordinators_[index] != nullptr) world_.trace.Note("{} restarts", config.name);
   auto process =
       std::make_unique<CoordinatorProcess>(world_, coordinator_hosts_[index], index, config, *etcd_,

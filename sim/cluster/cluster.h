@@ -27,6 +27,7 @@ struct Shape {
   bool disks = false;
   // What may wait for a disk. It is small, so that in a short run disks fall behind.
   size_t backlog_bytes = 256 * 1024;
+  bool auto_recover = false;
 };
 
 // Servers are numbered from 0, and server n runs on host n under the name "sn".

@@ -33,6 +33,7 @@ std::vector<Script> PlannedAbsenceStories();
 std::vector<Script> StandInStories();
 std::vector<Script> SweepStories();
 std::vector<Script> ThreadStories();
+std::vector<Script> UnattendedStories();
 
 std::vector<Case> Stories() {
   std::vector<Case> cases;
@@ -53,6 +54,7 @@ std::vector<Case> Stories() {
   }
   for (const Script& script : ClientStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : OverwriteStories()) cases.push_back(CaseOf("story", script));
+  for (const Script& script : UnattendedStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : KnownStories()) cases.push_back(CaseOf("known", script));
   return cases;
 }

@@ -297,6 +297,8 @@ struct RecoveryRequest {
   bool dry_run = false;
   // RecoveryPlan::fragments, once those have been saved.
   uint64_t salvaged = 0;
+  // No operator is looking on, so every disk must be back, and known to be fresh.
+  bool is_unattended = false;
 
   // It takes the servers that are not heard for given up, and changes nothing.
   bool IsTrialOfALoss() const { return accept_loss && dry_run; }

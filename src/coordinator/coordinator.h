@@ -28,6 +28,8 @@ struct CoordinatorConfig {
   // How much longer than usual a server or a link may be silent, even on a network that seems
   // steady.
   Duration grace{};
+  // After a power cut, it orders the recovery itself.
+  bool auto_recover = false;
   // Its driver calls OnDialled() for every server, so init can wait for that.
   bool dials_servers = false;
 };

@@ -83,6 +83,7 @@ void Term::Decide() {
   MergeTablets(context_);
   commit_notes_.Review();
   NoteUnavailable();
+  if (config_.auto_recover && unavailable_ > 0) recovery_.StartUnattended();
   NoteSharedMachines();
   RepeatStopAnyway();
 }

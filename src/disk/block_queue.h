@@ -18,6 +18,8 @@ struct LogBlock {
   std::string payload;
   // After a failure, this block is not written until the disk has so much free space.
   size_t room_to_catch_up = 0;
+  // If it has not, the stream's earlier files may be removed.
+  bool may_start_afresh = false;
 
   StreamPosition End() const { return head.position + payload.size(); }
 };
@@ -33,6 +35,9 @@ class BlockQueue {
     uint64_t failed_run = 0;
     // Why, until a write succeeds again.
     std::string failure;
+    // If it is for lack of room to catch up: the room that there would be without the stream's
+    // files.
+    size_t room_if_afresh = 0;
   };
 
   // Returns an empty buffer for the next block: if it can, one whose pages are there already.

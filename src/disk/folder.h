@@ -33,6 +33,8 @@ class Folder {
 
   // How much more may be written; as much as can be counted if that is not known.
   virtual size_t FreeBytes() = 0;
+  // 0 if that is not known.
+  virtual size_t SizeOf(const std::string& name) = 0;
   virtual absl::Status Remove(const std::string& name) = 0;
   // Keeps the file for the operator, where List() no longer sees it.
   virtual absl::Status SetAside(const std::string& name) = 0;

@@ -59,6 +59,9 @@ class MemoryFolder : public Folder {
     for (const auto& [name, file] : files) left -= std::min(left, file.bytes.size());
     return left;
   }
+  size_t SizeOf(const std::string& name) override {
+    return files.contains(name) ? files[name].bytes.size() : 0;
+  }
   absl::Status Remove(const std::string& name) override {
     return Change([&] { files.erase(name); });
   }

@@ -55,6 +55,9 @@ class Saver final : public CopyWatcher {
   // The stream is longer than a shard with that share of the memory should ever need.
   bool IsLongerThanAllowed(size_t memory_bytes) const;
 
+  // The room in which this shard alone can sweep every copy.
+  size_t RoomForItsOwnRound() const { return HeldBytes() + HeldBytes() / 4; }
+
   // Blocks were lost, and with them perhaps the ends of sweeps that were counted on.
   void OnBlocksLost();
 

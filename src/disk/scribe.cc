@@ -26,6 +26,7 @@ void Scribe::WriteQueued() {
                 [&](const LogBlock& block) { return block.head.run == progress_.failed_run; });
   if (!blocks.empty()) {
     if (progress_.failure.empty()) rooms_seen_ = rooms_found_;
+    progress_.room_if_afresh = 0;
     const absl::Status written = Write(blocks);
     progress_.failure = std::string(written.message());
     if (!written.ok()) {
@@ -44,7 +45,7 @@ absl::Status Scribe::Write(std::span<const LogBlock> blocks) {
     absl::Status status = Fits(rest.front()) ? absl::OkStatus() : BeginFile(rest.front().head);
     // A new file comes first, since it gives back the room of one that was never synced.
     if (status.ok() && rest.size() == blocks.size() && !progress_.failure.empty()) {
-      status = CheckRoomToCatchUp(blocks.back().room_to_catch_up);
+      status = FindRoomToCatchUp(blocks.back());
     }
     size_t count = 1;
     while (count < std::min(at_once, rest.size()) && Fits(rest[count])) ++count;
@@ -70,6 +71,19 @@ absl::Status Scribe::CheckRoomToCatchUp(size_t needed) {
   return absl::UnavailableError(
       fmt::format("{}: No space left to catch up, which needs {} MiB free", folder_.PathOf(""),
                   RoundUp(needed, kMiB) / kMiB));
+}
+
+absl::Status Scribe::FindRoomToCatchUp(const LogBlock& latest) {
+  absl::Status room = CheckRoomToCatchUp(latest.room_to_catch_up);
+  if (room.ok()) return room;
+  if (latest.may_start_afresh) {
+    Mark("disk.started_afresh");
+    return RemoveBefore(files_.back().position);
+  }
+  progress_.room_if_afresh = folder_.FreeBytes();
+  for (const LogFileName& file : files_)
+    progress_.room_if_afresh += folder_.SizeOf(file.ToString());
+  return room;
 }
 
 bool Scribe::Fits(const LogBlock& block) const {

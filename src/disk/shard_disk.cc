@@ -149,7 +149,8 @@ void ShardDisk::On(NodeId from, const SyncQuery& query) {
   if (!awaits_map_) sync_answers_.OnQuery(from, query);
 }
 
-void ShardDisk::On(const SyncReply& reply) {
+void ShardDisk::On(NodeId from, const SyncReply& reply) {
+  fresh_start_.OnReply(from, reply);
   if (IsWriting()) bases_.OnReply(reply);
 }
 
@@ -185,6 +186,9 @@ void ShardDisk::Beat(Instant now) {
   saver_.PublishHistory();
   if (closing_ && IsWriting() && saver_.IsExact() && (awaits_map_ || !SweepsBeforeClosing()))
     WriteClosed();
+  const bool would_fit_afresh = !closing_ && stream_.room_if_afresh() > saver_.RoomForItsOwnRound();
+  if (!would_fit_afresh) fresh_start_.Forget();
+  stream_.SetMayStartAfresh(would_fit_afresh && fresh_start_.IsSafe(now));
   if (IsWriting()) stream_.RetryIfFailing();
   if (IsWriting()) horizons_.Advance(now);
   if (IsWriting() && now >= next_look_for_stalls_) {

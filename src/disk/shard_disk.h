@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "disk/bases.h"
+#include "disk/fresh_start.h"
 #include "disk/horizons.h"
 #include "disk/loader.h"
 #include "disk/saver.h"
@@ -35,7 +36,7 @@ class ShardDisk {
   const absl::Status& load_status() const { return load_status_; }
 
   void On(NodeId from, const SyncQuery& query);
-  void On(const SyncReply& reply);
+  void On(NodeId from, const SyncReply& reply);
 
   void Advance(Instant now);
   Instant NextDeadline() const;
@@ -77,6 +78,7 @@ class ShardDisk {
   Saver saver_;
   SyncAnswers sync_answers_;
   Horizons horizons_;
+  FreshStart fresh_start_{context_, tablets_};
   const absl::Status load_status_;
   bool awaits_map_;
   size_t copies_listed_ = 0;

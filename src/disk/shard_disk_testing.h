@@ -41,7 +41,7 @@ class SavingShard final : Clock, Outbox, TabletEvents {
   void BeginToFill() {
     tablets_.slots().StartCopy(1, Version{});
     tablets_.slots().StartCopy(0, StartOf(Epoch{2}));
-    disk.On(SyncReply{{{.point = {{0, 0}, StartOf(Epoch{2})}}}});
+    disk.On(NodeId{}, SyncReply{{{.point = {{0, 0}, StartOf(Epoch{2})}}}});
   }
 
   // It has pulled these keys, and is complete.

@@ -62,7 +62,8 @@ void StreamWriter::Flush() {
   }
   if (payload_.empty()) return;
   const StreamPosition end = position();
-  payload_ = queue_.Push({next_, needed_from_, std::move(payload_), room_to_catch_up_});
+  payload_ =
+      queue_.Push({next_, needed_from_, std::move(payload_), room_to_catch_up_, may_start_afresh_});
   payload_.reserve(limits_.block_bytes + limits_.block_bytes / 4);
   handed_.push_back({end, context_.clock.Now()});
   next_.position = end;
@@ -99,6 +100,7 @@ bool StreamWriter::Poll(Instant now) {
   done_ = std::max(done_, progress.done);
   while (!handed_.empty() && handed_.front().end <= done_) handed_.pop_front();
   failure_ = std::move(progress.failure);
+  room_if_afresh_ = progress.room_if_afresh;
 
   const bool lost = std::exchange(failed_run_, progress.failed_run) != progress.failed_run;
   if (lost) {

@@ -62,6 +62,10 @@ class StreamWriter {
   void SetNeededFrom(StreamPosition position) { needed_from_ = position; }
   // A disk that has failed is left alone until it has so much free space.
   void SetRoomToCatchUp(size_t bytes) { room_to_catch_up_ = bytes; }
+  // Lets the scribe remove all the files so far, if that is the only way to such room.
+  void SetMayStartAfresh(bool may) { may_start_afresh_ = may; }
+  // See BlockQueue::Progress.
+  size_t room_if_afresh() const { return room_if_afresh_; }
   // Ends the block, with the commit points that have moved.
   void Flush();
   // The same, and has the scribe sync it without waiting for more.
@@ -103,6 +107,8 @@ class StreamWriter {
   std::string payload_;
   StreamPosition needed_from_ = 0;
   size_t room_to_catch_up_ = 0;
+  size_t room_if_afresh_ = 0;
+  bool may_start_afresh_ = false;
 
   uint64_t ids_made_ = 0;
   uint64_t run_;

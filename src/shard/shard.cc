@@ -202,7 +202,7 @@ void Shard::On(NodeId from, const SyncQuery& query) {
 
 void Shard::On(NodeId from, const SyncReply& reply) {
   disk_counts_.OnReply(from, reply);
-  if (disk_ != nullptr) disk_->On(reply);
+  if (disk_ != nullptr) disk_->On(from, reply);
 }
 
 void Shard::On(NodeId from, const Seal& seal) {

@@ -68,6 +68,11 @@ Action Define(CLI::App& app) {
                  "Extra silence to sit out always; 400 is, anyway, while the network is unsteady")
       ->check(CLI::Range(0, 60'000))
       ->capture_default_str();
+  // The cluster then serves again within seconds of its disks having loaded, with nobody awake. It
+  // is off because it gives up the last moments' acknowledged writes without anyone's consent. Turn
+  // it on if an outage costs more than those do (journal/fresh-starts-and-unattended-recovery.md).
+  app.add_flag("--auto-recover", flags->options.auto_recover,
+               "After a power cut, run `gimbal recover` once every disk is back and fresh");
   app.footer(
       "Run three: one is active and the others stand by. Admin commands and the HTTP API use\n"
       "--port, and servers --port + 1. For quick failover, start etcd with\n"

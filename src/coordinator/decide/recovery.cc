@@ -73,6 +73,21 @@ void Recovery::Start(const RecoveryRequest& request, Admin::Reply<RecoveryPlan> 
   if (const auto tablets = TabletsOfTheOrder(); !tablets.ok()) End(tablets.status());
 }
 
+void Recovery::StartUnattended() {
+  if (order_) return;
+  Start({.is_unattended = true}, [this](const absl::StatusOr<RecoveryPlan>& plan) {
+    if (std::exchange(last_refusal_, plan.status()) != plan.status() && !plan.ok()) {
+      context_.events.Add("loss", "--auto-recover waits: {}", std::string(plan.status().message()));
+    }
+    if (!plan.ok() || !plan->is_recorded) return;
+    Mark("coordinator.recovered_unattended");
+    context_.events.Add("loss",
+                        "--auto-recover has taken {} tablets from the disks; the last moments' "
+                        "writes may be gone",
+                        plan->slots.size());
+  });
+}
+
 void Recovery::Review(bool any_unavailable) {
   if (order_) Advance();
   if (!order_) Thaw();
@@ -154,6 +169,8 @@ absl::Status Recovery::Check(const Tablet& tablet, std::span<const Cut> cuts) co
     status.Update(CheckHoldersAreBack(context_, tablet, cuts));
     status.Update(CheckDisksSuffice(context_, tablet, cuts));
   }
+  if (order_->request.is_unattended)
+    status.Update(CheckNothingIsLeftToJudge(context_, tablet, cuts));
   if (order_->request.IsTrialOfALoss()) return status;
   const absl::Status surveyed = CheckHoldersAreSurveyed(context_, tablet);
   return surveyed.ok() ? status : surveyed;

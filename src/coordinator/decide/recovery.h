@@ -32,6 +32,8 @@ class Recovery {
       : context_(context), survey_(survey), commit_notes_(commit_notes), repair_(repair) {}
 
   void Start(const RecoveryRequest& request, Admin::Reply<RecoveryPlan> reply);
+  // Unless an order is under way. The events tell how it ended.
+  void StartUnattended();
   // `any_unavailable`: the status needs the survey, with an order or without.
   void Review(bool any_unavailable);
   void Abandon();
@@ -62,6 +64,8 @@ class Recovery {
   CommitNotes& commit_notes_;
   Repair& repair_;
   std::optional<Order> order_;
+  // Of the last unattended order, so that it is logged only once.
+  absl::Status last_refusal_;
 };
 
 }  // namespace gimbal::coordination

@@ -145,6 +145,23 @@ absl::Status CheckHoldersAreBack(const Context& context, const Tablet& tablet,
   return absl::OkStatus();
 }
 
+absl::Status CheckNothingIsLeftToJudge(const Context& context, const Tablet& tablet,
+                                       std::span<const Cut> cuts) {
+  // Twice as far as the notes are behind while a coordinator takes them.
+  constexpr WallMs kNotesLagMax = 10'000;
+  for (const NodeId node : LastHolders(tablet, cuts)) {
+    if (context.map().IsLive(node.server) || !BringsNothing(context, node)) continue;
+    return Refusal("{} is back without its files. Bring them, or run `gimbal recover`",
+                   context.Server(node.server).name);
+  }
+  for (const Cut& cut : cuts) {
+    if (cut.noted_at != 0 && cut.saved_at <= cut.noted_at + kNotesLagMax) continue;
+    return Refusal("no coordinator saw how far {} were written. See `gimbal recover --dry-run`",
+                   Describe(cut.slots));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status CheckNobodyIsInDoubt(const Context& context) {
   for (const auto& [id, server] : context.map().servers()) {
     if (server.state == ServerState::kDown || context.reports.Hears(id)) continue;

@@ -27,4 +27,9 @@ absl::Status CheckHoldersAreBack(const Context& context, const Tablet& tablet,
 // Every server is heard, or known to be down.
 absl::Status CheckNobodyIsInDoubt(const Context& context);
 
+// `gimbal recover` goes on without a disk that others make up for, or without knowing how much is
+// lost, and leaves it to the operator to judge that. This refuses both.
+absl::Status CheckNothingIsLeftToJudge(const Context& context, const Tablet& tablet,
+                                       std::span<const Cut> cuts);
+
 }  // namespace gimbal::coordination

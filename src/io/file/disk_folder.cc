@@ -84,6 +84,12 @@ size_t DiskFolder::FreeBytes() {
   return error || space.capacity == 0 ? SIZE_MAX : space.available;
 }
 
+size_t DiskFolder::SizeOf(const std::string& name) {
+  std::error_code error;
+  const uintmax_t bytes = fs::file_size(PathOf(name), error);
+  return error ? 0 : bytes;
+}
+
 absl::Status DiskFolder::Remove(const std::string& name) {
   return unlink(PathOf(name).c_str()) == 0 || errno == ENOENT ? absl::OkStatus() : Failure(name);
 }

@@ -19,6 +19,7 @@ class DiskFolder final : public Folder {
   absl::Status Append(std::span<const std::string_view> pieces) override;
   absl::Status Sync() override;
   size_t FreeBytes() override;
+  size_t SizeOf(const std::string& name) override;
   absl::Status Remove(const std::string& name) override;
   absl::Status SetAside(const std::string& name) override;
 

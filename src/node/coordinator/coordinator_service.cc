@@ -104,6 +104,7 @@ CoordinatorService::CoordinatorService(const CoordinatorOptions& options, Socket
                                  .seed = DrawIncarnation(),
                                  .key_prefix = options.etcd.prefix,
                                  .grace = options.grace,
+                                 .auto_recover = options.auto_recover,
                                  .dials_servers = true};
   coordinator_ = std::make_unique<CoordinatorThread>(config, std::move(peer_listener),
                                                      identity.credentials.ForPeers(), options.etcd);

@@ -18,6 +18,7 @@ struct CoordinatorOptions {
   Identity identity{.port = 7400};
   EtcdCluster etcd;
   std::chrono::milliseconds grace{};
+  bool auto_recover = false;
 };
 
 inline constexpr int kCoordinatorPortCount = 2;
