@@ -75,6 +75,11 @@ std::optional<std::string> FindObstacle(const Context& context, const Tablet& ta
   if (context.detector.AnyBroken(tablet.next_members)) {
     return "a link is broken among " + context.List(tablet.next_members);
   }
+  // The tablet would take no write until the promises of those that cannot be sealed had run out.
+  for (const NodeId member : tablet.members) {
+    const Nodes ends = {tablet.next_members.front(), member};
+    if (context.detector.AnyBroken(ends)) return "a link is broken among " + context.List(ends);
+  }
   return std::nullopt;
 }
 
