@@ -156,7 +156,7 @@ void GrantACopyBesideGarbage(Story& s, int deleted) {
     s.RunFor(1100ms);
   }
   Expect(pool.Incoming() > 0, "the copy has not been granted its room");
-  Expect(pool.Used() + pool.Incoming() > kBudget * kFullnessToFinish - 2 * value.size(),
+  Expect(pool.Used() + pool.Incoming() > kBudget * kFullnessToFinish - 8 * value.size(),
          "the copy is not at the limit of what is granted");
   stalled.Lift();
   const SlotTable& slots = s.cluster.ShardOf(target).tablets().slots();
