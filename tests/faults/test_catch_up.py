@@ -20,7 +20,8 @@ def test_server_back_from_a_short_absence_copies_only_what_it_missed(new_cluster
     away = tablet["owner"]
     ballast = Ballast(cluster, tablet["slots"], RECORDS, VALUE_BYTES)
     # The only possible replacement would need a minute.
-    cluster.network.throttle(next(name for name in cluster.server_names if name not in members(tablet)), 5)
+    [replacement] = cluster.outsiders(tablet)
+    cluster.network.throttle(replacement, 5)
 
     if fault == "pause":
         cluster.faults.pause(away)
@@ -35,6 +36,10 @@ def test_server_back_from_a_short_absence_copies_only_what_it_missed(new_cluster
 
     before = bytes_received(cluster, away)
     cluster.faults.resume(away) if fault == "pause" else cluster.faults.heal()
+    cluster.wait_for(lambda status: away in members(status["tablets"][0])
+                     and status["tablets"][0]["state"] == "ok", "it to catch up")
+    # Or the replacement is called limping, and the count is mostly of pings in the wait for that to end.
+    cluster.network.throttle(replacement, 1000)
     assert away in members(cluster.wait_healthy()["tablets"][0])
     received = bytes_received(cluster, away) - before
     print(f"received {received} bytes, of {RECORDS * VALUE_BYTES} held")
