@@ -3,14 +3,16 @@
 import contextlib
 import itertools
 import random
+import shutil
 import signal
+import tempfile
 import time
 from functools import partial
 
 import pytest
 
-from harness import (Error, key_in, members, pause_together, repeating, running, tablet_at,
-                     wait_until)
+from harness import (Cluster, Error, key_in, members, pause_together, repeating, running,
+                     tablet_at, wait_until)
 
 SLOT, VALUE_BYTES = 10, 30_000
 
@@ -125,10 +127,26 @@ class Rewriters:
             writes[:] = [(value and value[:20], 0)]
 
 
-# A second is what is promised, but only of disks that keep up, and other tests share this one.
+@pytest.fixture
+def unshared_disks():
+    """A kind of cluster whose files are in memory, if there is room. Other tests can stall the disk
+    for 2 s, and `gimbal recover` then rightly refuses what is on it."""
+    memory = "/dev/shm" if shutil.disk_usage("/dev/shm").free > 8 << 30 else None
+    with tempfile.TemporaryDirectory(dir=memory, ignore_cleanup_errors=True) as files:
+        class Unshared(Cluster):
+            def add_server(self):
+                (self.folder / f"s{len(self.servers) + 1}").symlink_to(tempfile.mkdtemp(dir=files))
+                return super().add_server()
+
+        yield Unshared
+
+
+# A second is what is promised, but only of disks and CPUs that keep up.
 @pytest.mark.parametrize("lag", [5, pytest.param(1, marks=pytest.mark.exhaustive)])
-def test_five_cuts_in_a_row_under_rewrites_lose_only_the_last_writes(new_cluster, lag):
-    cluster, records = with_large_slot(new_cluster, 3480, servers=3, memory="192M")
+def test_five_cuts_in_a_row_under_rewrites_lose_only_the_last_writes(
+        unshared_disks, new_cluster, lag):
+    cluster, records = with_large_slot(new_cluster, 3480, servers=3, memory="192M",
+                                       kind=unshared_disks)
     chance, rewriters, spans = random.Random(11), Rewriters(cluster, records, seed=11), []
 
     def cut(disk_behind=None):
@@ -144,6 +162,11 @@ def test_five_cuts_in_a_row_under_rewrites_lose_only_the_last_writes(new_cluster
         restore_power(cluster, chance.sample(cluster.servers, 3))
         time.sleep(chance.choice((0.5, 1.5)))
 
+    def recovers():
+        done = cluster.gimbal("recover")
+        print(done.stderr, end="")
+        return done.returncode == 0
+
     for _ in range(2):
         with repeating(*rewriters.steps):
             time.sleep(chance.uniform(2, 3))
@@ -152,6 +175,6 @@ def test_five_cuts_in_a_row_under_rewrites_lose_only_the_last_writes(new_cluster
                 with running(cluster, "recover", *cluster.admin_flags):
                     time.sleep(chance.uniform(1.5, 5))
                     cut()
-            wait_until(lambda: cluster.gimbal("recover").returncode == 0, "the recovery")
+            wait_until(recovers, "the recovery")
             cluster.wait_settled()
         rewriters.assert_only_lost_within(spans)
