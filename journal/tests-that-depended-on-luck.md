@@ -26,7 +26,9 @@ The cap now also gives way only to a run that has looked up 32 keys. That alone 
 | Its premise could be false. | Two stalls were each within a timeout, but one read could be in flight through both. | It awaits the reads of the first. |
 | Its set-up did not wait. | `status` calls a tablet unavailable before the servers that were killed are given up. | `wait_admitted()` and `wait_saved()`. |
 | It needs its share of a core. | The largest `RPUSH` is charged 30 ms, and took 114 ms of CPU time on a machine at load 90. After 300 ms of silence a server is down. | `./dev test` runs the simulator first. The estimate is unchanged. |
+| It needs its share of a disk. | Three disks seem to have stood still for 2 s before a power cut, and `gimbal recover` refused them. | That test's files are in memory. |
 
+Delaying a third of all starts by up to 0.6 s found two more set-ups that raced. Sorting the figures that passing tests print found one that had come within 15% of its limit.
 The unit tests that use threads or real time passed 10 to 41 times each while they were stopped at random for 2 to 40 ms.
 
 ## Seeds
