@@ -36,9 +36,41 @@ the backup that answers notes what both have, and applies it only when a second 
 
 **Left out.** A tablet with four members or a filling owner is not guarded, nor is any in the first 250 ms of an epoch. A key that has expired still needs every member. `DBSIZE` counts what the owner has committed, and may lack a write that a backup has shown and nobody has acknowledged.
 
+## The client
+
+It took a silent zone for an overload, since a third of the servers were late, and waited 200 ms. And on few servers two auctions strand more reads than [its budget](one-budget-for-repeats.md) holds. Now reads leave a server or zone
+that has been silent for 3 ms at no cost, if no other server is late and the budget is not spent. In `crowd/surge` the servers got 374,109 messages in the surge, against 374,114 without that.
+
+## What it gains
+
+`./dev bench silence --records 500K --seconds 14 --stall-every 7`: five servers, Zipf auctions at 200,000 keys a second, three runs in turn on a quiet machine. That load was not set to 70% of capacity.
+
+| | dedfa34e | f6b1892c |
+|---|---|---|
+| a silent server: late auctions of Gimbal's client, of about 6,700 | 1,738; 1,078; 938 | 16; 52; 58 |
+| its slowest read, ms | 402; 392; 400 | 15; 20; 21 |
+| its slowest write, ms | 407; 412; 413 | 320; 319; 319 |
+| its median auction before the silence, µs | 307; 322; 301 | 367; 340; 353 |
+| the same before the stalls, µs | 319; 329; 291 | 325; 317; 307 |
+| seven stalls: late auctions of Gimbal's client, of about 62,000 | 6,036; 5,699; 5,440 | 972; 44; 74 |
+| the same of stock clients | 9,111; 8,420; 9,023 | 8,790; 7,971; 8,093 |
+
+**The aim of no read over 10 ms is missed.** We take the rest for the handover, which holds requests and carries 300 ms of writes, but did not trace it. Nor did we trace the 972; a stall there comes just after a new epoch, which is not yet guarded.
+A stock client waits for the silent server itself, so it gains nothing. What guards cost at saturation was not measured.
+
+On a shared machine, one run each, `./dev bench bad-day --servers 12 --records 300K --rate 20K --unit 3 --no-disk`:
+
+| % of auctions late: stock; Gimbal's client | d8710fe3 | with the servers' rules | and the client's |
+|---|---|---|---|
+| 3% loss to one zone | 19; 3.1 | 17; 0 | 18; 0.22 |
+| a zone is lost | 30; 6.2 | 29; 2.6 | 28; 0.23 |
+
+What binds stock clients is TCP's 200 ms on their own connections, and their own timeout of 2 s.
+
 ## Writes in 150 ms: not done
 
 A slot has a million epochs. If each of its three machines stalls once a minute, that is 16 million stalls in ten years, and a failover with its way back takes two or three epochs. So at most one stall in forty may get a verdict,
-and with stalls of 50 to 500 ms the verdict must take about 500. Now the second stall within ten minutes makes the network unsteady, so that the verdict takes 700 ms. Gimbal's client no longer pays for that in reads.
+and with stalls of 50 to 500 ms the verdict must take about 500. Now the second stall within ten minutes makes the network unsteady, so that the verdict takes 700 ms. Gimbal's client no longer pays for that in reads, unless two members stall together.
+On a shared machine, 140 s in which each of five servers stalled every 10 s cost five epochs, no more than 14 s do, and 1.1% of auctions were late. The half hour was not run.
 
 In a cluster that never stalls, 150 ms would need pings and reports three times as often, and would turn every hiccup of 100 ms into a failover. We left the verdict at 200 to 300 ms.
