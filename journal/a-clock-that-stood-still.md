@@ -31,6 +31,7 @@ Replacing a server takes 420 ms, so a shorter standstill does harm only to one t
 
 **What failed.** `swarm-clocks` found two holes in the first version, in 2,500 seeds. A server that was frozen 98 ms after its start gave a stale read, since its first period of 250 ms had not ended; the periods now begin at 2 ms.
 And a backup went on using the time that its owner had told it just before the freeze, and so showed a key that had expired. `OneJustAfterTheStartIsSeen` and `a-frozen-backup-shows-no-key-that-has-expired` keep them.
+A later campaign found a third: an owner that woke told a backup its old time before it had looked at the counter (`a-frozen-owner-keeps-no-key-alive-at-a-backup`).
 
 **Cost.** A check of the counter takes 15 ns. Three processes that shared one core, and so kept losing it, made 144 million checks each in 30 s with no false alarm.
 These are the servers' CPU times for a request on a busy machine, as the median and the range of alternate runs, with [the median clock](the-median-clock.md) included.

@@ -232,6 +232,22 @@ void AFrozenBackupShowsNoKeyThatHasExpired(Story& s) {
   Expect(reply.find("alive") == std::string::npos, "the key has outlived its time by a second");
 }
 
+// The backup's question is waiting when the owner wakes.
+void AFrozenOwnerKeepsNoKeyAliveAtABackup(Story& s) {
+  s.traffic.Hush();
+  s.RunFor(kSweepOfExpiry);
+  const Nodes members = s.tablet().members;
+  s.faults.CrashEveryCoordinator();
+  s.See("SET k alive PX 400", "+OK");
+  s.RunFor(200ms);
+  s.faults.Freeze(s.ServerOf(members[0]), Process::Counter::kRunsOn);
+  s.RunFor(500ms);
+  const Awaited read = s.BeginAt(members[1], "GET k");
+  s.SeeWaiting(read);
+  s.ServerOf(members[0]).Resume();
+  s.See(read, Story::kNil);
+}
+
 void AnExpiredKeyIsAbsentOnlyOnceThatIsLogged(Story& s) {
   s.See("SET k v PX 200", "+OK");
   s.RunFor(150ms);
@@ -266,6 +282,7 @@ std::vector<Script> ClockStories() {
       {"a-client-shows-a-frozen-owner-that-its-leases-are-over",
        AClientShowsAFrozenOwnerThatItsLeasesAreOver},
       {"a-frozen-owner-shortens-no-life", AFrozenOwnerShortensNoLife},
+      {"a-frozen-owner-keeps-no-key-alive-at-a-backup", AFrozenOwnerKeepsNoKeyAliveAtABackup},
       {"a-frozen-backup-shows-no-key-that-has-expired", AFrozenBackupShowsNoKeyThatHasExpired},
       {"a-frozen-machine-shortens-no-life",
        AFrozenMachineShortensNoLife,

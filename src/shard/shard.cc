@@ -185,6 +185,8 @@ void Shard::On(NodeId from, const Append& append) {
 }
 
 void Shard::On(NodeId from, const ExpiryWanted& wanted) {
+  // The backup will go by this shard's time, and the question may have waited through a standstill.
+  if (!Planted("expiry.frozen_owner_tells_its_time")) standstills_.Check(context_.clock.Now());
   if (!expirer_.Expire(wanted.slot, {wanted.key})) return;
   if (const std::optional<ClusterClock::Time> time = context_.time.Now()) {
     context_.outbox.Send(from, ExpiryRefused{wanted, time->earliest});
