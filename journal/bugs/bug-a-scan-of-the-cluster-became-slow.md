@@ -13,3 +13,5 @@ A scan took one round for each slot, and went through all of a server's slots an
 A round at another thread now has up to 64 slots: as many as should fill the page. It keeps those that fit whole, in order, and throws the rest away. In a tablet that has not settled it still takes one at a time, so that it waits for no slot that it does not need.
 On twelve crowded cores the medians of three runs in turn were 0.42, 0.40 and 0.42 s before, and 0.061, 0.075 and 0.066 s after. The scenario `sweeps` was not run again.
 `test_a_scan_of_other_threads_slots_lists_each_key_once` checks the answers.
+
+The first version missed keys: it kept the later slots even if the first step had stopped short in its own, as it does at tombstones or very long keys. The campaign found that, in about one run in 60 of `swarm-proxies-compound`.

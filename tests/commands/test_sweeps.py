@@ -222,6 +222,8 @@ def test_a_scan_of_other_threads_slots_lists_each_key_once(new_cluster):
     for slot in range(5, 16384, 1500):
         keys += [f"{key_in(slot)}-crowded{i}" for i in range(400)]
         keys += [f"{key_in(slot + 9)}-long{i:05000}" for i in range(5)]
+        # One step takes only some of these, however much room its page has.
+        keys += [f"{key_in(slot + 20)}-huge{i:050000}" for i in range(8)]
     assert set(cluster.client().pipeline([("SET", key, "v") for key in keys])) == {"OK"}
     with Connection(cluster.add_proxy().port) as proxy:
         for count in (10, 300, 100_000):

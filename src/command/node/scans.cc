@@ -88,7 +88,8 @@ class ScanPage {
 
   // What the steps find counts only once their round has ended well.
   void AcceptRound() {
-    for (size_t i = 0; i < steps_.size() && steps_[i]; ++i) {
+    // The first step can stop short in its slot without having filled the page.
+    for (size_t i = 0, first = slot(); i < steps_.size() && steps_[i] && slot() == first + i; ++i) {
       if (i > 0 && (IsFull() || steps_[i]->visited > KeysLeft())) break;
       Add(*std::move(steps_[i]));
     }
