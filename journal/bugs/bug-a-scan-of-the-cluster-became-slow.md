@@ -14,4 +14,4 @@ A round at another thread now has up to 64 slots: as many as should fill the pag
 On twelve crowded cores the medians of three runs in turn were 0.42, 0.40 and 0.42 s before, and 0.061, 0.075 and 0.066 s after. The scenario `sweeps` was not run again.
 `test_a_scan_of_other_threads_slots_lists_each_key_once` checks the answers.
 
-The first version missed keys: it kept the later slots even if the first step had stopped short in its own, as it does at tombstones or very long keys. The campaign found that, in about one run in 60 of `swarm-proxies-compound`.
+The first version missed keys: it kept the later slots even if the first step had stopped short in its own, as it does among tombstones or a collection's pages. The campaign found that, in five runs in 400 of `swarm-proxies-compound`.

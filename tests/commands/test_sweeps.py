@@ -225,6 +225,11 @@ def test_a_scan_of_other_threads_slots_lists_each_key_once(new_cluster):
         # One step takes only some of these, however much room its page has.
         keys += [f"{key_in(slot + 20)}-huge{i:050000}" for i in range(8)]
     assert set(cluster.client().pipeline([("SET", key, "v") for key in keys])) == {"OK"}
+    # A step counts a collection's pages too, and so stops short with room left in its reply.
+    fields = [word for i in range(200) for word in (i, "v" * 500)]
+    for slot in range(5, 16384, 1500):
+        keys.append(key_in(slot, "hash"))
+        assert cluster.client().call("HSET", keys[-1], *fields) == 200
     with Connection(cluster.add_proxy().port) as proxy:
         for count in (10, 300, 100_000):
             assert sorted(proxy.scan("COUNT", count)) == sorted(keys)
