@@ -39,7 +39,10 @@ void AnOverwriteIsChargedWhereAFillerLacksTheKey(Story& s) {
   Overwrite(s, "older", 5000, "+OK");
   auto stalled = s.Lose<SlotPull>();
   auto unmeasured = s.Lose<SizeReply>();
-  const NodeId target = s.MoveTo(s.Outsider());
+  const Epoch before = s.tablet().epoch;
+  s.Move({.slots = Story::kSlots, .to = NameOf(s.Outsider()), .way = Way::kCopyFirst});
+  s.AwaitEpochAfter(before);
+  const NodeId target = s.tablet().filling.front();
   Overwrite(s, "newer", 5000, "+OK");
   s.RunFor(200ms);
   auto undecided = s.Lose<MapUpdate>();
