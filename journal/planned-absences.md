@@ -29,3 +29,4 @@ The price is time, not data: if both of a tablet's other servers crash while thi
 | SIGKILL and a start at once | 0.38 | 0.8 |
 
 The crash misses the aim of a tenth at this size. Its repair runs until the new process says that it is loading, and over loopback that moment was enough for 77 MB.
+With 335 MB and the balancer on, `gimbal restart` copied 1 MB. Six crashes copied 0.03, 0.06, 0.09, 0.13, 0.28 and 1.00 of it. In the last the server took 4.7 s to be ready, and we did not find out why.

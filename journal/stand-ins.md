@@ -25,3 +25,9 @@ And a limp counts as a relapse only within about a minute, not an hour, since a 
 - After a verdict the status says `repairing` for at least 15 s, where a small cluster used to be healthy in one.
 - Keys that are written meanwhile are held four times.
 - A server that cannot bear its load fails up to four times before it is given up, not twice.
+
+## Not built: one store for each slot
+
+A member that is back still starts a second copy of each slot, and joins the two. Changes of any size now join without a whole copy, as long as they fit in memory and, with disks, two members have saved theirs.
+[One store that is caught up in place](a-recovery-is-one-decision.md#for-catching-up-in-place) would also end the known issues about slots that do not fit twice. But its old records stop being a state that existed,
+so it changes the files, the donors and the salvage together.

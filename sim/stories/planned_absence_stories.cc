@@ -98,6 +98,8 @@ void ARestartWithAHungDiskHandsItsCopiesOver(Story& s) {
 
 void ACrashInARestartIsRepaired(Story& s) {
   RestingData data(s);
+  // Until its disk has caught up, that alone would start the repair.
+  s.RunFor(2s);
   const Nodes members = s.tablet().members;
   s.faults.Terminate(s.ServerOf(members[1]), /*to_restart=*/true);
   AwaitRemoval(s, members[1]);

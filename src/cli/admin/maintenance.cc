@@ -19,7 +19,7 @@ absl::Status Run(const Flags& flags) {
       {{"name", flags.name}, {"seconds", flags.minutes * 60}, {"end", flags.end}});
   return flags.Print(result, [&](const Json& reply) {
     const std::string names = ShowNames(reply["servers"]);
-    if (flags.end) return fmt::format("No longer in maintenance: {}.", names);
+    if (flags.end) return fmt::format("Not in maintenance: {}.", names);
     return fmt::format(
         "In maintenance: {}.\nStop each with SIGTERM. Its data is copied elsewhere only if it is "
         "not back in {} min.\nUntil it is back, its tablets survive one more crash, not two.",
