@@ -330,7 +330,11 @@ void StepSearch::Consider(const Run& run, const Nodes& to) {
   }
   Candidate best{.from = run.units, .to = to};
   const auto judge = [&](SlotRange slots, const Burden& burden, double price) {
-    const double gain = GainInEvenness(changes, burden) - price - kPriceOfAStep;
+    const double evenness = GainInEvenness(changes, burden);
+    // Beside a hot key all other servers are far under their share, whatever they own. A smaller
+    // map would then pay for piling their slots on one.
+    if (purpose_ && evenness <= 0) return;
+    const double gain = evenness - price - kPriceOfAStep;
     if (gain <= best.gain || burden.bytes > room || !serves(slots, burden)) return;
     best.gain = gain;
     best.slots = slots;

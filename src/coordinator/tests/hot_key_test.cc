@@ -102,6 +102,20 @@ TEST_F(HotKey, SlotsDoNotGoBackToAServerThatFewCostlyRequestsSaturate) {
   }
 }
 
+TEST_F(HotKey, TheIdleSlotsBesideItAreNotPiledOnOneServer) {
+  shards_ = 2;
+  Form(5);
+  SwitchOn();
+  clients_ = {.reads_per_slot = 1e-6, .load_of_a_read = 1e-5, .hot_keys = {{kHot, 100'000}}};
+  requests_ = [](Slot slot) { return slot == kHot ? 100'000 : 0; };
+  for (int crashes = 0; crashes < 2; ++crashes) {
+    Run(10s);
+    Kill(crashes == 0 ? TabletAt(kHot).owner : TabletAt(kHot).backups[0]);
+  }
+  Run(60s);
+  EXPECT_LT(PeakSlots(), 2);
+}
+
 TEST_F(HotKey, NothingMovesWithTheBalancerOff) {
   FormAtALoadOf(0.4);
   ASSERT_TRUE(Call([&](auto done) { admin().SetBalancer(false, done); }).ok());
