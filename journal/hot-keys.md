@@ -12,3 +12,27 @@ smoothed over seconds, and waits for them to last. It then left 26 slots beside 
 - **No way back.** A few costly requests look like little work, so the other goals would return the slots in 3 s. The server takes nothing until a minute after it was last saturated, or until the key cools.
 
 The metrics count hot keys by server and do not name them, since `/metrics` is promised to show no keys.
+
+## What it gains
+
+`./dev bench hot-key --seconds 5`, on a quiet machine of 32 cores; three runs of each program in turn. The later one also has [overload control](leaving-sockets-unread.md).
+
+| 4,000 stock clients saturate one server of six | before | after |
+|---|---|---|
+| by reads: other auctions that are late, from 1 s on | 65 to 68% | 0 to 0.14% |
+| the last tenth of a second with over 10% late | not within 5 s | 0.5, 0.5 and 0.6 s |
+| by writes: late from 1 s on | 67 to 70% | 0, 0.5 and 1.4% |
+| the last such tenth | not within 5 s | 0.5, 2.7 and 3.6 s |
+
+In those runs the key's own closed loop got a fifth of its earlier rate or less, in five cases of six. On eight cores it lost nothing.
+
+One key at 500,000 reads and 60,000 writes a second, on three servers of eight threads, needed no new code: any thread [reads any slot](reads-from-any-thread.md), and a turn's writes share one packet to each backup.
+With 1,000 of Gimbal's clients it was served in full, with p99 of 1.7 to 2.5 ms for reads and 3.3 to 4.2 ms for writes.
+
+**Stock clients miss that.** They use only the owner. With 1,000 of them one run had a p99 of 4.3 ms, and two fell seconds behind; the earlier program did the same. The likely cause, from the code: a read behind its own connection's
+write to the slot goes to the slot's shard, to keep their order, and so does the next read behind that one. Once that shard is later than the gap between a client's requests, it gets them all.
+
+## What failed
+
+The key inflates the mean, so all other servers are far under their share, where unevenness among them costs nothing. The balancer then piled their slots on one server, for the sake of a smaller map.
+A step for evenness must now gain some.
