@@ -53,6 +53,8 @@ The test counts a turn's look-ups of servers, since its time would depend on the
 ## What was wrong
 
 - **Always searching for the worst first.** Under Zipf keys some servers can never be helped, and they used up each round's effort. After the worst eight, the list now begins at another place each time.
+- **One allowance of effort for all goals.** In another run of the week, one hour ended with no step among shards, a shard at 3.4 of its share, and 230 ranges. The search among servers had probably used it all up.
+  Dealing and gathering now each get at least a quarter.
 - **Gathering as soon as the map had grown at all** made 238 of 640 steps in three minutes of a bad day on real processes. It now begins at a third of the allowance.
 
 ## Not solved

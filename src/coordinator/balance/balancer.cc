@@ -98,6 +98,7 @@ void Balancer::Review() {
   if (on && plan.steps().empty() && !IsMoving()) {
     memory_.pulled = work_.pulled = owners_work_.pulled = shards_.pulled = {};
     asked_ = false;
+    plan.RenewSomeEffort();
     if (context_.map().balancer_on()) PlanGathering(plan);
   }
   plan.CarryOut(moves_);
@@ -138,6 +139,7 @@ void Balancer::PlanLevels(Plan& plan) {
   PlanServers(plan, kOwnersWork, pulled_by(owners_work_));
   // Slots that are still passing between servers would be dealt twice.
   const bool servers_rest = plan.steps().empty();
+  if (servers_rest) plan.RenewSomeEffort();
   PlanShards(plan, [&](NodeId shard) {
     return pulled_by(shards_)(shard) && (servers_rest || plan.census().IsOverloaded(shard));
   });

@@ -111,6 +111,8 @@ bool Plan::MayTakeMore(ServerId server) const {
          std::ranges::binary_search(willing_, server, {}, &ServerInfo::id);
 }
 
+void Plan::RenewSomeEffort() { effort_ = std::min(effort_, kEffortPerRoundMax * 3 / 4); }
+
 bool Plan::MayStep() const {
   if (pace_ == Pace::kUnlimited) {
     return steps_counted_ < kStepsShownMax && effort_ < 2 * kEffortPerRoundMax;

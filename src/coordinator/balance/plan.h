@@ -71,6 +71,8 @@ class Plan {
 
   // Searching is counted, in cuts that are judged, and a round ends when it has done too much.
   void Spend(size_t effort) { effort_ += effort; }
+  // Leaves some for the next goal, however much was spent on servers that no step can help.
+  void RenewSomeEffort();
   bool MayStep() const;
   // Also false if the map has too many tablets.
   bool MaySplit() const { return MayStep() && HasRoomForATablet(); }
