@@ -56,7 +56,8 @@ def test_a_crowd_that_is_shed_gets_every_reply_in_order(new_cluster):
     cluster = new_cluster(servers=3, disks=False)
     crowd = [cluster.connect("s1") for _ in range(800)]
     script = crowd[0].call("SCRIPT", "LOAD", "for i = 1, 5000 do end return ARGV[1]")
-    assert all(one.call("PING") == "PONG" for one in crowd)
+    for one in crowd:
+        one.pipeline([("GET", "this ends its greeting")])
     # It wakes to find them all waiting, and each takes a whole turn: far longer than a queue must
     # stand to be an overload. Without a coordinator, nobody can replace it meanwhile.
     requests = b"".join(encode("EVALSHA", script, 0, i) for i in range(40))

@@ -163,6 +163,19 @@ TEST_F(ServingTest, InputThatWasLeftUnreadOnPurposeIsHeldThatMuchLess) {
   EXPECT_THAT(client.output, StartsWith("+PONG\r\n-UNCERTAIN"));
 }
 
+TEST_F(ServingTest, AGreetingIsPutOffOnlyOnce) {
+  Client& client = Connect("");
+  EXPECT_TRUE(client.MayBePutOff());
+  for (const char* request : {"HELLO 2\r\n", "CLIENT SETNAME a\r\n", "CLUSTER SLOTS\r\n"}) {
+    client.Send(request);
+    EXPECT_FALSE(client.MayBePutOff());
+  }
+  Turn();
+  client.Send("GET k\r\n");
+  EXPECT_TRUE(client.MayBePutOff());
+  EXPECT_TRUE(Connect(Repeat("PING\r\n", 20)).MayBePutOff());
+}
+
 TEST_F(ServingTest, TheTimeThatAShardHasBeenCutOffCountsAgainstTheHold) {
   is_cut_off_ = true;
   Turns(100, 10ms);

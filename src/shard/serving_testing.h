@@ -48,6 +48,7 @@ class Client final : private ClientLink {
   }
 
   void NotePutOff(Duration time) { session_->NotePutOff(time); }
+  bool MayBePutOff() const { return session_->MayBePutOff(); }
   bool MayBeRead() const { return session_->Ready(); }
 
   size_t MemoryBytes() const { return session_->MemoryBytes(); }

@@ -35,6 +35,9 @@ constexpr size_t kLargeRequestBytes = size_t{256} * 1024;
 // The transport must count a longer reply at once, even if it cannot be sent yet.
 constexpr size_t kUncountedReplyBytesMax = 4096;
 
+// To log in, name itself and load the map.
+constexpr uint64_t kGreetingRequestsMax = 16;
+
 // For a procedure's last round to commit.
 constexpr Duration kLastRoundTime = 100ms;
 
@@ -135,6 +138,12 @@ size_t Session::Receive(std::string_view input) {
   return offered - input.size();
 }
 
+bool Session::MayBePutOff() const {
+  const bool is_greeting =
+      !has_named_a_key_ && client_.requests > 0 && client_.requests < kGreetingRequestsMax;
+  return !is_greeting && !deadlines_.IsOverdue(services_.clock);
+}
+
 void Session::NoteOutputTaken() {
   if (address_ == nullptr) return;
   const size_t unsent = link_.Output().size() + replies_.bytes();
@@ -194,6 +203,7 @@ void Session::Dispatch(Args args) {
   if (call.route.command == nullptr || IsRefusedForItsRate(call.route, queued, reply)) {
     services_.run_queue.Charge({});
   } else if (call.route.slot) {
+    has_named_a_key_ = true;
     if (call.route.writes) ChooseHaste(call);
     if (!StartOnSlot(call, args, out)) return;
   } else if (client_.multiplexed && !MayBeMultiplexed(*call.route.command)) {

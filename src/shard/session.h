@@ -62,7 +62,9 @@ class Session final : private Requester, private RunQueue::Task {
 
   // Before Receive(): the transport has left that input unread for this long, to serve others.
   void NotePutOff(Duration time) { deadlines_.NotePutOff(time); }
-  bool IsOverdue() const { return deadlines_.IsOverdue(services_.clock); }
+  // Not if its input is overdue already. Nor in the midst of a client's greeting, or its several
+  // round trips would each wait a second.
+  bool MayBePutOff() const;
   bool IsBatch() const { return client_.is_batch || (client_.user && client_.user->is_batch); }
   bool IsMultiplexed() const { return client_.multiplexed; }
   uint64_t requests() const { return client_.requests; }
@@ -160,6 +162,7 @@ class Session final : private Requester, private RunQueue::Task {
   Instant received_at_;
   WritePace pace_;
   uint64_t writes_ = 0;
+  bool has_named_a_key_ = false;
   // That of the last request, if it was a write that can wait, and later replies would wait for it.
   std::optional<Slot> unhurried_slot_;
   // Null until a request has had to wait.

@@ -185,7 +185,7 @@ class ClientPort::Connection final : private Watcher,
   // up the descriptors.
   bool MustQueue() const {
     return port_.unread_.MustQueue(ClassOfWork(), port_.TurnBegan()) && account_.admitted() &&
-           !input_.hung_up && !session_->IsOverdue();
+           !input_.hung_up && session_->MayBePutOff();
   }
 
   void Queue(bool is_rest_of_burst) {
