@@ -28,6 +28,7 @@ to all servers at about the same time. That also sends a client that times out a
 - **A loader's first read.** A connection was known for a pipeline only after it had run 16 KiB, so 200 that began together all ran ahead of the lookups. A full read now yields before it runs.
 - **Gimbal's client fled from servers that put it off**, to others that did the same: 1.35 attempts for a read. The last answer of a batch is a fresh one, so each server looked quick just after its turn.
   The client now remembers very late answers, and waits 1.2 s before it leaves one such server for another: 1.04.
+  It has no such answer in a surge's first second, which costs 1.14 to 1.17. Pinging the other server first gave 1.14, and was removed.
 - **We blamed replication** for the missing fifth at 2x, since writes that come in a bunch seem to be in a hurry. A longer link tick in an overload showed no gain for lookups on a noisy machine (58 and 59%).
   With 60 µs a packet, stock clients' auctions went from 91 to 104%, in one run each. Most of that fifth goes on answering 2,500 clients once a second.
 
@@ -47,3 +48,14 @@ One shard, with 20,000 lookups a second. Their p99 without a loader wandered fro
 | 1 | 7.0, 3.3, 1.5 | 3.3, 3.9, 0.9 | 106, 120, 136 | 88, 90, 120 |
 | 16 | 13, 14, 11 | 2.1, 1.6, 1.1 | 194, 184, 190 | 150, 156, 200 |
 | 200 | 76, 75 | 1.3, 2.6, 1.2 | 220, 239 | 212, 182, 172 |
+
+**That did nothing for the reload of [the bad day](a-bad-day.md)**, where servers share CPUs. Each thread gives the job its idle time, and then waits for the CPU behind the others that do the same.
+So a batch job now rests while short requests are late. With 15 servers on a few cores of a shared machine, one run each:
+
+| | stock clients' auctions late, % | the job, thousands of writes a second |
+|---|---|---|
+| before | 58 | 226 |
+| with classes | 62 | 206 |
+| marked as batch (`--marked-reload`), and resting | 1.1 | 48 |
+
+Unmarked pipelines do not rest. On a machine that is crowded for other reasons, that would make them up to 32 times slower without their having asked.
