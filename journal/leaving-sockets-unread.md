@@ -59,3 +59,19 @@ So a batch job now rests while short requests are late. With 15 servers on a few
 | marked as batch (`--marked-reload`), and resting | 1.1 | 48 |
 
 Unmarked pipelines do not rest. On a machine that is crowded for other reasons, that would make them up to 32 times slower without their having asked.
+
+## As it stands
+
+Three more runs in turn, on the same kind of machine. A late client's replies now wait up to 10 ms for its writes, so that they leave in one send.
+
+| | before | now |
+|---|---|---|
+| lookups on time at 2x, % of saturation | 9, 11, 10 | 80, 87, 80 |
+| `./dev bench loader`, 16 pipelines: reads' p99, µs (about 250 without) | | 795, 796, 734 |
+| marked as batch: p99 over that without, of reads; of writes | | 1.27, 1.12, 1.09; **1.86, 1.31, 1.76** |
+| the job, thousands of writes a second: unmarked; marked | | 160, 181, 173; 104, 162, 116 |
+| a closed loop over 4,000 connections, thousands a second | 186, 195, 207 | 174, 219, 221 |
+| its p99, ms | 65, 63, 62 | 571, 444, 367 |
+
+Two results are unexplained. An earlier commit gave that closed loop only 31,000 to 34,000 a second, which we could not repeat on eight cores. And `./dev bench saturation` read
+a fifth lower in these runs, where only the new program had a loader's cluster beside it. Four runs each in turn on a shared machine gave medians of 180,000 and 181,000 unpipelined, and 1.15 and 1.17 million in batches, but varied by a fifth.
