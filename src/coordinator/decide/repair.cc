@@ -101,6 +101,14 @@ std::vector<Tablet> SplitToFreeDonors(const Context& context, const MemoryAccoun
       context.map().tablets().size() >= TabletsMax(context.map()) * 7 / 8) {
     return {};
   }
+  // Fillers that were replaced are donors too, but may hold next to nothing. A split would then
+  // only begin the wait for a grant again.
+  const double size = memory.SizeOf(tablet.slots);
+  double held = 0;
+  for (const NodeId donor : context.Live(NotIn(tablet.members, tablet.donors))) {
+    held += size - memory.Lacking(donor.server, tablet.slots, size);
+  }
+  if (held < size / 2) return {};
   std::vector<SlotRange> ranges = {tablet.slots};
   for (int halvings = 0; halvings < kHalvingsToFreeDonors; ++halvings) {
     for (SlotRange range : std::exchange(ranges, {})) {
