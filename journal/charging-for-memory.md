@@ -43,6 +43,7 @@ From the second row on the judge was made stricter for the trial, and allowed no
 The three parts of the last row were not tried apart. In the seeds that it mended, fillers lacked as little as 3% of a tablet of which three donors each kept a whole copy.
 At first we also split tablets whose donors held nothing, which only delayed a cluster that was 98% full past its bound, in seed 799 of `swarm-memory`.
 One seed in 900 of the other swarms passed pieces to and fro between two nearly full servers each second. After a tablet's second epoch without settling, the coordinator now waits 1.75 s.
+With everything in place, seed 146 of the first 300 of `swarm-crowded-moves` still did not settle. It was not traced, so the known issue stays.
 
 ## Not built
 

@@ -42,4 +42,4 @@ The cleaner may leave a 256th of the memory as garbage, and a fill gets only hal
   Two servers that had been replaced as fillers each kept 0.7 MB of their 4 in unfinished copies. A throwaway change erased the pulled records of such copies. If it did so only while a member was complete, as a filler does with its own, the seed still failed.
   Without that condition it passed, by another course. We did not keep that: with no complete member, those records may be the last that `accept-loss` could find.
 
-**Since then** both of those stories pass, and `swarm-crowded-moves` has found [three more causes](../charging-for-memory.md#donors-and-fillers-that-wait-for-each-other). What is left is a single slot whose old and new halves fit together nowhere, after its reservation was given up by a second move or a cancel.
+**Since then** both of those stories pass, and `swarm-crowded-moves` has found [three more causes](../charging-for-memory.md#donors-and-fillers-that-wait-for-each-other). About one of its seeds in 300 still fails. One case that must be left is a single slot whose old and new halves fit together nowhere, after its reservation was given up by a second move or a cancel.
