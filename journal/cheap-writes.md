@@ -88,3 +88,8 @@ These come from two series, on quiet cores of a busy machine.
 The third row was a trap. A pool spreads a loop over many connections, so once the ticks had slowed it, each connection looked like one that seldom writes.
 
 Letting the acknowledgements of hurried writes wait while their shard has more input gained no CPU time, and raised the median of 50 clients' writes from 470 to 700 µs.
+
+## Ticks now wait for a shard that is short of time
+
+Ticks bought spare time where there was plenty, with the writes' latency. They now begin at 70% busy, or 40% on a crowded CPU. In `./dev bench move short`, with both settings in turn, the writes' p99 at rest fell from 1,013 to 498 µs,
+and the hottest shard was 60% busy either way. That p99 had flattered moves: their writes read 1.06 times it with ticks, and 1.35 without. In `./dev bench failover` a write's median is now 163 µs. We did not run `./dev bench writes` again.

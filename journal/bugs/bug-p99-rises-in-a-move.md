@@ -5,7 +5,7 @@
 - Found by: the outside review of 3e19b13
 - Cost: under load a move of 546 MB to a server of two shards runs at 26 to 51 MB/s, where it ran at 134 to 487; drains and the balancer have the same ceiling, and were not measured
 
-[Pacing by spare time](../pace-by-spare-time.md) has since replaced the ceiling that this entry describes, and ended that cost. [The current figures](../../docs/benchmarks.md#moves) still miss the bound, drains most of all; why is not traced.
+[Pacing by spare time](../pace-by-spare-time.md) has since replaced the ceiling that this entry describes, and ended that cost. [The current figures](../../docs/benchmarks.md#moves) still miss the bound at times; [three causes](../the-tail-sets-the-pace.md) are mended.
 
 Under a stock client's auctions at half load, the review saw that in 8 of 12 default moves, with ratios of up to 2.85. With `--max-rate 30M` none of 8 moves missed,
 and with `--copy-first` as well 4 of 8 did.
