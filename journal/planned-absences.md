@@ -14,6 +14,7 @@ There are two kinds, which differ in what keeps its copy.
 The price is time, not data: if both of a tablet's other servers crash while this one loads, the tablet waits for it. A plain SIGTERM never waits so, and stays as it was.
 
 `gimbal restart` makes the process run its program again, in place of exiting, so it needs no supervisor and works alike under any. systemd cannot be told to do that, but sends another signal for a restart than for a stop.
+The unit at first sent it by default. We took that back: `systemctl restart` has always kept the 2 s after two crashes, and this does not.
 
 ## Measured
 

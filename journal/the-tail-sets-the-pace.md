@@ -72,3 +72,5 @@ A gentler cut, or an allowance that grows with the spread at rest, is the next t
 
 The bad day ran all eleven events on those machines, with `--records 2M --rate 40K --unit 5` and Gimbal's client. No request failed, no answer was wrong, and `gimbal check` passed. 29% of the auctions were late, and 13.5% with no event.
 One of the three restarted servers was not ready in its time.
+
+Commit be20f3e1 has the switches and the trace with which the constants were tried in turn.
