@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <utility>
+#include "base/knob.h"
 
 namespace gimbal {
 namespace {
@@ -85,7 +86,7 @@ void Scheduler::EndForeground(Instant now, bool served) {
 double Scheduler::BulkShare() const {
   // Others need some of what a shard leaves of a crowded CPU.
   const double spare = std::max(1 - load_, 0.0) / (IsCrowded() ? 2 : 1);
-  return std::max(spare * spare, repairing_ ? kRepairShareMin : kMoveShareMin);
+  return std::max(Knob(2, 1) * spare * spare, repairing_ ? kRepairShareMin : Knob(13, kMoveShareMin));
 }
 
 Instant Scheduler::NextDeadline() const {
@@ -112,7 +113,7 @@ std::optional<Duration> Scheduler::RunBackground() {
       break;
     }
     const bool is_bulk = entry->task.IsBulk();
-    entry->task.run_slice();
+    { Timed timed{"slice", int(entry - tasks_.data())}; entry->task.run_slice(); }
     const Instant before = std::exchange(now_, clock_.Now());
     const Duration took = std::max(now_ - before, kSliceTimeMin);
     virtual_time_ = std::max(entry->virtual_time, virtual_time_);
@@ -138,7 +139,7 @@ Scheduler::Entry* Scheduler::NextTask(bool only_urgent) {
 }
 
 Duration Scheduler::LinkTick() const {
-  const double share = (steady_load_ - kTickingLoadMin) / (kTickingLoadMax - kTickingLoadMin);
+  const double share = (steady_load_ - Knob(0, kTickingLoadMin)) / Knob(1, kTickingLoadMax - kTickingLoadMin);
   return std::chrono::duration_cast<Duration>(kLinkTickMax * std::clamp(share, 0.0, 1.0));
 }
 

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "base/marks.h"
+#include "base/knob.h"
 
 namespace gimbal {
 namespace {
@@ -116,6 +117,7 @@ void Shard::OnMessage(NodeId from, const Message& message) {
                      (FollowsTheMap() && std::holds_alternative<MapUpdate>(message));
   const bool donates = CannotSave() && IsForADonor(message) && !Planted("departure.gives_nothing");
   if (!heeds && !donates) return;
+  Timed timed{"message", int(message.index())};
   served_a_peer_ |= IsOnBehalfOfAClient(message);
   std::visit(
       [this, from](const auto& body) {
@@ -280,13 +282,13 @@ void Shard::Advance() {
   const Instant now = context_.clock.Now();
   scheduler_.SetRepairing(tablets_.IsRepairing());
   commands_.sweep_relay().Advance(now);
-  if (!stopped_) tablets_.Advance(now);
+  if (!stopped_) { Timed timed{"tablets"}; tablets_.Advance(now); }
   expiry_waits_.Advance(now);
   waitlist_.Expire(now);
   read_relay_.Advance(now);
   disk_counts_.Advance(now);
   run_queue_.EndTurn([this] {
-    if (!stopped_) tablets_.Flush();
+    if (!stopped_) { Timed timed{"flush"}; tablets_.Flush(); }
   });
   tablets_.key_puller().EndGlimpses(/*requests_are_queued=*/run_queue_.HasAny());
   disk_counts_.Flush();
@@ -294,7 +296,7 @@ void Shard::Advance() {
   sweep_responder_.Advance(now);
   map_follower_.Advance(now);
   map_confirmer_.Advance(now);
-  reporter_.Advance(now);
+  { Timed timed{"reporter"}; reporter_.Advance(now); }
   expirer_.Advance(now);
   if (departure_) departure_->Advance(now, /*has_clients=*/services_.sessions > 0);
   forwarder_.Flush();

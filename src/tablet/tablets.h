@@ -38,7 +38,10 @@ class Tablets {
   void On(NodeId from, const Append& append);
   void On(NodeId from, const Ack& ack);
   void On(NodeId from, const Ping& ping) { peers_.OnPing(from, ping); }
-  void On(NodeId from, const Pong& pong) { peers_.OnPong(from, pong); }
+  void On(NodeId from, const Pong& pong) {
+    peers_.OnPong(from, pong);
+    bulk_puller_.OnPong(pong);
+  }
   void On(NodeId from, const Seal& seal);
   void On(NodeId from, const Sealed& sealed);
   void On(NodeId from, const Install& install);

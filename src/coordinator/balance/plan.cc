@@ -5,6 +5,7 @@
 
 #include "coordinator/decide/layout.h"
 #include "coordinator/decide/proposal.h"
+#include "base/knob.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -110,7 +111,7 @@ bool Plan::MayStep() const {
   if (pace_ == Pace::kUnlimited) {
     return steps_counted_ < kStepsShownMax && effort_ < 2 * kEffortPerRoundMax;
   }
-  return steps_counted_ < std::clamp(shards_ / 4, kStepsPerRoundMin, kStepsPerRoundMax) &&
+  return steps_counted_ < Knob(5, std::clamp(shards_ / 4, kStepsPerRoundMin, kStepsPerRoundMax)) &&
          effort_ < kEffortPerRoundMax;
 }
 

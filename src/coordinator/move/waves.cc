@@ -10,6 +10,7 @@
 #include "coordinator/decide/operations.h"
 #include "coordinator/decide/proposal.h"
 #include "coordinator/move/move_plan.h"
+#include "base/knob.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -53,7 +54,7 @@ uint32_t ChooseWaves(const Context& context, const std::vector<Leg>& legs,
   const double rate = wishes.rate_max == 0
                           ? kRateExpected
                           : std::clamp<double>(wishes.rate_max, kRateExpectedMin, kRateExpected);
-  const double waves = std::min(slots, bytes / rate / kWaveSecondsMin);
+  const double waves = std::min(slots, bytes / rate / Knob(7, kWaveSecondsMin));
   return static_cast<uint32_t>(std::clamp<double>(waves, 1, kWavesForFewMisses));
 }
 

@@ -11,6 +11,7 @@
 #include "base/cpu_pause.h"
 #include "node/server/cpus.h"
 #include "wire/timing.h"
+#include "base/knob.h"
 
 namespace gimbal {
 namespace {
@@ -198,6 +199,7 @@ void ShardThread::SendChunk(NodeId to, ListedChunk&& listed) {
 Duration ShardThread::CpuTime() { return ThreadCpuTime(); }
 
 void ShardThread::FollowMap() {
+  Timed timed{"maplog"};
   const ClusterMap& map = shard_.map();
   map_version_ = map.version();
   for (const auto& [id, server] : map.servers()) resolver_.Prefetch({server.host, server.port});

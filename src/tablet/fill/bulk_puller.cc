@@ -8,6 +8,7 @@
 
 #include "base/marks.h"
 #include "wire/timing.h"
+#include "base/knob.h"
 
 namespace gimbal {
 namespace {
@@ -46,7 +47,7 @@ uint64_t RateMaxOf(const Context& context, const SlotTable& slots, const Fill& f
   const size_t lacking = fill.reservation->bytes();
   const SlotStore& next = *slots[fill.ready.front().slot].copy->records;
   if (room < lacking && next.TombstoneBytes() > lacking / kManyInOneSlotShare) return 0;
-  return context.map.RateMaxOf(lineage);
+  return Knob(16, context.map.RateMaxOf(lineage));
 }
 
 }  // namespace
@@ -178,6 +179,7 @@ void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) 
   for (SlotTask& task : std::views::reverse(skipped)) fill.ready.push_front(std::move(task));
   fill.pulled_at = now;
   repairing_ = context_.map.IsRestoring(lineage);
+  window_.SetRepairing(repairing_);
   // In advance, until the pull ends and what it brought is known.
   pull.is_capped = rate_max != 0;
   Spend(fill, pull, pull.bytes_due);
@@ -359,6 +361,10 @@ void BulkPuller::OnEcho(NodeId from, const Echo& echo, Duration own_lag) {
   patience_[from].OnEcho(echo_came_at_);
   window_.OnEcho(from, echo.probe_sent_at, own_lag + echo.lag, echo_came_at_);
   Wake();
+}
+
+void BulkPuller::OnPong(const Pong& pong) {
+  if (!fills_.AnyIncomplete()) window_.NoteRoundTripAtRest(context_.clock.Now() - pong.ping_sent_at);
 }
 
 void BulkPuller::Tick(Instant now) {

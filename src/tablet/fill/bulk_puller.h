@@ -24,6 +24,7 @@ class BulkPuller {
   void OnChunk(NodeId from, const SlotChunk& chunk);
   // `own_lag` is as Echo::lag.
   void OnEcho(NodeId from, const Echo& echo, Duration own_lag);
+  void OnPong(const Pong& pong);
   void OnSize(const SizeReply& reply);
 
   // Has the next Advance() look again: most turns change nothing, and should cost nothing.

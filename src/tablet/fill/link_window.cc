@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/marks.h"
 #include "wire/timing.h"
+#include "base/knob.h"
 
 namespace gimbal {
 namespace {
@@ -37,7 +39,7 @@ constexpr double kWindowCut = 0.6;
 LinkWindow::LinkWindow() : bytes_(kWindowInitial) {}
 
 size_t LinkWindow::NextPullBytes(size_t bytes_in_flight) const {
-  const size_t piece = bytes_ / kPullsPerWindow;
+  const size_t piece = bytes_ / size_t(Knob(9, kPullsPerWindow));
   return bytes_in_flight + piece <= bytes_ ? piece : 0;
 }
 
@@ -70,23 +72,46 @@ void LinkWindow::OnEcho(NodeId donor, Instant sent_at, Duration lag, Instant now
 
 void LinkWindow::EndRound(Path& path, Instant now) {
   if (path.ended.size() == kRoundsRemembered) path.ended.pop_front();
-  const Duration quickest = path.ended.emplace_back(std::exchange(path.current, {})).quickest;
+  const Round latest = path.ended.emplace_back(std::exchange(path.current, {}));
+  const Duration quickest = latest.quickest;
+  Trace("windowKB", 0, bytes_ / 1024); Trace("quickest", 0, quickest / 1us); Trace("slowest", 0, latest.slowest / 1us); Trace("lag", 0, lag_ / 1us);
   Duration usual = Duration::max();
   for (const Round& round : path.ended) {
     usual = std::min({usual, round.slowest, round.quickest + kNoiseMax});
   }
   // Requests that wait for their shards anyway do not feel a queue of a fraction of that.
-  target_ = usual + kQueueMin + lag_ / 4;
+  target_ = usual + FromSeconds(Knob(8, Seconds(kQueueMin))) + lag_ / 4;
   if (quickest > target_ + lag_) {
     Cut(std::clamp(Seconds(target_ + lag_) / Seconds(quickest), kWindowCut / 2, kWindowCut), now);
     // A long delay that has outlasted every cut is not of any fill's making.
     if (starting_ && quickest > target_ + kNoiseMax) path.ended.clear();
+  } else if (LengthensTheTail(latest)) {
+    Mark("flow.yielded_to_the_tail");
+    starting_ = false;
+    Resize(std::max(static_cast<size_t>(bytes_ * Knob(14, 0.75)), static_cast<size_t>(Knob(12, 32768))), now);
   } else if (quickest <= target_) {
     // By no more than has come, so that it cannot open on a link that it has not tried.
     const size_t growth = starting_ ? bytes_ : bytes_ / kGrowthDivisor;
     Resize(bytes_ + std::min(growth, received_ / 2), now);
   }
   received_ = 0;
+}
+
+void LinkWindow::NoteRoundTripAtRest(Duration round_trip) {
+  if (round_trips_at_rest_.size() == 128) round_trips_at_rest_.pop_front();
+  round_trips_at_rest_.push_back(round_trip);
+  tail_at_rest_.reset();
+}
+
+bool LinkWindow::LengthensTheTail(const Round& round) {
+  if (repairing_ || bytes_ <= Knob(12, 32768) || round_trips_at_rest_.size() < 32) return false;
+  if (!tail_at_rest_) {
+    std::vector<Duration> sorted(round_trips_at_rest_.begin(), round_trips_at_rest_.end());
+    std::ranges::sort(sorted);
+    tail_at_rest_ = sorted[static_cast<size_t>(sorted.size() * Knob(15, 0.9))];
+    Trace("restTail", 0, *tail_at_rest_ / 1us); Trace("restMedian", 0, sorted[sorted.size() / 2] / 1us);
+  }
+  return round.slowest > *tail_at_rest_ * Knob(10, 1000) + lag_ * Knob(11, 0.5);
 }
 
 void LinkWindow::Cut(double factor, Instant now) {
@@ -96,7 +121,7 @@ void LinkWindow::Cut(double factor, Instant now) {
 }
 
 void LinkWindow::Resize(size_t bytes, Instant now) {
-  bytes_ = std::clamp(bytes, kWindowMin, kWindowMax);
+  bytes_ = std::clamp(bytes, kWindowMin, size_t(Knob(3, kWindowMax)));
   changed_at_ = now;
   for (auto& [donor, path] : paths_) path.current = {};
 }

@@ -33,6 +33,11 @@ class LinkWindow {
   // `lag` is how long the two shards have lately kept their input waiting, together.
   void OnEcho(NodeId donor, Instant sent_at, Duration lag, Instant now);
 
+  // The round trip of a ping, to any peer, while this shard pulls nothing.
+  void NoteRoundTripAtRest(Duration round_trip);
+  // A repair does not yield to the tail.
+  void SetRepairing(bool repairing) { repairing_ = repairing; }
+
   // To be called now and then while there is nothing to pull.
   void ForgetIfStale(Instant now);
 
@@ -53,6 +58,7 @@ class LinkWindow {
   };
 
   void EndRound(Path& path, Instant now);
+  bool LengthensTheTail(const Round& round);
   void Cut(double factor, Instant now);
   void Resize(size_t bytes, Instant now);
 
@@ -70,6 +76,12 @@ class LinkWindow {
   Instant probed_at_ = Instant::min();
   Duration lag_{};
   Duration target_{};
+
+  // Oldest first.
+  std::deque<Duration> round_trips_at_rest_;
+  // Of those; worked out when it is first needed.
+  std::optional<Duration> tail_at_rest_;
+  bool repairing_ = false;
 };
 
 }  // namespace gimbal

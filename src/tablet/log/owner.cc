@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/marks.h"
+#include "base/knob.h"
 
 namespace gimbal {
 namespace {
@@ -138,6 +139,7 @@ void Owner::Commit() {
 void Owner::AnnounceStart() {
   Mark("owner.started");
   handover_time_ = context_.clock.Now() - sealing_began_;
+  Trace("handover", std::bit_width(ref().slots.Size()), handover_time_ / 1us);
   for (const LogTail& tail : install_->tails) {
     if (tail.installed == Epoch{}) continue;  // No log, so nothing is known.
     Outcome outcome{.tablet = {tail.slots, ref().epoch}, .commit = tail.commit};
