@@ -8,6 +8,7 @@
 #include "coordinator/decide/proposal.h"
 #include "coordinator/decide/refusal.h"
 #include "base/knob.h"
+#define KnobTime(s) Duration(int64_t((s) * 1e9))
 
 namespace gimbal::coordination {
 namespace {
@@ -45,7 +46,7 @@ void Balancer::Review() {
   if (repairing) calm_at_ = now + kCalmFor;
   const size_t moving = CountMoving();
   if (moving < std::exchange(moving_, moving)) {
-    const Duration rest = FromSeconds(Knob(6, Seconds(kRestMin))) + kRestPerTablet * std::ssize(context_.map().tablets());
+    const Duration rest = KnobTime(Knob(6, Seconds(kRestMin))) + kRestPerTablet * std::ssize(context_.map().tablets());
     next_round_ = std::min(next_round_, last_round_ + rest);
   }
   if (now < next_round_ || context_.map().tablets().empty()) return;

@@ -8,6 +8,7 @@
 #include "base/marks.h"
 #include "wire/timing.h"
 #include "base/knob.h"
+#define KnobTime(s) Duration(int64_t((s) * 1e9))
 
 namespace gimbal {
 namespace {
@@ -80,7 +81,7 @@ void LinkWindow::EndRound(Path& path, Instant now) {
     usual = std::min({usual, round.slowest, round.quickest + kNoiseMax});
   }
   // Requests that wait for their shards anyway do not feel a queue of a fraction of that.
-  target_ = usual + FromSeconds(Knob(8, Seconds(kQueueMin))) + lag_ / 4;
+  target_ = usual + KnobTime(Knob(8, Seconds(kQueueMin))) + lag_ / 4;
   if (quickest > target_ + lag_) {
     Cut(std::clamp(Seconds(target_ + lag_) / Seconds(quickest), kWindowCut / 2, kWindowCut), now);
     // A long delay that has outlasted every cut is not of any fill's making.
@@ -130,7 +131,9 @@ void LinkWindow::Resize(size_t bytes, Instant now) {
 void LinkWindow::ForgetIfStale(Instant now) {
   if (paths_.empty() || now < probed_at_ + 1s) return;
   const Duration target = target_;
+  auto kept = std::move(round_trips_at_rest_);
   *this = {};
+  round_trips_at_rest_ = std::move(kept);
   target_ = target;
 }
 
