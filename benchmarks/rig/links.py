@@ -44,6 +44,9 @@ class LinkedCluster(Cluster):
         host = self._add_machine(name) if name.startswith("s") else Host(ROUTER)
         return host, self.ports.take(port_count)
 
+    def _listen_flags(self, host: Host, port: int) -> list[object]:
+        return [*super()._listen_flags(host, port), "--insecure"]
+
     def _add_machine(self, name: str) -> Host:
         self._machines.append(host := _Machine(f"10.0.1.{len(self._machines) + 1}"))
         _run(Host(), f"""
