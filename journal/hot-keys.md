@@ -32,6 +32,13 @@ With 1,000 of Gimbal's clients it was served in full, with p99 of 1.7 to 2.5 ms 
 **Stock clients miss that.** They use only the owner. With 1,000 of them one run had a p99 of 4.3 ms, and two fell seconds behind; the earlier program did the same. The likely cause, from the code: a read behind its own connection's
 write to the slot goes to the slot's shard, to keep their order, and so does the next read behind that one. Once that shard is later than the gap between a client's requests, it gets them all.
 
+A second series, of a later program and with 4,000 clients throughout, ran on a host that took 17 to 90 CPU seconds from each run, against 0.1 in the first.
+
+- The closed loop had its rate back in five cases of six.
+- From 1 s on, 0 to 1.7% of the others were late in two runs, and 33 to 46% in the most disturbed one. Before, it was 59 to 82%.
+- **At 560,000 requests a second, Gimbal's clients fell seconds behind in all three runs, and 1% failed.** The earlier program served them with a p99 of 26 to 58 ms. The cause is not known.
+  Stock clients fell behind in five runs of the six.
+
 ## What failed
 
 The key inflates the mean, so all other servers are far under their share, where unevenness among them costs nothing. The balancer then piled their slots on one server, for the sake of a smaller map.

@@ -42,6 +42,7 @@ Two things around it did: a shard could call its own server silent, and after a 
 Each hour a region of 400 to 3,200 slots gets half of all requests. Each day one server crashes, one is drained, and six join and leave again.
 At the end of each of 168 hours there were at most 220 ranges, which is about 56 KB, and 1,891 tablets. The busiest shard had at most 1.26 of the mean work, and the fullest server 1.15 of the mean data.
 The busiest server had at most 1.15, but for one hour in which it came to rest at 1.203, which is just over the test's bound. The median shift copied 14% of the cluster's copies.
+That was before the last two changes to the search. With them, only the first 111 hours have been run: at most 219 ranges, and 1.15 for the busiest server.
 
 ## A thousand servers
 
