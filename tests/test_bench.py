@@ -161,4 +161,6 @@ def test_no_request_fails_through_a_move_a_pause_and_a_crash(cluster, client):
     target.kill()
     assert (code, summary["wrong_examples"], failures(summary)) == (0, [], 0), summary["failure_examples"]
     assert summary["events"][0]["output"]["records"] > 0
-    assert sum(phase["redirects"] for phase in summary["phases"].values()) > 0
+    # Gimbal's client may fetch the new map before anyone redirects it, but it cannot foresee the crash.
+    detours = {kind: sum(phase[kind] for phase in summary["phases"].values()) for kind in ("redirects", "retries")}
+    assert detours["redirects"] > 0 if client == "stock" else sum(detours.values()) > 0
