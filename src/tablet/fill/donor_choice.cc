@@ -27,8 +27,12 @@ std::optional<NodeId> DonorChoice::Pick(const Tablet& tablet, const Nodes& refus
   const auto cost = [&](NodeId node) {
     const auto found = experience_.find(node);
     const Experience known = found == experience_.end() ? Experience{} : found->second;
-    return std::tuple(std::max(known.shunned_until, now), Includes(passed_over, node),
-                      !IsGood(tablet, node), known.in_flight, known.last_asked);
+    const bool is_good = IsGood(tablet, node);
+    // One that was away as well is complete, but cannot tell what has changed.
+    const bool was_away_too =
+        is_good && Includes(tablet.returned, context_.self) && Includes(tablet.donors, node);
+    return std::tuple(std::max(known.shunned_until, now), Includes(passed_over, node), !is_good,
+                      was_away_too, known.in_flight, known.last_asked);
   };
   std::optional<NodeId> best;
   const auto consider = [&](NodeId node) {
