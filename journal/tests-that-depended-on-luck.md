@@ -36,3 +36,8 @@ The unit tests that use threads or real time passed 10 to 41 times each while th
 Of 440 stories, two failed for some of 17 further seeds. One misled an owner about the time while the judged workload was setting expiries.
 Of 211 planted bugs, 16 were caught by only 2 to 7 seeds of 8, so any change of the protocol could make three seeds miss one. We could have rewritten 16 stories, but the next would be written the same way.
 The check now goes on for up to 40 seeds, and runs the seed that fails without the bug as well. A rule that is really broken fails that run, so no less is demanded.
+
+## A peak of 564 MiB
+
+Under the hostile clients a server of 512 MiB once peaked at 564, where 563 are allowed; three more runs had 521 to 534. The heap was trimmed only above 538, and only between turns,
+though one turn can add more than the 26 that were left. Trimming now begins 64 MiB below the limit, or an eighth of a smaller budget.

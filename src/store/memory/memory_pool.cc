@@ -34,7 +34,12 @@ constexpr size_t kAssuredClientShare = 16;
 constexpr size_t kAssuredClientBytesMin = 32 * kMiB;
 constexpr size_t kClientRoomShare = 3;
 
-constexpr size_t kUntrimmedShareMax = 20;
+// The heap is trimmed between turns, so that must begin far enough below 1.1 times the budget for
+// the largest request and its reply, each copied once as its buffer grows.
+constexpr size_t kResidentExcessShare = 10;
+constexpr size_t kTurnBytesMax = 64 * kMiB;
+constexpr size_t kTrimMarginShareMin = 20;
+constexpr size_t kTrimMarginShareMax = 8;
 constexpr const char* kPurgeAllArenas = "arena.4096.purge";
 
 // In a virtual machine whose host must find the pages too, one thread faults in only 0.5 GB/s.
@@ -91,7 +96,9 @@ size_t MemoryPool::ClientLimit() const { return AssuredClientBytes() + Room() / 
 
 void MemoryPool::TrimHeapIfOverBudget() const {
   if (!pager_ || mallctl == nullptr) return;
-  if (ResidentBytes() <= budget_ + budget_ / kUntrimmedShareMax) return;
+  const size_t margin =
+      std::clamp(kTurnBytesMax, budget_ / kTrimMarginShareMin, budget_ / kTrimMarginShareMax);
+  if (ResidentBytes() + margin <= budget_ + budget_ / kResidentExcessShare) return;
   mallctl(kPurgeAllArenas, nullptr, nullptr, nullptr, 0);
 }
 
