@@ -59,6 +59,10 @@ The next 50,000 had five failures, of four kinds.
 | 3002186 | A server that had been cut off still ran, with a copy of an older epoch. It passed for the newest, so the operator was told that nothing was lost, though the last write before the crash was. | A running copy counts as current only in the newest epoch. |
 | 3020674 | The judge's fault. An inherited entry was in no copy when it took stock, so it did not look for it in the salvage file, which had it. | It also looks for what the disks brought. |
 
+**Seed 5015899 lost three acknowledged writes.** An owner had them pending when its links broke. The next epoch inherited and acknowledged them, and then lost all three members, with nothing on their disks.
+The old owner and an old backup still ran, both with whole logs, so the cut took the shorter. It now takes the longest whenever the map has a later epoch that may have served.
+A map that was made anew from the disks knows of no such epoch, so there the shortest of the cleanly closed logs still counts.
+
 ## Seed 505244, and three more holes
 
 That seed once failed with "called whole as of a later time", and then passed with no fix aimed at it. We built the code of that time again. No date was wrong: `gimbal recover` had gone on with disks

@@ -40,10 +40,10 @@ void Append(T next, std::vector<T>& list) {
 }
 
 // The pending entries of a chain that count. Those of an earlier epoch than its newest were
-// inherited by that, or abandoned. If every log is whole, the shortest has all that was
-// acknowledged, and most copies can reach it. Otherwise an epoch that is on no disk may have
-// inherited the longest.
-Version EndOfLog(const Spans& chain, Epoch newest) {
+// inherited by that, or abandoned. If every log is whole, and no later epoch may have served, the
+// shortest has all that was acknowledged, and most copies can reach it. Otherwise an epoch that is
+// on no disk may have inherited the longest.
+Version EndOfLog(const Spans& chain, Epoch newest, Epoch last_served) {
   std::optional<Version> shortest;
   Version longest{};
   bool all_are_whole = true;
@@ -52,10 +52,19 @@ Version EndOfLog(const Spans& chain, Epoch newest) {
     if (span.installed < newest && !Planted("loss.revives_abandoned_entries")) continue;
     longest = std::max(longest, span.log_end);
     if (span.has_whole_log) shortest = std::min(shortest.value_or(longest), span.log_end);
-    all_are_whole &= span.has_whole_log || Planted("loss.trusts_any_whole_log");
+    all_are_whole &= span.has_whole_log;
   }
+  if (Planted("loss.trusts_any_whole_log")) return shortest.value_or(longest);
   if (Planted("loss.drops_pending_entries")) return {};
-  return all_are_whole ? shortest.value_or(longest) : longest;
+  return all_are_whole && last_served <= newest ? shortest.value_or(longest) : longest;
+}
+
+// The last that may have served. One that was proposed only to freeze the tablet has not.
+Epoch LastServed(const Tablet& tablet) {
+  if (tablet.history.empty()) return tablet.epoch;
+  // A map that was made anew knows of none. Its history begins with one member that never was.
+  if (tablet.history.back().members.size() == 1) return {};
+  return tablet.frozen ? tablet.history.front().epoch : tablet.epoch;
 }
 
 void AddOnce(NodeId node, Nodes& nodes) {
@@ -79,7 +88,7 @@ std::optional<LogName> LogOf(const Tablet& tablet, const HeldSpan& held, Slot sl
 }
 
 // `spans` are those of one slot, in the order of their `since`.
-Cut ChooseCut(Slot slot, const Spans& spans, Epoch recovered) {
+Cut ChooseCut(Slot slot, const Spans& spans, Epoch recovered, Epoch last_served) {
   Cut cut{.slots = {slot, slot}};
   Spans chain;
   Spans rest;
@@ -96,7 +105,7 @@ Cut ChooseCut(Slot slot, const Spans& spans, Epoch recovered) {
     cut.version = std::max(cut.version, span.through);
     cut.installed = std::max(cut.installed, span.installed);
   }
-  const Version end_of_log = EndOfLog(chain, cut.installed);
+  const Version end_of_log = EndOfLog(chain, cut.installed, last_served);
   cut.is_pending = end_of_log > cut.version;
   cut.version = std::max(cut.version, end_of_log);
   cut.has_copy = !chain.empty();
@@ -149,7 +158,7 @@ std::vector<Cut> ChooseCuts(const Tablet& tablet, std::span<const HeldSpan> span
   for (const Slot slot : tablet.slots.Each()) {
     Spans& own = by_slot[slot - first];
     std::ranges::stable_sort(own, {}, [](const HeldSpan* held) { return held->span.since; });
-    Cut cut = ChooseCut(slot, own, recovered[slot - first]);
+    Cut cut = ChooseCut(slot, own, recovered[slot - first], LastServed(tablet));
     for (const HeldSpan* held : own) {
       const std::optional<LogName> log = LogOf(tablet, *held, slot);
       if (!log || held->span.log_end > cut.version) continue;

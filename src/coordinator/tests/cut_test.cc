@@ -27,6 +27,25 @@ TEST(Cuts, ARunningServerOfAnOlderEpochDoesNotMakeDisksCurrent) {
   EXPECT_EQ(cuts[0].saved_at, 1000);
 }
 
+TEST(Cuts, ALostEpochMayHaveInheritedTheLongestOfTheWholeLogs) {
+  const HeldSpan spans[] = {CopyAt(1, {.slots = {0, 0},
+                                       .installed = Epoch{2},
+                                       .through = VersionIn(2, 1),
+                                       .has_whole_log = true}),
+                            CopyAt(2, {.slots = {0, 0},
+                                       .installed = Epoch{2},
+                                       .through = VersionIn(2, 1),
+                                       .log_end = VersionIn(2, 4),
+                                       .has_whole_log = true})};
+  const auto cut_after = [&](uint32_t last) {
+    Tablet tablet{.slots = {0, 0}, .epoch = Epoch{last + 1}, .history = {{{0, 0}, Epoch{last}}}};
+    tablet.frozen = true;
+    return ChooseCuts(tablet, spans).front().version;
+  };
+  EXPECT_EQ(cut_after(2), VersionIn(2, 1));
+  EXPECT_EQ(cut_after(3), VersionIn(2, 4));
+}
+
 TEST(Cuts, AnEntryPendingForOneSlotShowsThatTheOthersOfItsLogMissedNothing) {
   const Tablet tablet{
       .slots = {0, 3}, .epoch = Epoch{3}, .history = {{{0, 2}, Epoch{2}}, {{3, 3}, Epoch{2}}}};
