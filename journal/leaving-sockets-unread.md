@@ -75,3 +75,15 @@ Three more runs in turn, on the same kind of machine. A late client's replies no
 
 Two results are unexplained. An earlier commit gave that closed loop only 31,000 to 34,000 a second, which we could not repeat on eight cores. And `./dev bench saturation` read
 a fifth lower in these runs, where only the new program had a loader's cluster beside it. Four runs each in turn on a shared machine gave medians of 180,000 and 181,000 unpipelined, and 1.15 and 1.17 million in batches, but varied by a fifth.
+
+## Does it cost throughput?
+
+An independent generator ran against six servers, in three pairs of runs on a machine that ran nothing else. Only the first pair was free of stolen CPU time.
+
+| millions of keys a second: 2720b7ab; d8710fe3 | saturation | capacity |
+|---|---|---|
+| **the first pair** | 2.81; 2.68 | 1.64; 1.84 |
+| the second | 1.61; 1.81 | none for either |
+| the third | 1.19; 1.61 | none for either |
+
+In the first pair's search for capacity, one step at 1.69 M had a p99 of 172 ms. **A cost is neither shown nor ruled out.**
