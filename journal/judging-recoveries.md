@@ -76,3 +76,11 @@ Writing the story, and reading each source of a date, found three holes that 100
 | If the proposal also split the tablet, only the first part was noted. | `a-proposal-hides-no-commit`: a loss of 6 s went unnoticed | every part is noted |
 | A new copy was dated when it started, though its member may have been paused since the install was sent. | `a-late-install-does-not-date-a-copy`: 1 s too late | the install says when the seals were sent; a slot with inherited entries has no date |
 | A backup that heard its owner's pongs was assumed to know the commits of 400 ms ago. | `a-backup-notes-no-commit-that-may-be-stale`: 4.4 s too late | it reports only if all that it had then has committed |
+
+## Still open
+
+The 50,000 seeds from 4000000 all passed. Of those from 5000000, only 5015899 failed. At b6f044bf, two of those from 6000000 fail.
+
+- **6035245 drops a write that a disk had.** After three losses in a row, the only copy is from before the second recovery. It has no commit point, and one pending entry.
+  `Copy::LimitTo` keeps a void copy's pending entries for the salvage, but this one is not void, since 0 is not above the shrunk void's 0. Calling it void should mend that, if a copy that is carried on forgets its ceiling. That has not been tried.
+- **6015543 is a needless refusal.** Two disks hung, and the owner was cut off from both backups but not from the coordinator. It has not been traced.
