@@ -8,6 +8,7 @@
 
 #include "base/marks.h"
 #include "wire/timing.h"
+#include "base/knob.h"
 
 namespace gimbal {
 namespace {
@@ -49,7 +50,7 @@ uint64_t RateMaxOf(const Context& context, const SlotTable& slots, const Fill& f
   const size_t lacking = fill.reservation->bytes();
   const SlotStore& next = *slots[fill.ready.front().slot].copy->records;
   if (room < lacking && next.TombstoneBytes() > lacking / kManyInOneSlotShare) return 0;
-  return context.map.RateMaxOf(lineage);
+  return Knob(16, context.map.RateMaxOf(lineage));
 }
 
 // A drain or a rebalance takes its next step as soon as one has ended, and each begins and ends
@@ -60,7 +61,7 @@ Instant NextSlotIsDueAt(const Fill& fill) {
   constexpr Duration kStepTimeMax = 750ms;
   const auto slots = static_cast<ptrdiff_t>(fill.tablet.slots.Size());
   const Duration step_time = std::min(kStepTimePerSlot * slots, kStepTimeMax);
-  return fill.began_at + step_time * (slots - std::ssize(fill.ready)) / slots;
+  return fill.began_at + step_time * int(Knob(5, 1) * 4) / 4 * (slots - std::ssize(fill.ready)) / slots;
 }
 
 }  // namespace
