@@ -11,7 +11,8 @@ load       busy=60 finds the rate at which the hottest shard is that busy; rate=
 workloads  auction, uniform, zipf, viral, absent, counters (tiny records), blobs (large ones),
            carts (deletion and expiry), feeds (mixed sizes), hashes (large collections)
 clients    stock, gimbal, proxy; maps=48 is how many
-cluster    disk, tls, cold (memory that the machine has not touched)
+cluster    disk, tls, cold (memory that the machine has not touched), link=N (MB/s to and from
+           each server; it needs user namespaces and tc)
 moves      mb=N, cap=N (MB/s), waves=N, ranges=N (so many moves at once), ownership-first,
            copy-first, through-backups, new-backups
 
@@ -21,6 +22,7 @@ The first load, workload and client are the defaults. GIMBAL=PATH measures anoth
 import argparse
 from pathlib import Path
 
+from ..rig.bad_link import enter_private_network
 from ..rig.cores import Cores
 from ..rig.floors import stream_speed
 from .cases import Case
@@ -47,6 +49,8 @@ def define(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace, folder: Path) -> list[dict]:
+    if any(case.link for case in args.cases) and not args.at:
+        enter_private_network()
     cores = Cores(args, local_servers=not args.at)
     stream = {} if args.at else {"one bare stream, MB/s": stream_speed(cores, folder) / 1e6}
     rows = []

@@ -15,7 +15,7 @@ CHOICES = {
     "way": ("ownership-first", "copy-first", "through-backups"),
 }
 SWITCHES = ("disk", "tls", "cold", "new-backups")
-NUMBERS = ("rate", "busy", "mb", "cap", "waves", "ranges", "maps")
+NUMBERS = ("rate", "busy", "mb", "cap", "waves", "ranges", "maps", "link")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -39,6 +39,8 @@ class Case:
     waves: int = 0
     ranges: int = 1
     maps: int = 48
+    # Megabytes a second to and from each server, or 0 for loopback.
+    link: int = 0
 
     @classmethod
     def parse(cls, name: str) -> "Case":
@@ -56,6 +58,8 @@ class Case:
                 fields[setting] = size(number)
             else:
                 raise argparse.ArgumentTypeError(f"{name}: '{word}' means nothing in a case")
+        if "link" in fields and "tls" in fields:
+            raise argparse.ArgumentTypeError(f"{name}: tls works only on loopback")
         return cls("/".join(filter(None, [kind, *words])), kind, **fields)
 
     @property

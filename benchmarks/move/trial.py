@@ -4,10 +4,11 @@ import argparse
 import contextlib
 import copy
 import dataclasses
+import functools
 import random
 import shlex
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from harness import Cluster, Process, SecureCluster
@@ -16,6 +17,7 @@ from ..rig.api import Api, poll_until
 from ..rig.cores import Cores, confined_to, cpus_flag
 from ..rig.generator import Generator
 from ..rig.gimbal import budget_for, gimbal_cluster, with_disks
+from ..rig.links import LinkedCluster
 from ..rig.recording import Recording
 from ..rig.workloads import WORKLOADS
 from .cases import Case
@@ -41,10 +43,16 @@ class Target:
     servers: Sequence[Process] = ()
 
 
+def _kind_of_cluster(case: Case) -> Callable[..., Cluster]:
+    if case.link:
+        return functools.partial(LinkedCluster, megabytes_per_second=case.link)
+    return SecureCluster if case.tls else Cluster
+
+
 @contextlib.contextmanager
 def _target(args: argparse.Namespace, cores: Cores, folder: Path, case: Case) -> Iterator[Target]:
     if args.at:
-        if case.disk or case.tls or case.cold or case.client == "proxy":
+        if case.disk or case.tls or case.cold or case.link or case.client == "proxy":
             raise SystemExit(f"{case.name}: with --at, the cluster is as you started it")
         api = Api(["--at", args.at, *shlex.split(args.admin_flags)])
         yield Target(api, api.servers()[0]["address"], cores)
@@ -52,7 +60,7 @@ def _target(args: argparse.Namespace, cores: Cores, folder: Path, case: Case) ->
     # Tiny records take twice their size.
     memory = budget_for(2e6 * (case.mb + args.staying_mb))
     with gimbal_cluster(with_disks(args, case.disk), cores, folder, memory,
-                        kind=SecureCluster if case.tls else Cluster) as cluster:
+                        kind=_kind_of_cluster(case)) as cluster:
         entry = cluster.servers[0]
         if case.client == "proxy":
             half = len(cores.generators) // 2
