@@ -11,10 +11,11 @@ namespace {
 constexpr Duration kLoadMemory = 2ms;
 constexpr Duration kSteadyLoadMemory = 100ms;
 
-// The links' tick grows between these loads. Below them nothing needs the time that it would save.
-// A write waits for two ticks at most. See journal/cheap-writes.md.
-constexpr double kTickingLoadMin = 0.15;
-constexpr double kTickingLoadMax = 0.4;
+// The links' tick grows as the spare time falls from the first to the second. With more, nothing
+// needs the time that it would save. A write waits for two ticks at most.
+// See journal/cheap-writes.md.
+constexpr double kSpareForNoTick = 0.3;
+constexpr double kSpareForTheWholeTick = 0.1;
 constexpr Duration kLinkTickMax = 700us;
 
 // The background's share of a shard that is not idle is one part in this many. A slice in a busy
@@ -66,6 +67,7 @@ void Scheduler::EndForeground(Instant now, bool served) {
   // One wait's input may take several turns, and their slices are not part of it.
   const Duration took = now - std::max(input_found_at_.value_or(now), now_);
   now_ = now;
+  last_turn_began_at_ = now - took;
   if (served) served_at_ = now;
   busy_time_ += took;
   debt_ = std::min(debt_ + took / kShareDivisor, 2 * kDebtMax);
@@ -82,9 +84,20 @@ void Scheduler::EndForeground(Instant now, bool served) {
       std::max(bulk_excess_ - std::chrono::ceil<Duration>(passed * BulkShare()), -kDebtMax);
 }
 
+// It may have just missed the last turn.
+Instant Scheduler::InputSince() const {
+  return input_found_at_.value_or(now_) - (now_ - last_turn_began_at_);
+}
+
+bool Scheduler::HasRequests() const { return now_ < served_at_ + kPollingTime; }
+
+// Others need some of what a shard leaves of a crowded CPU.
+double Scheduler::SpareAt(double load) const {
+  return std::max(1 - load, 0.0) / (IsCrowded() ? 2 : 1);
+}
+
 double Scheduler::BulkShare() const {
-  // Others need some of what a shard leaves of a crowded CPU.
-  const double spare = std::max(1 - load_, 0.0) / (IsCrowded() ? 2 : 1);
+  const double spare = SpareAt(load_);
   return std::max(spare * spare, repairing_ ? kRepairShareMin : kMoveShareMin);
 }
 
@@ -138,7 +151,8 @@ Scheduler::Entry* Scheduler::NextTask(bool only_urgent) {
 }
 
 Duration Scheduler::LinkTick() const {
-  const double share = (steady_load_ - kTickingLoadMin) / (kTickingLoadMax - kTickingLoadMin);
+  const double share =
+      (kSpareForNoTick - SpareAt(steady_load_)) / (kSpareForNoTick - kSpareForTheWholeTick);
   return std::chrono::duration_cast<Duration>(kLinkTickMax * std::clamp(share, 0.0, 1.0));
 }
 
@@ -148,11 +162,11 @@ bool Scheduler::HasWork() const {
 
 bool Scheduler::IsPolling() const {
   if (busy_poll_ != BusyPoll::kAuto) return busy_poll_ == BusyPoll::kOn;
-  return now_ < served_at_ + kPollingTime && !IsCpuContended();
+  return HasRequests() && !IsCpuContended();
 }
 
 bool Scheduler::WantsCpuWait() const {
-  return busy_poll_ == BusyPoll::kAuto && now_ < served_at_ + kPollingTime &&
+  return busy_poll_ == BusyPoll::kAuto && HasRequests() &&
          now_ >= cpu_wait_noted_at_ + kCpuWaitInterval;
 }
 

@@ -67,8 +67,13 @@ class Scheduler {
   // long it keeps any one message.
   bool GathersOutput() const { return input_found_at_.has_value() && load_ > kGatheringLoad; }
   // How long a link should gather the entries that are in no hurry, even through idle turns. It is
-  // zero at a light load, and grows with the load.
+  // zero while the shard has time to spare, and then grows with the load.
   Duration LinkTick() const;
+
+  // Since when this turn's input may have waited for the thread's own work.
+  Instant InputSince() const;
+  // It has worked for a client in the last few milliseconds.
+  bool HasRequests() const;
 
   // Whether the next turn should begin at once, rather than wait for input or a deadline.
   bool StaysAwake() const { return IsPolling() || HasWork(); }
@@ -107,6 +112,7 @@ class Scheduler {
   // only delays writes. See journal/gathering-entries.md.
   static constexpr double kGatheringLoad = 2.0 / 3;
 
+  double SpareAt(double load) const;
   bool MayRun(const Task& task) const;
   Entry* NextTask(bool only_urgent);
 
@@ -115,6 +121,7 @@ class Scheduler {
 
   // The end of the last foreground or slice.
   Instant now_;
+  Instant last_turn_began_at_ = now_;
   std::optional<Instant> input_found_at_;
   double load_ = 0;
   double steady_load_ = 0;

@@ -179,7 +179,8 @@ TEST(Scheduler, TheLinksTickGrowsWithALastingLoad) {
   };
   EXPECT_EQ(tick_at(90us, 50), 0us) << "a burst of 5 ms";
   EXPECT_EQ(tick_at(10us, 5000), 0us);
-  const Duration moderate = tick_at(28us, 5000);
+  EXPECT_EQ(tick_at(60us, 5000), 0us) << "there is time to spare";
+  const Duration moderate = tick_at(80us, 5000);
   const Duration longest = tick_at(95us, 5000);
   EXPECT_GT(moderate, 0us);
   EXPECT_GT(longest, moderate);

@@ -259,6 +259,7 @@ void Shard::FinishTurn(std::optional<Instant> input_found_at, absl::FunctionRef<
   if (found_queued_at_) input_found_at = std::exchange(found_queued_at_, std::nullopt);
   scheduler_.BeginTurn(input_found_at);
   Advance();
+  tablets_.probes().EndTurn(scheduler_.InputSince(), scheduler_.HasRequests());
   send();
   const Instant now = context_.clock.Now();
   meters_.NoteRepliesSent(input_found_at.value_or(now), now);

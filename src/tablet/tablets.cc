@@ -186,7 +186,7 @@ void Tablets::Advance(Instant now) {
 }
 
 void Tablets::Tick(Instant now) {
-  lag_ = std::clamp(now - next_tick_, lag_ * 3 / 4, Echo::kLagMax);
+  probes_.Tick(now, next_tick_);
   const auto has_started = [&](const TabletRef& tablet) {
     const Owner* owner = replicas_.FindOwner(tablet);
     return owner == nullptr || owner->HasStarted();

@@ -12,6 +12,7 @@
 #include "tablet/fill/fill.h"
 #include "tablet/fill/fill_reservations.h"
 #include "tablet/fill/key_puller.h"
+#include "tablet/fill/probes.h"
 #include "tablet/handover/handover.h"
 #include "tablet/log/peers.h"
 #include "tablet/log/replicas.h"
@@ -38,16 +39,17 @@ class Tablets {
   void On(NodeId from, const Append& append);
   void On(NodeId from, const Ack& ack);
   void On(NodeId from, const Ping& ping) { peers_.OnPing(from, ping); }
-  void On(NodeId from, const Pong& pong) { peers_.OnPong(from, pong); }
+  void On(NodeId from, const Pong& pong) {
+    peers_.OnPong(from, pong);
+    probes_.OnPeerHeard(from);
+  }
   void On(NodeId from, const Seal& seal);
   void On(NodeId from, const Sealed& sealed);
   void On(NodeId from, const Install& install);
   void On(NodeId from, const KeyPull& pull) { donor_.OnKeyPull(from, pull); }
   void On(NodeId from, const KeyReply& reply) { key_puller_.OnReply(from, reply); }
-  void On(NodeId from, const Probe& probe) {
-    context_.outbox.Send(from, Echo{probe.sent_at, lag_});
-  }
-  void On(NodeId from, const Echo& echo) { bulk_puller_.OnEcho(from, echo, lag_); }
+  void On(NodeId from, const Probe& probe) { probes_.OnProbe(from, probe); }
+  void On(NodeId from, const Echo& echo) { probes_.OnEcho(from, echo); }
   void On(NodeId from, const SlotPull& pull) { donor_.OnSlotPull(from, pull); }
   void On(NodeId from, const SlotChunk& chunk) { bulk_puller_.OnChunk(from, chunk); }
   void On(NodeId from, const SizeQuery& query) { reservations_.OnQuery(from, query); }
@@ -74,6 +76,7 @@ class Tablets {
   const Fills& fills() const { return fills_; }
   bool IsRepairing() const { return bulk_puller_.IsRepairing() || donor_.IsRepairing(); }
   const LinkWindow& window() const { return bulk_puller_.window(); }
+  Probes& probes() { return probes_; }
   Donor& donor() { return donor_; }
   KeyPuller& key_puller() { return key_puller_; }
   // For a moment, the tablet fills as fast as it can, whatever its move's cap.
@@ -100,11 +103,10 @@ class Tablets {
   Fills fills_;
   FillReservations reservations_;
   BulkPuller bulk_puller_;
+  Probes probes_{context_, bulk_puller_};
   KeyPuller key_puller_;
   Donor donor_;
   Instant next_tick_;
-  // See Echo::lag.
-  Duration lag_{};
 };
 
 }  // namespace gimbal

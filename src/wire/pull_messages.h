@@ -155,7 +155,7 @@ struct Relayed {
   GIMBAL_FIELDS(from_shard, to_shard, messages)
 };
 
-// Measures the round trip on the urgent connection while bulk data flows.
+// Measures the round trip on the urgent connection, to see what bulk data does to it.
 struct Probe {
   Instant sent_at;
   GIMBAL_FIELDS(sent_at)
@@ -166,9 +166,12 @@ struct Echo {
   // How late the sender's timers have lately fired, because its turns are long or it is kept off
   // its CPU. The probe may have waited as long, whatever the link does.
   Duration lag{};
-  GIMBAL_FIELDS(probe_sent_at, kRetired, kRetired, lag)
+  // The longest that this probe can have waited for the sender's turns and slices.
+  Duration held{};
+  bool has_requests = false;
+  GIMBAL_FIELDS(probe_sent_at, kRetired, kRetired, lag, held, has_requests)
 
-  bool Valid() const { return lag >= Duration{} && lag <= kLagMax; }
+  bool Valid() const { return std::min(lag, held) >= Duration{} && std::max(lag, held) <= kLagMax; }
   static constexpr Duration kLagMax = 1s;
 };
 

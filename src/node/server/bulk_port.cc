@@ -8,8 +8,9 @@ namespace {
 // Even an idle relay has connections to time out.
 constexpr Duration kStepInterval = 1s;
 
-// A chunk costs its filler some 8 us whatever its size, and this one about as much again.
-constexpr size_t kRelayedChunkBytes = 256 * kKiB;
+// Larger ones take less of a shard's time in all, but in slices that show in the requests' p99.
+// See journal/the-tail-sets-the-pace.md.
+constexpr size_t kRelayedChunkBytes = 64 * kKiB;
 // A shard gathers and sends this much in one slice.
 constexpr size_t kSteppedChunkBytes = 32 * kKiB;
 

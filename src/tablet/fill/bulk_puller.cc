@@ -16,6 +16,9 @@ namespace {
 constexpr size_t kPullsInFlightMax = 16;
 // A capped fill asks for this much of its rate at a time.
 constexpr Duration kRateStep = 10ms;
+// After a chunk of this size, probes keep time. Those that only went along with pulls would always
+// be ahead of the data, and never meet the queue that requests do.
+constexpr size_t kBurstBytesMin = 8 * kKiB;
 // How soon to look again when the pool has not faulted enough memory in yet.
 constexpr Duration kColdPoolWait = 200us;
 // Bounds the work of one chunk when slots are nearly empty.
@@ -49,6 +52,17 @@ uint64_t RateMaxOf(const Context& context, const SlotTable& slots, const Fill& f
   return context.map.RateMaxOf(lineage);
 }
 
+// A drain or a rebalance takes its next step as soon as one has ended, and each begins and ends
+// with a handover. That pauses the tablet, and the more slots it has the more requests meet the
+// pause. So a step's slots are spread over a time in which those requests are few.
+Instant NextSlotIsDueAt(const Fill& fill) {
+  constexpr Duration kStepTimePerSlot = 2ms;
+  constexpr Duration kStepTimeMax = 750ms;
+  const auto slots = static_cast<ptrdiff_t>(fill.tablet.slots.Size());
+  const Duration step_time = std::min(kStepTimePerSlot * slots, kStepTimeMax);
+  return fill.began_at + step_time * (slots - std::ssize(fill.ready)) / slots;
+}
+
 }  // namespace
 
 void BulkPuller::Advance() {
@@ -58,6 +72,10 @@ void BulkPuller::Advance() {
   wake_at_ = Instant::max();
   if (!fills_.AnyIncomplete()) return;
   if (!pulls_.empty()) MaybeProbe(pulls_.begin()->second.donor, now);
+  if (now < probes_by_the_clock_until_) {
+    MaybeProbe(latest_donor_, now);
+    wake_at_ = window_.NextProbeAt();
+  }
   while (pulls_.size() < kPullsInFlightMax) {
     // A full server finishes one slot at a time, since only a complete slot gives memory back.
     const bool is_full = context_.pool.RoomForCopies() <= room_lacked_;
@@ -125,6 +143,10 @@ bool BulkPuller::MayPull(Fill& fill, Instant now) {
   if (awaits || !Includes(tablet->members, context_.self)) {
     allowed = fill.began_at + kAbsenteeWait;
   }
+  if (tablet->IsBalancing() && window_.IsAmongRequests(now) && now >= fill.uncapped_until &&
+      !context_.map.IsRestoring(*tablet)) {
+    allowed = std::max(allowed, NextSlotIsDueAt(fill));
+  }
   allowed = std::max(allowed, fill.rests_until);
   if (allowed > now) wake_at_ = std::min(wake_at_, allowed);
   return allowed <= now;
@@ -179,7 +201,7 @@ void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) 
   }
   for (SlotTask& task : std::views::reverse(skipped)) fill.ready.push_front(std::move(task));
   fill.pulled_at = now;
-  repairing_ = context_.map.IsRestoring(lineage);
+  window_.SetRepairing(context_.map.IsRestoring(lineage));
   // In advance, until the pull ends and what it brought is known.
   pull.is_capped = rate_max != 0;
   Spend(fill, pull, pull.bytes_due);
@@ -236,6 +258,8 @@ void BulkPuller::OnChunk(NodeId from, const SlotChunk& chunk) {
   if (pull.chunks_received == 0) window_.OnPullWaited(wait, now);
   ++pull.chunks_received;
   window_.NoteReceived(bytes);
+  latest_donor_ = from;
+  if (bytes >= kBurstBytesMin) probes_by_the_clock_until_ = now + kRateStep;
 
   if (sound && !chunk.last) return;
   excess_bytes_ = std::max<int64_t>(-pull.bytes_due, 0);
@@ -356,10 +380,10 @@ BulkPuller::Pulls::iterator BulkPuller::End(Pulls::iterator at, bool answered) {
   return pulls_.erase(at);
 }
 
-void BulkPuller::OnEcho(NodeId from, const Echo& echo, Duration own_lag) {
+void BulkPuller::OnEcho(NodeId from, const LinkWindow::RoundTrip& trip) {
   echo_came_at_ = context_.clock.Now();
   patience_[from].OnEcho(echo_came_at_);
-  window_.OnEcho(from, echo.probe_sent_at, own_lag + echo.lag, echo_came_at_);
+  window_.OnEcho(from, trip, echo_came_at_);
   Wake();
 }
 

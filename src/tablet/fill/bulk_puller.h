@@ -22,8 +22,10 @@ class BulkPuller {
       : context_(context), slots_(slots), fills_(fills), donors_(context) {}
 
   void OnChunk(NodeId from, const SlotChunk& chunk);
-  // `own_lag` is as Echo::lag.
-  void OnEcho(NodeId from, const Echo& echo, Duration own_lag);
+  void OnEcho(NodeId from, const LinkWindow::RoundTrip& trip);
+  void OnEchoAtRest(const LinkWindow::RoundTrip& trip) {
+    window_.OnEchoAtRest(trip, context_.clock.Now());
+  }
   void OnSize(const SizeReply& reply);
 
   // Has the next Advance() look again: most turns change nothing, and should cost nothing.
@@ -34,7 +36,7 @@ class BulkPuller {
   Instant NextDeadline() const { return wake_at_; }
 
   // Its latest pull was for a tablet that lacks a copy.
-  bool IsRepairing() const { return repairing_ && !pulls_.empty(); }
+  bool IsRepairing() const { return window_.repairing() && !pulls_.empty(); }
   const LinkWindow& window() const { return window_; }
 
  private:
@@ -81,7 +83,6 @@ class BulkPuller {
   std::deque<TabletRef> next_fills_;
   size_t bytes_to_come_ = 0;
   Pulls pulls_;
-  bool repairing_ = false;
   uint64_t pulls_started_ = 0;
   // Grows while slots turn out small, so that each chunk is full.
   size_t slots_per_pull_ = 4;
@@ -89,6 +90,8 @@ class BulkPuller {
   size_t excess_bytes_ = 0;
   std::map<NodeId, PullPatience> patience_;
   Instant echo_came_at_;
+  NodeId latest_donor_;
+  Instant probes_by_the_clock_until_ = Instant::min();
   Instant wake_at_ = Instant::max();
   Instant stuck_retried_at_;
   // The size of a part that was dropped for want of memory.

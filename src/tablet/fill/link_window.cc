@@ -12,7 +12,7 @@ namespace {
 
 // The floor lets a fill end on any link. The ceiling carries 2 GB/s over a round trip of 2 ms.
 constexpr size_t kWindowMin = 4 * kKiB;
-constexpr size_t kWindowInitial = 64 * kKiB;
+constexpr size_t kWindowInitial = 16 * kKiB;
 constexpr size_t kWindowMax = 4 * kMiB;
 // The window is asked for in pieces, so that data flows while one is renewed.
 constexpr size_t kPullsPerWindow = 4;
@@ -32,6 +32,26 @@ constexpr Duration kPullWaitMax = kSuspicion / 2;
 constexpr size_t kGrowthDivisor = 8;
 constexpr double kWindowCut = 0.6;
 
+// The tail at rest is a quantile of the last few seconds' probes.
+constexpr size_t kProbesAtRestMin = 20;
+constexpr size_t kProbesAtRestMax = 128;
+constexpr double kTailQuantile = 0.95;
+// It may grow by this factor and this time. A write crosses a server's link two or three times.
+constexpr double kTailGrowthMax = 1.2;
+constexpr Duration kTailSlack = 50us;
+// This balances growth when three rounds in ten pass that, or one probe in fifteen. Noise alone
+// makes one in twenty at most, however long its tail is.
+constexpr double kTailCut = 0.75;
+// In bytes a second. The tail may have grown for some other reason, and the move must end.
+constexpr double kRateMinForTheTail = 8e6;
+constexpr int kPullWaitsAveraged = 8;
+constexpr Duration kRequestsRememberedFor = 1s;
+
+Duration OnTheLinks(const LinkWindow::RoundTrip& trip, Instant now) {
+  return now - std::clamp(trip.sent_at, now - trip.held - Echo::kLagMax, now - trip.held) -
+         trip.held;
+}
+
 }  // namespace
 
 LinkWindow::LinkWindow() : bytes_(kWindowInitial) {}
@@ -43,12 +63,13 @@ size_t LinkWindow::NextPullBytes(size_t bytes_in_flight) const {
 
 // Probes do not see a queue that only bulk data stands in.
 void LinkWindow::OnPullWaited(Duration wait, Instant now) {
+  mean_pull_wait_ += (wait - mean_pull_wait_) / kPullWaitsAveraged;
   const bool is_late = wait > std::max(kPullWaitMax, lag_ + lag_ / 4);
   if (is_late && now - wait >= changed_at_) Cut(kWindowCut, now);
 }
 
 std::optional<NodeId> LinkWindow::TakeProbe(NodeId donor, Instant now) {
-  if (now < probed_at_ + kProbeSpacing) return std::nullopt;
+  if (now < NextProbeAt()) return std::nullopt;
   probed_at_ = now;
   if (probes_left_ == 0) {
     probed_ = donor;
@@ -58,19 +79,36 @@ std::optional<NodeId> LinkWindow::TakeProbe(NodeId donor, Instant now) {
   return probed_;
 }
 
-void LinkWindow::OnEcho(NodeId donor, Instant sent_at, Duration lag, Instant now) {
-  lag_ = lag;
-  if (sent_at < changed_at_) return;
+Instant LinkWindow::NextProbeAt() const { return probed_at_ + kProbeSpacing; }
+
+void LinkWindow::OnEchoAtRest(const RoundTrip& trip, Instant now) {
+  if (trip.met_requests) met_requests_at_ = now;
+  if (at_rest_.size() == kProbesAtRestMax) at_rest_.erase(at_rest_.begin());
+  at_rest_.push_back(OnTheLinks(trip, now));
+}
+
+bool LinkWindow::KnowsTheTailAtRest() const { return at_rest_.size() >= kProbesAtRestMin; }
+
+bool LinkWindow::IsAmongRequests(Instant now) const {
+  return now < met_requests_at_ + kRequestsRememberedFor;
+}
+
+void LinkWindow::OnEcho(NodeId donor, const RoundTrip& trip, Instant now) {
+  if (trip.met_requests) met_requests_at_ = now;
+  lag_ = trip.lag;
+  if (trip.sent_at < changed_at_) return;
   Path& path = paths_[donor];
   Round& round = path.current;
-  round.quickest = std::min(round.quickest, now - sent_at);
-  round.slowest = std::max(round.slowest, now - sent_at);
+  round.quickest = std::min(round.quickest, now - trip.sent_at);
+  round.slowest = std::max(round.slowest, now - trip.sent_at);
+  round.longest_on_the_links = std::max(round.longest_on_the_links, OnTheLinks(trip, now));
   if (++round.echoes == kProbesPerRound) EndRound(path, now);
 }
 
 void LinkWindow::EndRound(Path& path, Instant now) {
   if (path.ended.size() == kRoundsRemembered) path.ended.pop_front();
-  const Duration quickest = path.ended.emplace_back(std::exchange(path.current, {})).quickest;
+  const Round latest = path.ended.emplace_back(std::exchange(path.current, {}));
+  const Duration quickest = latest.quickest;
   Duration usual = Duration::max();
   for (const Round& round : path.ended) {
     usual = std::min({usual, round.slowest, round.quickest + kNoiseMax});
@@ -81,12 +119,34 @@ void LinkWindow::EndRound(Path& path, Instant now) {
     Cut(std::clamp(Seconds(target_ + lag_) / Seconds(quickest), kWindowCut / 2, kWindowCut), now);
     // A long delay that has outlasted every cut is not of any fill's making.
     if (starting_ && quickest > target_ + kNoiseMax) path.ended.clear();
+  } else if (LengthensTheTail(latest, now)) {
+    starting_ = false;
+    const auto cut = static_cast<size_t>(static_cast<double>(bytes_) * kTailCut);
+    Resize(std::max(cut, FloorOfTheTailsCuts()), now);
   } else if (quickest <= target_) {
     // By no more than has come, so that it cannot open on a link that it has not tried.
     const size_t growth = starting_ ? bytes_ : bytes_ / kGrowthDivisor;
     Resize(bytes_ + std::min(growth, received_ / 2), now);
   }
   received_ = 0;
+}
+
+Duration LinkWindow::TailAtRest() const {
+  std::vector<Duration> trips = at_rest_;
+  const auto tail = trips.begin() + static_cast<ptrdiff_t>(kTailQuantile * trips.size());
+  std::ranges::nth_element(trips, tail);
+  return *tail;
+}
+
+size_t LinkWindow::FloorOfTheTailsCuts() const {
+  return static_cast<size_t>(kRateMinForTheTail * Seconds(mean_pull_wait_));
+}
+
+bool LinkWindow::LengthensTheTail(const Round& round, Instant now) const {
+  if (repairing_ || !IsAmongRequests(now) || !KnowsTheTailAtRest()) return false;
+  // A wait for the CPU is not in what a shard says that it has held a probe.
+  return bytes_ > FloorOfTheTailsCuts() &&
+         round.longest_on_the_links > TailAtRest() * kTailGrowthMax + kTailSlack + lag_ / 4;
 }
 
 void LinkWindow::Cut(double factor, Instant now) {
@@ -104,9 +164,12 @@ void LinkWindow::Resize(size_t bytes, Instant now) {
 // The waves of one move come sooner than this, and use the same links.
 void LinkWindow::ForgetIfStale(Instant now) {
   if (paths_.empty() || now < probed_at_ + 1s) return;
-  const Duration target = target_;
-  *this = {};
-  target_ = target;
+  paths_.clear();
+  bytes_ = kWindowInitial;
+  starting_ = true;
+  received_ = 0;
+  probes_left_ = 0;
+  lag_ = mean_pull_wait_ = {};
 }
 
 }  // namespace gimbal

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -18,8 +19,20 @@ namespace gimbal {
 // if even the quickest of a round took longer than the slowest of a recent good one, and otherwise
 // grows. A cut is deep enough to drain the queue, which keeps the good rounds good.
 // See journal/pace-by-spare-time.md.
+//
+// That fills the link, and a full link delays some requests even with no standing queue. So among
+// requests a move's window also shrinks whenever a round's slowest probe is well beyond the tail at
+// rest. A repair's does not. See journal/the-tail-sets-the-pace.md.
 class LinkWindow {
  public:
+  // Of a probe. The last three are as in an Echo, for both shards together.
+  struct RoundTrip {
+    Instant sent_at;
+    Duration lag{};
+    Duration held{};
+    bool met_requests = false;
+  };
+
   LinkWindow();
 
   // How much the next pull may ask for. 0 means to wait for a pull to end.
@@ -30,8 +43,15 @@ class LinkWindow {
 
   // Whom to probe now, if anyone. A new round goes to `donor`.
   std::optional<NodeId> TakeProbe(NodeId donor, Instant now);
-  // `lag` is how long the two shards have lately kept their input waiting, together.
-  void OnEcho(NodeId donor, Instant sent_at, Duration lag, Instant now);
+  Instant NextProbeAt() const;
+  void OnEcho(NodeId donor, const RoundTrip& trip, Instant now);
+  // From any peer, while no bulk data flows through this server.
+  void OnEchoAtRest(const RoundTrip& trip, Instant now);
+  bool KnowsTheTailAtRest() const;
+  // This shard or a peer has lately had some.
+  bool IsAmongRequests(Instant now) const;
+  void SetRepairing(bool repairing) { repairing_ = repairing; }
+  bool repairing() const { return repairing_; }
 
   // To be called now and then while there is nothing to pull.
   void ForgetIfStale(Instant now);
@@ -45,6 +65,7 @@ class LinkWindow {
     int echoes = 0;
     Duration quickest = Duration::max();
     Duration slowest{};
+    Duration longest_on_the_links{};
   };
   struct Path {
     Round current;
@@ -53,6 +74,9 @@ class LinkWindow {
   };
 
   void EndRound(Path& path, Instant now);
+  Duration TailAtRest() const;
+  size_t FloorOfTheTailsCuts() const;
+  bool LengthensTheTail(const Round& round, Instant now) const;
   void Cut(double factor, Instant now);
   void Resize(size_t bytes, Instant now);
 
@@ -70,6 +94,12 @@ class LinkWindow {
   Instant probed_at_ = Instant::min();
   Duration lag_{};
   Duration target_{};
+
+  // What probes spent on the links, oldest first.
+  std::vector<Duration> at_rest_;
+  Instant met_requests_at_ = Instant::min();
+  bool repairing_ = false;
+  Duration mean_pull_wait_{};
 };
 
 }  // namespace gimbal

@@ -61,7 +61,7 @@ class Link {
   void Probe(Shard& shard, double queue_seconds) {
     if (now_ >= shard.echo_at) {
       shard.echo_at = Instant::max();
-      shard.window.OnEcho(kDonor, shard.probe_sent_at, {}, now_);
+      shard.window.OnEcho(kDonor, {shard.probe_sent_at}, now_);
     }
     if (shard.echo_at != Instant::max() || !shard.window.TakeProbe(kDonor, now_)) return;
     if (peer_overloaded) queue_seconds += 0.05;
@@ -149,7 +149,7 @@ class Throttled {
     for (; !answers_.empty() && answers_.front().arrives_at <= now_; answers_.pop_front()) {
       const Exchange& answer = answers_.front();
       if (answer.asked == 0) {
-        window_.OnEcho(kDonor, answer.sent_at, stopped * 3 / 2, now_);
+        window_.OnEcho(kDonor, {answer.sent_at, stopped * 3 / 2}, now_);
         continue;
       }
       window_.OnPullWaited(now_ - answer.sent_at, now_);
