@@ -3,9 +3,11 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <deque>
 #include <random>
 #include <utility>
+#include <vector>
 
 #include "wire/timing.h"
 
@@ -109,6 +111,141 @@ TEST(LinkWindow, DoesNotTakeAnOverloadedPeersDelayForTheLinks) {
   Link link;
   link.peer_overloaded = true;
   EXPECT_LT(link.Run(10s, 200e6).mean_queue, Link::kRoundTrip / 2);
+}
+
+// Two shards pull through one link, which carries whole pulls in turn. A probe waits behind those
+// that were sent before it, as a request would.
+class SharedLink {
+ public:
+  static constexpr double kBytesPerSecond = 140e6;
+
+  struct Result {
+    double bytes_per_second = 0;
+    Duration queue_p95{};
+  };
+
+  void Rest() {
+    for (Shard& shard : shards_) {
+      for (int i = 0; i < 200; ++i) {
+        const Exchange probe = Probe(0us);
+        shard.window.OnEchoAtRest(probe.trip, probe.ends_at);
+        now_ += kPingInterval;
+      }
+    }
+  }
+
+  Result Pull(Duration time) {
+    Result result;
+    queues_.clear();
+    for (const Instant end = now_ + time; now_ < end; now_ += 10us) {
+      for (Shard& shard : shards_) result.bytes_per_second += Turn(shard) / Seconds(time);
+    }
+    std::ranges::sort(queues_);
+    result.queue_p95 = queues_[queues_.size() * 95 / 100];
+    return result;
+  }
+
+  Duration round_trip = 50us;
+  Duration mean_noise = 10us;
+  // Of the shards' turns, which they own up to.
+  Duration mean_held{};
+  bool has_requests = true;
+  bool repairs = false;
+
+ private:
+  struct Exchange {
+    LinkWindow::RoundTrip trip;
+    Instant ends_at;
+    size_t bytes = 0;
+  };
+  struct Shard {
+    LinkWindow window;
+    std::deque<Exchange> probes;
+    std::deque<Exchange> pulls;
+    size_t in_flight = 0;
+  };
+
+  Duration Draw(Duration mean) { return std::chrono::round<Duration>(mean * noise_(random_)); }
+
+  Exchange Probe(Duration queue) {
+    const Duration held = Draw(mean_held);
+    return {{.sent_at = now_, .held = held, .met_requests = has_requests},
+            now_ + round_trip + queue + Draw(mean_noise) + held};
+  }
+
+  double Turn(Shard& shard) {
+    auto& [window, probes, pulls, in_flight] = shard;
+    size_t received = 0;
+    window.SetRepairing(repairs);
+    for (; !probes.empty() && probes.front().ends_at <= now_; probes.pop_front()) {
+      window.OnEcho(kDonor, probes.front().trip, now_);
+    }
+    for (; !pulls.empty() && pulls.front().ends_at <= now_; pulls.pop_front()) {
+      window.OnPullWaited(now_ - pulls.front().trip.sent_at, now_);
+      received += pulls.front().bytes;
+    }
+    window.NoteReceived(received);
+    in_flight -= received;
+    link_free_at_ = std::max(link_free_at_, now_);
+    while (const size_t bytes = window.NextPullBytes(in_flight)) {
+      link_free_at_ += std::chrono::round<Duration>(1s * (bytes / kBytesPerSecond));
+      // The relays take some time too.
+      pulls.push_back({{now_}, link_free_at_ + round_trip + 300us, bytes});
+      in_flight += bytes;
+    }
+    if (window.TakeProbe(kDonor, now_)) {
+      probes.push_back(Probe(queues_.emplace_back(link_free_at_ - now_)));
+    }
+    return static_cast<double>(received);
+  }
+
+  Instant now_;
+  Instant link_free_at_;
+  std::array<Shard, 2> shards_;
+  std::vector<Duration> queues_;
+  std::mt19937 random_{1};
+  std::exponential_distribution<double> noise_{1};
+};
+
+TEST(LinkWindow, KeepsTheTailOfANearLinkShort) {
+  SharedLink link;
+  link.Rest();
+  const auto result = link.Pull(10s);
+  EXPECT_LT(result.queue_p95, 150us);
+  EXPECT_GT(result.bytes_per_second, SharedLink::kBytesPerSecond / 2);
+}
+
+TEST(LinkWindow, UsesHalfOfAFarAndNoisyLink) {
+  SharedLink link;
+  link.round_trip = 2ms;
+  link.mean_noise = 500us;
+  link.Rest();
+  const auto result = link.Pull(10s);
+  EXPECT_LT(result.queue_p95, link.round_trip);
+  EXPECT_GT(result.bytes_per_second, SharedLink::kBytesPerSecond / 2);
+}
+
+TEST(LinkWindow, DoesNotBlameTheLinkForShardsThatHaveGotBusier) {
+  SharedLink link;
+  link.Rest();
+  link.mean_held = 100us;
+  EXPECT_GT(link.Pull(5s).bytes_per_second, SharedLink::kBytesPerSecond / 2);
+}
+
+TEST(LinkWindow, GoesOnWhenTheTailHasGrownForAnotherReason) {
+  SharedLink link;
+  link.Rest();
+  link.round_trip = 5ms;
+  EXPECT_GT(link.Pull(5s).bytes_per_second, 12e6);
+}
+
+TEST(LinkWindow, FillsTheLinkForARepairOrWithoutRequests) {
+  for (const bool repairs : {false, true}) {
+    SharedLink link;
+    link.repairs = link.has_requests = repairs;
+    link.Rest();
+    EXPECT_GT(link.Pull(5s).bytes_per_second, 0.9 * SharedLink::kBytesPerSecond) << repairs;
+  }
 }
 
 // A filler and a donor that are each kept off their CPU for part of every cycle, and a link between
