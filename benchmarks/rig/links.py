@@ -4,7 +4,6 @@ This process is their router, so it needs a network of its own: see enter_privat
 """
 
 import subprocess
-from pathlib import Path
 from typing import Any
 
 from harness import Cluster

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/marks.h"
+#include "tablet/fill/least_fill_time.h"
 #include "wire/timing.h"
 
 namespace gimbal {
@@ -50,17 +51,6 @@ uint64_t RateMaxOf(const Context& context, const SlotTable& slots, const Fill& f
   const SlotStore& next = *slots[fill.ready.front().slot].copy->records;
   if (room < lacking && next.TombstoneBytes() > lacking / kManyInOneSlotShare) return 0;
   return context.map.RateMaxOf(lineage);
-}
-
-// A drain or a rebalance takes its next step as soon as one has ended, and each begins and ends
-// with a handover. That pauses the tablet, and the more slots it has the more requests meet the
-// pause. So a step's slots are spread over a time in which those requests are few.
-Instant NextSlotIsDueAt(const Fill& fill) {
-  constexpr Duration kStepTimePerSlot = 2ms;
-  constexpr Duration kStepTimeMax = 750ms;
-  const auto slots = static_cast<ptrdiff_t>(fill.tablet.slots.Size());
-  const Duration step_time = std::min(kStepTimePerSlot * slots, kStepTimeMax);
-  return fill.began_at + step_time * (slots - std::ssize(fill.ready)) / slots;
 }
 
 }  // namespace
@@ -143,9 +133,11 @@ bool BulkPuller::MayPull(Fill& fill, Instant now) {
   if (awaits || !Includes(tablet->members, context_.self)) {
     allowed = fill.began_at + kAbsenteeWait;
   }
-  if (tablet->IsBalancing() && window_.IsAmongRequests(now) && now >= fill.uncapped_until &&
+  if (window_.IsAmongRequests(now) && now >= fill.uncapped_until &&
       !context_.map.IsRestoring(*tablet)) {
-    allowed = std::max(allowed, NextSlotIsDueAt(fill));
+    const auto slots = static_cast<ptrdiff_t>(fill.tablet.slots.Size());
+    const ptrdiff_t begun = slots - std::ssize(fill.ready);
+    allowed = std::max(allowed, fill.began_at + LeastFillTime(*tablet) * begun / slots);
   }
   allowed = std::max(allowed, fill.rests_until);
   if (allowed > now) wake_at_ = std::min(wake_at_, allowed);

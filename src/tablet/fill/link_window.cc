@@ -38,18 +38,15 @@ constexpr size_t kProbesAtRestMax = 128;
 constexpr double kTailQuantile = 0.95;
 // It may grow by this factor and this time. A write crosses a server's link two or three times.
 constexpr double kTailGrowthMax = 1.2;
-constexpr Duration kTailSlack = 50us;
-// This balances growth when three rounds in ten pass that, or one probe in fifteen. Noise alone
-// makes one in twenty at most, however long its tail is.
-constexpr double kTailCut = 0.75;
+constexpr Duration kTailSlack = 20us;
 // In bytes a second. The tail may have grown for some other reason, and the move must end.
 constexpr double kRateMinForTheTail = 8e6;
 constexpr int kPullWaitsAveraged = 8;
 constexpr Duration kRequestsRememberedFor = 1s;
 
 Duration OnTheLinks(const LinkWindow::RoundTrip& trip, Instant now) {
-  return now - std::clamp(trip.sent_at, now - trip.held - Echo::kLagMax, now - trip.held) -
-         trip.held;
+  const Instant unheld_end = now - trip.held;
+  return unheld_end - std::clamp(trip.sent_at, unheld_end - kSuspicion, unheld_end);
 }
 
 }  // namespace
@@ -121,7 +118,7 @@ void LinkWindow::EndRound(Path& path, Instant now) {
     if (starting_ && quickest > target_ + kNoiseMax) path.ended.clear();
   } else if (LengthensTheTail(latest, now)) {
     starting_ = false;
-    const auto cut = static_cast<size_t>(static_cast<double>(bytes_) * kTailCut);
+    const auto cut = static_cast<size_t>(static_cast<double>(bytes_) * kWindowCut);
     Resize(std::max(cut, FloorOfTheTailsCuts()), now);
   } else if (quickest <= target_) {
     // By no more than has come, so that it cannot open on a link that it has not tried.
