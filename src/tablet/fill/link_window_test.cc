@@ -124,10 +124,10 @@ class SharedLink {
     Duration queue_p95{};
   };
 
-  void Rest() {
+  void Rest(int probes = 200, Duration queue = {}) {
     for (Shard& shard : shards_) {
-      for (int i = 0; i < 200; ++i) {
-        const Exchange probe = Probe(0us);
+      for (int i = 0; i < probes; ++i) {
+        const Exchange probe = Probe(queue);
         shard.window.OnEchoAtRest(probe.trip, probe.ends_at);
         now_ += kPingInterval;
       }
@@ -213,6 +213,13 @@ TEST(LinkWindow, KeepsTheTailOfANearLinkShort) {
   const auto result = link.Pull(10s);
   EXPECT_LT(result.queue_p95, 150us);
   EXPECT_GT(result.bytes_per_second, SharedLink::kBytesPerSecond / 2);
+}
+
+TEST(LinkWindow, DoesNotTakeTheQueueOfALoadingJobForRest) {
+  SharedLink link;
+  link.Rest(100, 5ms);
+  link.Rest(10);
+  EXPECT_LT(link.Pull(5s).queue_p95, 300us);
 }
 
 TEST(LinkWindow, UsesHalfOfAFarAndNoisyLink) {
