@@ -153,7 +153,7 @@ bool LinkWindow::LengthensTheTail(const Round& round, Instant now) const {
   if (repairing_ || !IsAmongRequests(now) || !KnowsTheTailAtRest()) return false;
   // A wait for the CPU is not in what a shard says that it has held a probe.
   return bytes_ > FloorOfTheTailsCuts() &&
-         round.longest_on_the_links > TailAtRest() * Knob(10, kTailGrowthMax) + lag_ * Knob(11, 0.5);
+         round.longest_on_the_links > TailAtRest() * Knob(10, kTailGrowthMax) + std::max<std::chrono::duration<double>>(lag_ * Knob(11, 0.5), 20us * Knob(17, 1));
 }
 
 void LinkWindow::Cut(double factor, Instant now) {
