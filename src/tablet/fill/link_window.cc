@@ -36,9 +36,13 @@ constexpr double kWindowCut = 0.6;
 constexpr size_t kProbesAtRestMin = 20;
 constexpr size_t kProbesAtRestMax = 128;
 constexpr double kTailQuantile = 0.95;
-// It may grow by this factor and this time. A write crosses a server's link two or three times.
-constexpr double kTailGrowthMax = 1.2;
-constexpr Duration kTailSlack = 20us;
+// A burst of writes may have filled the link in those seconds, which is not rest. So the tail
+// counts only up to twice the slowest probe of their calmest spell, and a little more.
+constexpr ptrdiff_t kProbesPerSpell = 8;
+constexpr Duration kBeyondTheCalmestSpell = 40us;
+// Far less than the promise allows, since a write crosses a server's link two or three times.
+constexpr double kTailGrowthMax = 1.1;
+constexpr Duration kTailSlackMin = 20us;
 // In bytes a second. The tail may have grown for some other reason, and the move must end.
 constexpr double kRateMinForTheTail = 8e6;
 constexpr int kPullWaitsAveraged = 8;
@@ -129,10 +133,15 @@ void LinkWindow::EndRound(Path& path, Instant now) {
 }
 
 Duration LinkWindow::TailAtRest() const {
+  Duration calmest = Duration::max();
+  for (auto end = at_rest_.end(); end - at_rest_.begin() >= kProbesPerSpell;
+       end -= kProbesPerSpell) {
+    calmest = std::min(calmest, *std::max_element(end - kProbesPerSpell, end));
+  }
   std::vector<Duration> trips = at_rest_;
   const auto tail = trips.begin() + static_cast<ptrdiff_t>(kTailQuantile * trips.size());
   std::ranges::nth_element(trips, tail);
-  return *tail;
+  return std::min(*tail, 2 * calmest + kBeyondTheCalmestSpell);
 }
 
 size_t LinkWindow::FloorOfTheTailsCuts() const {
@@ -143,7 +152,7 @@ bool LinkWindow::LengthensTheTail(const Round& round, Instant now) const {
   if (repairing_ || !IsAmongRequests(now) || !KnowsTheTailAtRest()) return false;
   // A wait for the CPU is not in what a shard says that it has held a probe.
   return bytes_ > FloorOfTheTailsCuts() &&
-         round.longest_on_the_links > TailAtRest() * kTailGrowthMax + kTailSlack + lag_ / 4;
+         round.longest_on_the_links > TailAtRest() * kTailGrowthMax + std::max(lag_ / 2, kTailSlackMin);
 }
 
 void LinkWindow::Cut(double factor, Instant now) {

@@ -124,10 +124,10 @@ class SharedLink {
     Duration queue_p95{};
   };
 
-  void Rest() {
+  void Rest(int probes = 200, Duration queue = {}) {
     for (Shard& shard : shards_) {
-      for (int i = 0; i < 200; ++i) {
-        const Exchange probe = Probe(0us);
+      for (int i = 0; i < probes; ++i) {
+        const Exchange probe = Probe(queue);
         shard.window.OnEchoAtRest(probe.trip, probe.ends_at);
         now_ += kPingInterval;
       }
@@ -215,6 +215,13 @@ TEST(LinkWindow, KeepsTheTailOfANearLinkShort) {
   EXPECT_GT(result.bytes_per_second, SharedLink::kBytesPerSecond / 2);
 }
 
+TEST(LinkWindow, DoesNotTakeTheQueueOfALoadingJobForRest) {
+  SharedLink link;
+  link.Rest(100, 5ms);
+  link.Rest(10);
+  EXPECT_LT(link.Pull(5s).queue_p95, 300us);
+}
+
 TEST(LinkWindow, UsesHalfOfAFarAndNoisyLink) {
   SharedLink link;
   link.round_trip = 2ms;
@@ -228,8 +235,9 @@ TEST(LinkWindow, UsesHalfOfAFarAndNoisyLink) {
 TEST(LinkWindow, DoesNotBlameTheLinkForShardsThatHaveGotBusier) {
   SharedLink link;
   link.Rest();
+  const double before = link.Pull(5s).bytes_per_second;
   link.mean_held = 100us;
-  EXPECT_GT(link.Pull(5s).bytes_per_second, SharedLink::kBytesPerSecond / 2);
+  EXPECT_GT(link.Pull(5s).bytes_per_second, 0.8 * before);
 }
 
 TEST(LinkWindow, GoesOnWhenTheTailHasGrownForAnotherReason) {
