@@ -38,16 +38,18 @@ class Case:
     # At 0, the coordinator chooses.
     waves: int = 0
     ranges: int = 1
+    variants: str = ""
     maps: int = 48
     # Megabytes a second to and from each server, or 0 for loopback.
     link: int = 0
 
     @classmethod
     def parse(cls, name: str) -> "Case":
+        name, _, variants = name.partition("@")
         kind, *words = name.rstrip("/").split("/")
         if kind not in KINDS:
             raise argparse.ArgumentTypeError(f"{name}: a case begins with {', '.join(KINDS)}")
-        fields: dict[str, Any] = {"mb": KINDS[kind]}
+        fields: dict[str, Any] = {"mb": KINDS[kind], "variants": variants}
         for word in filter(None, words):
             setting, _, number = word.partition("=")
             if choice := next((key for key, known in CHOICES.items() if word in known), None):

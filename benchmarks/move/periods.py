@@ -8,6 +8,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 
 from ..rig.recording import Recording, Span
+from . import knobs
 from .gauges import Gauges, Interval, Reading
 
 
@@ -44,6 +45,7 @@ class Periods:
         self._reader = ThreadPoolExecutor(1)
         self._begun: list[tuple[Kind, int, Future[Reading]]] = []
         self._began_at = self.seconds_moving = 0.0
+        self.marks = []
         # Of each whole move.
         self.bytes_moved: list[int] = []
 
@@ -53,6 +55,7 @@ class Periods:
         if self._begun and self._begun[-1][0] is Kind.MOVE:
             self.seconds_moving += now - self._began_at
         self._began_at = now
+        self.marks.append((knobs.current, now))
         self._begun.append((kind, len(self.bytes_moved), self._reader.submit(self._gauges.read)))
 
     def latest_rest(self) -> Interval | None:

@@ -20,6 +20,7 @@ from ..rig.gimbal import budget_for, gimbal_cluster, with_disks
 from ..rig.links import LinkedCluster
 from ..rig.recording import Recording
 from ..rig.workloads import WORKLOADS
+from . import knobs
 from .cases import Case
 from .cold_memory import WarmPages
 from .gauges import Gauges
@@ -29,7 +30,7 @@ from .rate import Rate, first_rate
 from .verdict import WINDOW_SECONDS, judge
 
 # A sham or a rest is as long as the mean step of the mover, within these limits.
-PERIOD_SECONDS_MIN, PERIOD_SECONDS_MAX = 0.1, 3.0
+PERIOD_SECONDS_MIN, PERIOD_SECONDS_MAX = 0.1, 0.25
 
 
 @dataclasses.dataclass
@@ -77,7 +78,8 @@ def _interleave(seconds: float, api: Api, mover: Mover, periods: Periods, rate: 
     """Rounds of a step, a sham and a rest in random order, until time is up and a move ends."""
     deadline, steps = time.monotonic() + seconds, 0
     order = [Kind.MOVE, Kind.SHAM, Kind.REST]
-    while not steps or time.monotonic() < deadline or not mover.is_between_moves:
+    while steps < len(knobs.variants) or time.monotonic() < deadline or not mover.is_between_moves:
+        knobs.use(knobs.variants[steps % len(knobs.variants)])
         if warm_pages:
             periods.begin(Kind.UNMEASURED)
             warm_pages.take()
@@ -88,6 +90,7 @@ def _interleave(seconds: float, api: Api, mover: Mover, periods: Periods, rate: 
                 continue
             mean_step = periods.seconds_moving / steps
             length = min(max(mean_step, PERIOD_SECONDS_MIN), PERIOD_SECONDS_MAX)
+            if kind is Kind.SHAM: length = 0.05
             end = time.monotonic() + length
             periods.begin(kind)
             if kind is Kind.SHAM:
@@ -101,6 +104,7 @@ def _interleave(seconds: float, api: Api, mover: Mover, periods: Periods, rate: 
 
 def measure(args: argparse.Namespace, cores: Cores, folder: Path, case: Case) -> dict:
     workload, name = WORKLOADS[case.workload], case.name.replace("/", "-").replace(".", "_")
+    knobs.variants = case.variants.split(","); knobs.use(knobs.variants[0]); knobs.reset()
     warm_pages = WarmPages() if case.cold else None
     with _target(args, cores, folder, case) as target:
         gauges = Gauges(target.api, target.servers)
@@ -120,6 +124,17 @@ def measure(args: argparse.Namespace, cores: Cores, folder: Path, case: Case) ->
         if args.at:
             mover.put_back()
     recording = Recording(folder / f"{name}.run")
+    cut = periods.cut(recording)
+    print("@", case.name)
+    for variant in knobs.variants:
+        own = [p for p, m in zip(cut, periods.marks) if m[0] == variant]
+        moved = {p.move for p in own if p.kind is Kind.MOVE}
+        r = judge(own, [b * (i in moved) for i, b in enumerate(periods.bytes_moved)], recording)
+        g = lambda s, d=2: "/".join(f"{x:.{d}f}" for x in next(v for k, v in r.items() if k.startswith(s)))
+        from .verdict import _p99s, _pool
+        print("@ ", variant or "-", f"{r['MB/s']:.0f}MB/s", g("pooled"), "med", g("median p"), "whole", g("whole", 1)[:-4], "rest", "/".join(f"{x:.0f}" for x in _p99s(_pool(p for p in own if p.kind is Kind.REST))), "in", g("p99 inside", 0), "lag", g("p99 of", 0), "busy", g("hottest", 0), f"n{len(moved)} {r['keys a second'] / 1e3:.0f}K st{r['CPU time stolen, %']:.1f}")
+        if variant in (knobs.variants[0], knobs.variants[-1]):
+            print("@   ", knobs.trace([(m[1], n[1]) for p, m, n in zip(cut, periods.marks, periods.marks[1:]) if m[0] == variant and p.kind is Kind.MOVE]))
     row = judge(periods.cut(recording), periods.bytes_moved, recording)
     if warm_pages:
         row["fresh pages, MB/s"] = warm_pages.fault_bytes_per_second / 1e6

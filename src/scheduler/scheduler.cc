@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <utility>
+#include "base/knob.h"
 
 namespace gimbal {
 namespace {
@@ -98,7 +99,7 @@ double Scheduler::SpareAt(double load) const {
 
 double Scheduler::BulkShare() const {
   const double spare = SpareAt(load_);
-  return std::max(spare * spare, repairing_ ? kRepairShareMin : kMoveShareMin);
+  return std::max(Knob(2, 1) * spare * spare, repairing_ ? kRepairShareMin : Knob(13, kMoveShareMin));
 }
 
 Instant Scheduler::NextDeadline() const {

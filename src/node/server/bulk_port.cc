@@ -1,6 +1,7 @@
 #include "node/server/bulk_port.h"
 
 #include <utility>
+#include "base/knob.h"
 
 namespace gimbal {
 namespace {
@@ -35,7 +36,7 @@ void BulkPort::FollowRelay(bool is_crowded) {
 }
 
 size_t BulkPort::ChunkBytes() const {
-  return steps_relay_ ? kSteppedChunkBytes : kRelayedChunkBytes;
+  return steps_relay_ ? kSteppedChunkBytes : size_t(Knob(4, kRelayedChunkBytes));
 }
 
 Parcel* BulkPort::Address(NodeId to, const Endpoint& port) {

@@ -9,6 +9,7 @@
 #include "base/marks.h"
 #include "tablet/fill/least_fill_time.h"
 #include "wire/timing.h"
+#include "base/knob.h"
 
 namespace gimbal {
 namespace {
@@ -50,7 +51,7 @@ uint64_t RateMaxOf(const Context& context, const SlotTable& slots, const Fill& f
   const size_t lacking = fill.reservation->bytes();
   const SlotStore& next = *slots[fill.ready.front().slot].copy->records;
   if (room < lacking && next.TombstoneBytes() > lacking / kManyInOneSlotShare) return 0;
-  return context.map.RateMaxOf(lineage);
+  return Knob(16, context.map.RateMaxOf(lineage));
 }
 
 }  // namespace
@@ -137,7 +138,7 @@ bool BulkPuller::MayPull(Fill& fill, Instant now) {
       !context_.map.IsRestoring(*tablet)) {
     const auto slots = static_cast<ptrdiff_t>(fill.tablet.slots.Size());
     const ptrdiff_t begun = slots - std::ssize(fill.ready);
-    allowed = std::max(allowed, fill.began_at + LeastFillTime(*tablet) * begun / slots);
+    allowed = std::max(allowed, fill.began_at + LeastFillTime(*tablet) * int(Knob(5, 1) * 4) / 4 * begun / slots);
   }
   allowed = std::max(allowed, fill.rests_until);
   if (allowed > now) wake_at_ = std::min(wake_at_, allowed);

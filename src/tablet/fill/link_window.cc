@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/marks.h"
 #include "wire/timing.h"
+#include "base/knob.h"
 
 namespace gimbal {
 namespace {
@@ -58,7 +59,7 @@ Duration OnTheLinks(const LinkWindow::RoundTrip& trip, Instant now) {
 LinkWindow::LinkWindow() : bytes_(kWindowInitial) {}
 
 size_t LinkWindow::NextPullBytes(size_t bytes_in_flight) const {
-  const size_t piece = bytes_ / kPullsPerWindow;
+  const size_t piece = bytes_ / size_t(Knob(9, kPullsPerWindow));
   return bytes_in_flight + piece <= bytes_ ? piece : 0;
 }
 
@@ -110,6 +111,7 @@ void LinkWindow::EndRound(Path& path, Instant now) {
   if (path.ended.size() == kRoundsRemembered) path.ended.pop_front();
   const Round latest = path.ended.emplace_back(std::exchange(path.current, {}));
   const Duration quickest = latest.quickest;
+  Trace("windowKB", 0, bytes_ / 1024); Trace("quickest", 0, quickest / 1us); Trace("slowest", 0, latest.longest_on_the_links / 1us); Trace("lag", 0, lag_ / 1us); if (KnowsTheTailAtRest()) Trace("restTail", 0, TailAtRest() / 1us);
   Duration usual = Duration::max();
   for (const Round& round : path.ended) {
     usual = std::min({usual, round.slowest, round.quickest + kNoiseMax});
@@ -122,11 +124,11 @@ void LinkWindow::EndRound(Path& path, Instant now) {
     if (starting_ && quickest > target_ + kNoiseMax) path.ended.clear();
   } else if (LengthensTheTail(latest, now)) {
     starting_ = false;
-    const auto cut = static_cast<size_t>(static_cast<double>(bytes_) * kWindowCut);
+    const auto cut = static_cast<size_t>(static_cast<double>(bytes_) * Knob(14, kWindowCut));
     Resize(std::max(cut, FloorOfTheTailsCuts()), now);
   } else if (quickest <= target_) {
     // By no more than has come, so that it cannot open on a link that it has not tried.
-    const size_t growth = starting_ ? bytes_ : bytes_ / kGrowthDivisor;
+    const size_t growth = starting_ ? bytes_ : bytes_ / size_t(Knob(18, kGrowthDivisor));
     Resize(bytes_ + std::min(growth, received_ / 2), now);
   }
   received_ = 0;
@@ -139,20 +141,20 @@ Duration LinkWindow::TailAtRest() const {
     calmest = std::min(calmest, *std::max_element(end - kProbesPerSpell, end));
   }
   std::vector<Duration> trips = at_rest_;
-  const auto tail = trips.begin() + static_cast<ptrdiff_t>(kTailQuantile * trips.size());
+  const auto tail = trips.begin() + static_cast<ptrdiff_t>(Knob(15, kTailQuantile) * trips.size());
   std::ranges::nth_element(trips, tail);
   return std::min(*tail, 2 * calmest + kBeyondTheCalmestSpell);
 }
 
 size_t LinkWindow::FloorOfTheTailsCuts() const {
-  return static_cast<size_t>(kRateMinForTheTail * Seconds(mean_pull_wait_));
+  return static_cast<size_t>(Knob(12, kRateMinForTheTail) * Seconds(mean_pull_wait_));
 }
 
 bool LinkWindow::LengthensTheTail(const Round& round, Instant now) const {
   if (repairing_ || !IsAmongRequests(now) || !KnowsTheTailAtRest()) return false;
   // A wait for the CPU is not in what a shard says that it has held a probe.
   return bytes_ > FloorOfTheTailsCuts() &&
-         round.longest_on_the_links > TailAtRest() * kTailGrowthMax + std::max(lag_ / 2, kTailSlackMin);
+         round.longest_on_the_links > TailAtRest() * Knob(10, kTailGrowthMax) + std::max(lag_ * Knob(11, 0.5), kTailSlackMin * Knob(17, 1));
 }
 
 void LinkWindow::Cut(double factor, Instant now) {
@@ -162,7 +164,7 @@ void LinkWindow::Cut(double factor, Instant now) {
 }
 
 void LinkWindow::Resize(size_t bytes, Instant now) {
-  bytes_ = std::clamp(bytes, kWindowMin, kWindowMax);
+  bytes_ = std::clamp(bytes, kWindowMin, size_t(Knob(3, kWindowMax)));
   changed_at_ = now;
   for (auto& [donor, path] : paths_) path.current = {};
 }
