@@ -86,4 +86,4 @@ An independent generator ran against six servers, in three pairs of runs on a ma
 | the second | 1.61; 1.81 | none for either |
 | the third | 1.19; 1.61 | none for either |
 
-In the first pair's search for capacity, one step at 1.69 M had a p99 of 172 ms. **A cost is neither shown nor ruled out.**
+In the first pair's search for capacity, one step of 2720b7ab, at 1.69 M, had a p99 of 172 ms. **A cost is neither shown nor ruled out.**
