@@ -2,6 +2,17 @@
 
 Newest first, roughly. [promises.md](../docs/promises.md#latest-evidence) has the latest.
 
+**At `27fce74d`, [the check from outside](../docs/testing.md#the-check-from-outside) saw no wrong answer and no lost write, but six of its 75 rows were broken.** Someone who wrote none of the code ran it once,
+with seed 407621: 61 runs, 19 M operations, 169 moves and 321 faults. 56 runs passed, and 11 rows are not checked by it. The rows from 76 on, and the scripts of earlier reviews, were not run.
+
+| rows | run | what was seen |
+|---|---|---|
+| 28, 32 | the largest map | The crash of a server and the coordinator [cost 2.76 s](bugs/bug-standbys-depose-each-other-over-a-large-map.md). |
+| 23 | a slow link | [Nine answers took over 2 s](bugs/bug-answers-are-late-on-a-slow-link.md). |
+| 40, 54 | a rolling restart with kills | A repair took 61 s, where 60 are allowed. Other work [starved its cores](bugs/bug-recoveries-and-rebalancing-crawl-on-starved-cores.md). The judge timed out, so the record was judged afterwards. |
+| 20 | limits | The proxy took an `MSET` across slots, as it now should. The rule has been replaced. |
+| 37, unproven | overload | The flood no longer overloaded a server. It has been replaced by a costlier one, and that run passed. |
+
 **At `a31c644`, [the check from outside](../docs/testing.md#the-check-from-outside) saw no wrong answer and no lost write. One of its 75 promises was broken, and one run gave no verdict.** It was run once, with seed 521969, by someone who wrote none of the code. Two small fixes, of reads that wait for expiry and of sweeps at a restarted server, came after it.
 Its 61 runs had 15,852,201 operations, 168 moves and 325 faults, and 59 passed. Of the other promises 42 were kept, 20 were kept in part, and 12 were not checked.
 
