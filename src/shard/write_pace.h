@@ -15,14 +15,15 @@ class WritePace {
   bool NoteWrite(Instant now) {
     const Duration owed = std::max(paid_at_, now) - now;
     paid_at_ = now + std::min(owed + kGap, kOwedMax);
-    return owed <= kGap;
+    return owed <= 3 * kGap;
   }
 
  private:
-  // Writes can wait if they are this far apart on average. Two may come together.
-  static constexpr Duration kGap = 10ms;
+  // Writes can wait if they are this far apart on average, which a loop's are not even if each
+  // waits for two ticks. Four may come together.
+  static constexpr Duration kGap = 2ms;
   // A loop is remembered through a pause of this length.
-  static constexpr Duration kOwedMax = 8 * kGap;
+  static constexpr Duration kOwedMax = 24 * kGap;
 
   Instant paid_at_ = Instant::min();
 };

@@ -47,16 +47,14 @@ CheckedFrame ReadFrame(std::istream& in, std::string& bytes) {
   }
 }
 
-absl::StatusOr<Tally> FillAndSync(int descriptor, const std::filesystem::path& file,
-                                  absl::FunctionRef<absl::Status(BackupWriter&)> fill) {
+absl::Status FillAndSync(int descriptor, const std::filesystem::path& file,
+                         absl::FunctionRef<absl::Status(std::ostream&)> fill) {
   // It closes the descriptor.
   __gnu_cxx::stdio_filebuf<char> buffer(descriptor, std::ios::out | std::ios::binary);
   std::ostream out(&buffer);
-  BackupWriter writer(out, file);
-  if (absl::Status filled = fill(writer); !filled.ok()) return filled;
-  writer.Finish();
+  if (absl::Status filled = fill(out); !filled.ok()) return filled;
   if (!out.flush() || fsync(descriptor) != 0) return FileFailure(file);
-  return writer.tally();
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -85,8 +83,8 @@ void BackupWriter::Add(const Record& record) {
   if (records_.size() >= kFrameRecordBytes) WriteFrame(/*last=*/false);
 }
 
-absl::Status BackupWriter::AddSlot(std::span<const std::string_view> runs) {
-  const auto add = [&](const Record& record) { Add(record); };
+void VisitKeysOfSlot(std::span<const std::string_view> runs,
+                     absl::FunctionRef<void(const Record&)> add, Tally& tally) {
   std::vector<Record> heads;
   // By key, the run from that page on.
   absl::flat_hash_map<std::string_view, std::string_view> pages;
@@ -108,8 +106,13 @@ absl::Status BackupWriter::AddSlot(std::span<const std::string_view> runs) {
   };
   for (const Record& head : heads) {
     if (collection::CutIntoParts(head, find_page, add)) continue;
-    tally_.LeaveOut(head.key.bytes, "a collection that has lost some of its pages");
+    tally.LeaveOut(head.key.bytes, "a collection that has lost some of its pages");
   }
+}
+
+absl::Status BackupWriter::AddSlot(std::span<const std::string_view> runs) {
+  VisitKeysOfSlot(
+      runs, [this](const Record& record) { Add(record); }, tally_);
   return out_ ? absl::OkStatus() : FileFailure(name_);
 }
 
@@ -127,6 +130,20 @@ void BackupWriter::WriteFrame(bool last) {
 
 absl::StatusOr<Tally> WriteBackup(const std::filesystem::path& file,
                                   absl::FunctionRef<absl::Status(BackupWriter&)> fill) {
+  Tally tally;
+  const absl::Status written = WriteWholeFile(file, [&](std::ostream& out) {
+    BackupWriter writer(out, file);
+    if (absl::Status filled = fill(writer); !filled.ok()) return filled;
+    writer.Finish();
+    tally = writer.tally();
+    return absl::OkStatus();
+  });
+  if (!written.ok()) return written;
+  return tally;
+}
+
+absl::Status WriteWholeFile(const std::filesystem::path& file,
+                            absl::FunctionRef<absl::Status(std::ostream&)> fill) {
   namespace fs = std::filesystem;
   std::error_code error;
   // The rename would put a file in the place of a device or a pipe.
@@ -139,14 +156,11 @@ absl::StatusOr<Tally> WriteBackup(const std::filesystem::path& file,
   std::string partial = file.string() + ".partial-XXXXXX";
   const int descriptor = mkostemp(partial.data(), O_CLOEXEC);
   if (descriptor < 0) return FileFailure(file);
-  absl::StatusOr<Tally> tally = FillAndSync(descriptor, partial, fill);
-  if (tally.ok() && rename(partial.c_str(), file.c_str()) != 0) tally = FileFailure(file);
-  if (!tally.ok()) {
-    unlink(partial.c_str());
-    return tally;
-  }
-  const absl::Status synced = SyncDirectory(fs::absolute(file).parent_path());
-  return synced.ok() ? tally : synced;
+  absl::Status written = FillAndSync(descriptor, partial, fill);
+  if (written.ok() && rename(partial.c_str(), file.c_str()) != 0) written = FileFailure(file);
+  if (written.ok()) return SyncDirectory(fs::absolute(file).parent_path());
+  unlink(partial.c_str());
+  return written;
 }
 
 absl::StatusOr<std::string_view> ReadBackupFrame(std::istream& in, BackupPosition& at,

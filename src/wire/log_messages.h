@@ -147,7 +147,10 @@ struct Ping {
   std::vector<ServerId> silent;
   // For how long the promises are to be fresh.
   Duration term = kPromise;
-  GIMBAL_FIELDS(sent_at, map_version, tablets, silent, term)
+  // It rises while anyone reads the change feed, and is 0 once the sender has stopped keeping
+  // writes. So a server that joins while the reader is away keeps them too.
+  uint64_t feed_demand = 0;
+  GIMBAL_FIELDS(sent_at, map_version, tablets, silent, term, feed_demand)
 
   bool Valid() const { return term > Duration{} && term <= kPromise; }
 };
@@ -161,15 +164,24 @@ struct Pong {
   WallMs wall = 0;
   // As in the ping.
   Duration term = kPromise;
-  GIMBAL_FIELDS(ping_sent_at, map_version, room, promised, wall, term)
+  uint64_t feed_demand = 0;
+  GIMBAL_FIELDS(ping_sent_at, map_version, room, promised, wall, term, feed_demand)
 
   bool Valid() const { return term > Duration{} && term <= kPromise; }
+};
+
+// The two ends of a seal and its answer, if another member passes them on.
+struct Detour {
+  NodeId owner;
+  NodeId member;
+  GIMBAL_FIELDS(owner, member)
 };
 
 // Owner of a proposal to the earlier members: serve no epoch before this one in these slots.
 struct Seal {
   TabletRef proposal;
-  GIMBAL_FIELDS(proposal)
+  std::optional<Detour> detour;
+  GIMBAL_FIELDS(proposal, detour)
 };
 
 // A time for which a former member may still be answering reads.
@@ -225,7 +237,8 @@ struct Sealed {
   TabletRef proposal;
   std::vector<LogTail> tails;
   LastWrites last_writes;
-  GIMBAL_FIELDS(proposal, tails, last_writes)
+  std::optional<Detour> detour;
+  GIMBAL_FIELDS(proposal, tails, last_writes, detour)
 
   bool Valid() const { return Cover(tails, proposal.slots) && Fit(last_writes, proposal.slots); }
 };
@@ -241,7 +254,8 @@ struct Install {
   Voids voids;
   // The log has every write that was acknowledged before then.
   WallMs sealed_at = 0;
-  GIMBAL_FIELDS(tablet, members, tails, last_writes, voids, sealed_at)
+  RegionRole role;
+  GIMBAL_FIELDS(tablet, members, tails, last_writes, voids, sealed_at, role)
 
   bool Valid() const {
     return members.size() >= kCopies && Cover(tails, tablet.slots) &&

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/epoll.h>
+
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -52,6 +54,8 @@ class Reactor final : public Environment {
   Resolver resolver_;
   std::map<std::string, TlsContext> tls_;
   std::vector<char> read_buffer_;
+  size_t streams_ = 0;
+  std::vector<epoll_event> events_;
 };
 
 }  // namespace gimbal::client

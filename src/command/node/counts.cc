@@ -46,6 +46,7 @@ class CountKeys final : public Procedure {
   }
 
   size_t MemoryBytes() const override { return 0; }
+  bool CountsTablets() const override { return true; }
 
  private:
   const NodeView& node_;

@@ -102,7 +102,8 @@ Tablet Settled(const Context& context, const Tablet& tablet) {
                        .members = tablet.members,
                        .started = true,
                        .settled = tablet.epoch,
-                       .voids = may_shrink ? Shrunk(tablet.voids, tablet.slots) : tablet.voids};
+                       .voids = may_shrink ? Shrunk(tablet.voids, tablet.slots) : tablet.voids,
+                       .role = tablet.role};
   if (tablet.next_members.empty() || !HasEpochsLeft(tablet)) return settled;
   Tablet next = tablet.IsQueued() ? settled : Propose(settled, tablet.slots, tablet.next_members);
   next.operation = tablet.operation;

@@ -20,6 +20,8 @@ struct Straggler {
   Tablet tablet;
   NodeId member;
   Cause cause;
+  // Other members that are unheard too.
+  Nodes others;
 };
 
 class Stragglers {
@@ -30,7 +32,7 @@ class Stragglers {
   std::vector<Straggler> Find();
 
  private:
-  std::optional<NodeId> FindUnheard(const Tablet& tablet) const;
+  Nodes FindUnheard(const Tablet& tablet) const;
   std::optional<NodeId> FindOutOfMemory(const Tablet& tablet);
   void WatchFillers();
 

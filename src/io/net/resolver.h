@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -32,6 +33,10 @@ class Resolver {
 
   // Looks a name up ahead of need, unless it has been asked for before.
   void Prefetch(const Endpoint& endpoint);
+
+  // Meanwhile no look-up ends or complains, so the process may fork. In the child, a name that was
+  // being looked up keeps its last known addresses.
+  std::unique_lock<std::mutex> HoldLookUps() const;
 
  private:
   struct Cache;
