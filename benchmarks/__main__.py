@@ -15,7 +15,7 @@ from pathlib import Path
 from . import (auctions, broken_move, bulk, comeback, connections, disk, failover, handover, hostile, hot_key,
                libraries, loader, memory, move, overload, priority_pulls, saturation, share, silence, steady,
                tls, writes, zone_loss)
-from . import commands, reconnect, standby, transfer
+from . import commands, reconnect
 from .bad_day import one_machine as bad_day
 from .rig import table
 from .rig.generator import GENERATOR
@@ -24,8 +24,6 @@ BENCHMARKS = {
     "move": move,
     "bad-day": bad_day,
     "bulk": bulk,
-    "transfer": transfer,
-    "standby": standby,
     "steady": steady,
     "saturation": saturation,
     "connections": connections,

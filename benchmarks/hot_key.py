@@ -1,7 +1,7 @@
 """What one hot key does to the others, and how much it can take.
 
   others/read, others/write  Auctions of 40 other keys run on six servers of one thread, and then
-                             2,500 stock clients ask for one key as fast as it is served.
+                             4,000 stock clients ask for one key as fast as it is served.
   rate/stock, rate/gimbal    One key gets 500,000 reads and 60,000 writes a second from 4,000
                              clients, one to a message, on three servers of eight threads.
 """
@@ -22,9 +22,7 @@ from .rig.recording import Recording, Tally
 Figures = dict[str, Any]
 
 CASES = ["others/read", "others/write", "rate/stock", "rate/gimbal"]
-# Each client connects to each server, and a process may commonly open 20,000 files at most.
-SHAPES = {"others": {"servers": 6, "threads": 1, "clients": 2500},
-          "rate": {"servers": 3, "threads": 8, "clients": 4000}}
+SHAPES = {"others": {"servers": 6, "threads": 1}, "rate": {"servers": 3, "threads": 8}}
 HOT_SLOT = 16383
 HOT_KEY = ["--range", f"{HOT_SLOT}-{HOT_SLOT},keys=1"]
 OTHER_KEYS = ["--range", f"0-{HOT_SLOT - 1},keys=100000"]
@@ -38,7 +36,7 @@ def define(parser: argparse.ArgumentParser) -> None:
     parser.set_defaults(servers=None, threads=None, no_disk=True)
     add = parser.add_argument
     add("--cases", nargs="+", default=CASES, choices=CASES)
-    add("--clients", type=int, help="of the hot key, in place of the case's own")
+    add("--clients", type=int, default=4000, help="of the hot key")
     add("--reads", type=size, default="500K", help="a second, in the rate cases")
     add("--writes", type=size, default="60K", help="likewise")
     add("--seconds", type=float, default=6, help="for which the key is hot")

@@ -5,14 +5,11 @@ Figures are medians of the rounds.
 """
 
 import argparse
-import contextlib
-import re
 import statistics
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
-
-from harness import Connection
 
 from .rig.cores import Cores, cpus_flag
 from .rig.generator import Generator
@@ -31,34 +28,26 @@ def define(parser: argparse.ArgumentParser) -> None:
     parser.set_defaults(servers=3, threads=1, generators=2)
 
 
-def requests_a_second(server: Connection, seconds: float) -> float:
-    """By the server's count: the job counts requests when it sends them, and is seconds ahead."""
-    def count() -> int:
-        return int(re.findall(r"total_commands_processed:(\d+)", server.call("INFO", "stats"))[0])
-
-    before, began = count(), time.monotonic()
-    time.sleep(seconds)
-    return (count() - before) / (time.monotonic() - began)
-
-
-def measure(args: argparse.Namespace, server: Connection, lookups: Generator, job: Generator,
-            pipelines: int, is_batch: bool) -> Row:
+def measure(args: argparse.Namespace, lookups: Generator, job: Generator, pipelines: int,
+            is_batch: bool) -> Row:
     name = f"{pipelines}{'-batch' * is_batch}"
 
-    def job_running() -> contextlib.AbstractContextManager[Any]:
-        return job.driven(f"job-{name}", "--writes", 1, "--batch", 1000, "--concurrency", pipelines,
-                          *["--yield"] * is_batch, "--warmup", 0, "--connections", pipelines)
+    def load() -> float:
+        summary = job.run(f"job-{name}", "--writes", 1, "--batch", 1000, "--concurrency", pipelines,
+                          *["--yield"] * is_batch, "--warmup", 0.3, "--duration", args.seconds,
+                          connections=pipelines, quiet=True)
+        return float(summary["phases"]["before"]["served_per_second"])
 
-    with job_running():
-        alone, beside = requests_a_second(server, args.seconds), []
-    with lookups.driven(name, "--rate", args.rate) as say:
+    alone, beside = load(), []
+    with lookups.driven(name, "--rate", args.rate) as say, ThreadPoolExecutor() as pool:
         for turn in range(args.rounds):
             say(f"event {turn}\nbefore")
             time.sleep(args.seconds)
             say("during")
-            with job_running():
-                beside.append(requests_a_second(server, args.seconds) - args.rate)
-                say("unmeasured")
+            running = pool.submit(load)
+            time.sleep(args.seconds)
+            say("unmeasured")
+            beside.append(running.result())
     rounds = [event["phases"] for event in lookups.summary(name)["events"]]
 
     def p99(series: str) -> tuple[float, float, float]:
@@ -83,5 +72,5 @@ def run(args: argparse.Namespace, folder: Path) -> list[Row]:
         lookups = generator(0, owned_ranges(cluster, "s1", 10_000))
         job = generator(1, owned_ranges(cluster, "s1", 100_000, skipped_slots=1))
         lookups.load()
-        return [measure(args, cluster.connect("s1"), lookups, job, pipelines, is_batch)
+        return [measure(args, lookups, job, pipelines, is_batch)
                 for pipelines in args.pipelines for is_batch in (False, True)]

@@ -1,7 +1,7 @@
 """What is answered within 10 ms while clients ask for more than the servers can do, and afterwards.
 
-lookups   4,000 stock clients send single requests to one server of three.
-auctions  500 clients run auctions of 40 keys on six servers.
+lookups   4,000 stock clients send single requests to one server.
+auctions  500 clients run auctions of 40 keys on all servers.
 storm     The same at 85% of saturation, with a surge of one second.
 
 Saturation is the most that stock clients get on time as their rate rises. Packets are made to
@@ -31,8 +31,6 @@ LATE_SHARE_MAX = 0.05
 
 @dataclasses.dataclass(frozen=True)
 class Case:
-    # Each client connects to each server, and a process may commonly open 20,000 files at most.
-    servers: int
     clients: int
     auction: int
     packet_us: int
@@ -46,9 +44,9 @@ class Case:
 
 
 CASES = {
-    "lookups": Case(3, 4000, 1, 10, 12_000, ("stock",), 0.5, (1.2, 2, 5), 4),
-    "auctions": Case(6, 500, 40, 60, 25_000, ("stock", "gimbal"), 0.5, (2,), 4),
-    "storm": Case(6, 500, 40, 60, 25_000, ("stock", "gimbal"), 0.85, (2,), 1),
+    "lookups": Case(4000, 1, 10, 12_000, ("stock",), 0.5, (1.2, 2, 5), 4),
+    "auctions": Case(500, 40, 60, 25_000, ("stock", "gimbal"), 0.5, (2,), 4),
+    "storm": Case(500, 40, 60, 25_000, ("stock", "gimbal"), 0.85, (2,), 1),
 }
 
 
@@ -56,7 +54,7 @@ def define(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--case", nargs="+", choices=CASES, default=list(CASES),
                         help="which to run")
     parser.add_argument("--packet-us", type=int, help="in place of the case's own")
-    parser.set_defaults(servers=None, threads=1, generators=8)
+    parser.set_defaults(servers=6, threads=1, generators=8)
 
 
 @contextlib.contextmanager
@@ -94,9 +92,11 @@ def saturation(generator: Generator, name: str, case: Case) -> float:
     while True:
         steps = offer(generator, f"{name}-ramp", "stock", rates)
         if late_share(steps[-1]) > LATE_SHARE_MAX:
-            if min(map(late_share, steps)) > LATE_SHARE_MAX:
-                raise SystemExit(f"{name}: late at every rate; see {generator.folder}")
-            return max(rate * (1 - late_share(step)) for rate, step in zip(rates, steps))
+            timely = [rate for rate, step in zip(rates, steps)
+                      if late_share(step) <= LATE_SHARE_MAX]
+            if not timely:
+                raise SystemExit(f"{name}: late at every rate; the machine is too busy")
+            return max(timely)
         rates = [rate * 1.12**8 for rate in rates]
 
 
@@ -120,12 +120,10 @@ def surge(generator: Generator, name: str, case: Case, kind: str, most: float,
     }
 
 
-def run(flags: argparse.Namespace, folder: Path) -> list[Row]:
-    rows = []
-    for name in flags.case:
+def run(args: argparse.Namespace, folder: Path) -> list[Row]:
+    cores, rows = Cores(args), []
+    for name in args.case:
         case = CASES[name]
-        args = argparse.Namespace(**{**vars(flags), "servers": flags.servers or case.servers})
-        cores = Cores(args)
         with with_costly_packets(args, cores, folder, args.packet_us or case.packet_us) as cluster:
             keys = owned_ranges(cluster, "s1", 10_000) if case.auction == 1 else ["--keys=100000"]
             generator = Generator(args, cores, folder, cluster["s1"].address, *keys,

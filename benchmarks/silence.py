@@ -3,7 +3,6 @@
   silent    one server stops, and closes no connection; the figures are of the next 1.5 s
   unsteady  the same after two stalls, which make the verdict slower
   stalls    every server stops for 50 to 500 ms, at random times
-  half-hour the same for 30 minutes, about once a minute each; it runs only if it is named
 
 A case is one of those, and then /gimbal or /stock for the client. Each gets a fresh cluster.
 """
@@ -18,7 +17,6 @@ from typing import Any
 
 from harness import COPIES, Cluster
 
-from .rig import capacity
 from .rig.cores import Cores
 from .rig.generator import RECORD_BYTES, Generator, size
 from .rig.gimbal import budget_for, gimbal_cluster
@@ -29,11 +27,9 @@ Tell = Callable[[str], None]
 def define(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("cases", nargs="*", help="see above",
-        default=[f"{fault}/{client}" for fault in FAULTS if fault != "half-hour"
-                 for client in ("gimbal", "stock")])
+        default=[f"{fault}/{client}" for fault in FAULTS for client in ("gimbal", "stock")])
     add("--records", type=size, default=size("1M"), help="in the whole cluster")
     add("--rate", type=size, default=size("200K"), help="keys a second")
-    add("--load", type=float, help="as a share of capacity, whose search begins at --rate")
     add("--seconds", type=float, default=60, help="of stalls")
     add("--stall-every", type=float, default=10, help="mean seconds between one server's stalls")
     add("--seed", type=int, default=1, help="of the stalls")
@@ -77,11 +73,7 @@ def stalls(args: argparse.Namespace, cluster: Cluster, tell: Tell) -> None:
     time.sleep(max(0, start + args.seconds - time.monotonic()))
 
 
-def half_hour(args: argparse.Namespace, cluster: Cluster, tell: Tell) -> None:
-    stalls(argparse.Namespace(seed=args.seed, seconds=1800, stall_every=60), cluster, tell)
-
-
-FAULTS = {"silent": silent, "unsteady": unsteady, "stalls": stalls, "half-hour": half_hour}
+FAULTS = {"silent": silent, "unsteady": unsteady, "stalls": stalls}
 
 
 def filled_bytes(cluster: Cluster) -> float:
@@ -97,21 +89,19 @@ def last_epoch(cluster: Cluster) -> int:
 def measure(args: argparse.Namespace, cluster: Cluster, generator: Generator,
             case: str) -> dict[str, Any]:
     fault, client = case.split("/")
-    load = ["--auction", 40, "--zipf", 0.99, "--client", client, "--maps", 28]
-    rate = args.load * capacity.of_auctions(generator, args.rate, *load) if args.load else args.rate
     epoch = last_epoch(cluster)
-    with generator.driven(f"{fault}-{client}", *load, "--rate", rate) as tell:
+    with generator.driven(f"{fault}-{client}", "--auction", 40, "--zipf", 0.99, "--client", client,
+                          "--rate", args.rate, "--maps", 28) as tell:
         tell("before")
         time.sleep(2)
         FAULTS[fault](args, cluster, tell)
         tell("unmeasured")
-        if fault in ("silent", "unsteady"):
+        if fault != "stalls":
             cluster.servers[0].kill()
     phases = generator.summary(f"{fault}-{client}")["phases"]
     before, during = phases["before"]["auctions"], phases["during"]
     return {
         "case": case,
-        "keys/s offered": rate,
         "auctions before, us: p50 / p99": (before["p50_us"], before["p99_us"]),
         "auctions: late / all": (during["late_auctions"], during["auctions"]["count"]),
         "slowest, ms: read / write": (during["reads"]["max_us"] / 1e3,

@@ -54,7 +54,7 @@ still moving tablets at the end of four events in which 60206d1's had settled. W
 
 ## Three days at cfa7e94d
 
-These three runs were made with `--unit 6`, so 168 s. No older code was run beside them. The first column is the first day's,
+[scale.md](../docs/scale.md) has every event of these three runs, made with `--unit 6`, so 168 s. No older code was run beside them. The first column is the first day's,
 from above, with shorter events and another rate.
 
 | % of auctions over 10 ms: stock; Gimbal's client | 3ff0764e | first run | second | third |
@@ -73,51 +73,3 @@ from above, with shorter events and another rate.
 - **Worse in all three,** even at the lower rate: the reload, the regions and the drain. The cause is not known. The reload wrote 124,000, 229,000 and 290,000 records a second; `--marked-reload` was not run.
 - Tablets were still moving at the end of the regions and of the restarts in every run.
 - The search for capacity gave 108,000, 57,000 and 184,000 keys a second for the same program. To compare two programs, give both one `--rate`.
-
-## Days at 8197d8a7 and bfbf1d38
-
-[scale.md](../docs/scale.md#a-bad-day-among-60-servers) has three, event by event. The first chose the work: its late auctions came with the balancer's bursts, which led to [few copies at a time](few-copies-at-a-time.md).
-
-**The whole day has not been shown to gain.** The host took 3 to 5% of the CPU time in each later day, and up to 15% in single events. A fourth day, just after that change, read 7.1; 2.0 with 2.9% stolen.
-
-| stock; Gimbal's client, at 105,000 keys a second (% stolen) | before | the fourth day | bfbf1d38 | what binds |
-|---|---|---|---|---|
-| a zone returns | 16; 13 (0.2) | 4.6; 3.7 (0.1) | 2.8; 2.7 (3.2) | Twenty servers load their disks at once, on the others' CPUs, for 1.2 s. |
-| two crashes | 2.8; 1.4 (0.6) | 1.7; 0.70 (2.3) | 1.1; 0.12 (0.5) | The first moment of the repair. |
-| regions wake | 3.2; 1.5 (0.4) | 2.9; 0.87 (4.3) | 7.6; 5.4 (4.1) | Not known, for want of a quiet host. |
-| a zone is lost | 13; 2.1 (0.3) | 16; 4.3 (0.3) | 15; 4.5 (0.3) | **Worse.** The repair starts all its copies together, and its worst 0.6 s went from 35% late to 80%. We do not know why. |
-| the reload | 4.9; 3.2 (0.4) | 17; 8.7 (3.1) | 6.7; 2.9 (0.6) | It takes the CPUs that are spare. |
-| lost packets | 36; 0.55 (0.2) | 37; 0.77 (0.7) | 38; 0.86 (0.3) | TCP waits 200 ms, and a stock client has only the owner to ask. |
-
-## The goals under load
-
-[benchmarks.md](../docs/benchmarks.md#under-load) has each goal and its figure.
-
-### Four faults in the benchmarks
-
-- **`overload` stopped as late at every rate.** Its 4,000 clients each connected to six servers, and a process could open only 20,000 files. The generator held exactly that many, and could not reach servers. The case now has three servers, and `gimbal bench` refuses such a run.
-- **That refusal then stopped `hot-key`,** whose cases for other keys had the same fault and had not shown it. They now have 2,500 clients.
-- **`loader` gave 200 pipelines a fifth of their rate.** The job counted writes as it sent them, and sent 200,000 before the measurement began. By the server's count it gets 60 to 75%.
-- **Saturation was the highest step with under 5% late,** which could be a fifth under what a later step got on time. That flattered every share. It is now the most that any step got on time.
-
-### What binds the misses
-
-| miss | what binds | what was tried |
-|---|---|---|
-| Lookups on time in an overload | Each of the clients that are put off must be answered about once a second, which [takes a fifth of the thread](leaving-sockets-unread.md#what-failed). | Nothing new. A longer wait would endanger the promise of 2 s. |
-| Attempts in a surge's first second | Most second attempts come in the first half second, before a client has [an answer that shows the overload](leaving-sockets-unread.md#what-failed). | Nothing new. |
-| One key's p99 | All eight threads of its owner are 80 to 95% busy. Why Gimbal's client fares worse is not known; its two backups share eight CPUs in this benchmark. | [Passing connections on](hot-keys.md#passing-connections-on), which gained up to 15 times. |
-| 1.5 times beside a batch job | Probably that a request waits behind the job's replication, and a write does so at three servers. The job rests only once requests wait 1.5 ms, and the goal is about 0.4 ms. | Reads of 1 KiB in place of 4, in one run with 16 pipelines: reads 1.27 for 1.43, writes 1.68 for 1.65, and half the job's rate. Not kept. |
-| 1.5 times beside resumed handshakes | Not known. The shard still accepts every connection and logs it in, and the p99 at rest wandered from 0.35 to 1.2 ms. | [Closing off the shard](handshakes-off-the-shards.md#goodbyes). |
-
-Two more runs of `loader` had ratios of 1.2 to 2.5 for reads beside a batch job, and 1.6 to 2.8 for writes. No p99 in them passed 1.2 ms.
-
-### Other runs of `overload`
-
-| on time, % of saturation | CPU time that the host took, s | lookups at 1.2, 2 and 5 times | auctions: stock; Gimbal's client | well after the storm, s | attempts for a read |
-|---|---|---|---|---|---|
-| by the old, lower saturation | 0.2 | 111, 91, 89 | 94; 111 | 3; 0 | 1.04 to 1.09 |
-| on a disturbed host | 130 | 97, 49, 47 | 73; 135 | neither within 4 | 1.02 to 1.10 |
-| likewise | 28 | 111, 87, 82 | | | |
-
-In the first, stock clients were well after 0.5 s. The 3 s is one later step with 10% late, and a step before the surge had 9%. By the new saturation its lookups read 73% at 1.6 times, and 71% at 4.

@@ -7,7 +7,7 @@ model-labelled count 47 of the journal's first 274 bugs. Each fix had added a ru
 A judge that excuses no slot for being named failed 125 of 2,000 seeds of that design. And since backups had to start empty, three identical disks of 100 MB exchanged 218 and 234 MB.
 
 **The invariant now:** a slot serves a prefix of its log, followed by the writes of later epochs. The coordinator chooses each cut with one function (`decide/cut`), and the map records it before
-anything serves. [The recovery README](../src/coordinator/decide/README.md) has the rules.
+anything serves. [protocol.md](../docs/protocol.md#after-a-loss) has the rules.
 
 ## Options
 

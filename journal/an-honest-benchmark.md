@@ -13,7 +13,7 @@ for Gimbal's. Shards now poll by [a rule that knows nothing of moves](one-schedu
 seconds were pooled with the copy, and thinned its slow requests below the 1% that a p99 sees. A move now ends at three complete copies, the
 freeing is a period of its own, and each move's worst 200 ms or second is reported too.
 
-The old benchmark also touched memory in advance, and knew one layout and one size of record. [benchmarks/README.md](../benchmarks/README.md) has the rules that replace it.
+The old benchmark also touched memory in advance, and knew one layout and one size of record. [bench.md](../docs/bench.md) has the rules that replace it.
 
 ## Design
 

@@ -39,12 +39,3 @@ Valkey keeps a sketch's count in the string. `PFCOUNT` unpacked 16,384 registers
 | 100,000 | 0.20, 0.58 | 0.02, 0.10 |
 
 Keeping the count would close the rest. But either a read would have to be replicated, or each `PFADD` would have to read all 12 KB, and an exchange adds far more often than it counts.
-
-A table of what each pair of registers adds then replaced the histogram. On a shared machine that gave 0.72 and 0.69 singly, but 0.09 in pipelines, at 17 µs each. So **no gain is established**.
-Gathering the sketch from its pages is the next suspect. Sending the proxy's writes [in runs](runs-through-the-proxy.md) was tried, and removed.
-
-## What binds large collections
-
-Profiles of the owner in pipelines of 16, on a shared machine, have no large part to remove. An `HGET` took 2.7 µs: a fifth to search its pages, about a quarter to find them in the store, and under a tenth for the command's table of pages.
-An `HSET` took 9 µs, a list's push or pop 12, and a `ZADD` 22, with no function of ours above 7%. Each page that they change is a record, which is copied, indexed while pending, shipped twice and applied.
-So the cost is that of keeping a collection as pages in the log, which is what lets a move fetch only a part of one. Shipping commands instead would need a second kind of log entry, and was not built.

@@ -1,48 +1,7 @@
 # Earlier benchmarks
 
-But for the first section, these runs are of 0.1.0 and the code before it, and some of their commands have changed since. [docs/benchmarks.md](../docs/benchmarks.md) has the current figures.
-Their moves ran before [the ceiling on its pace](bugs/bug-p99-rises-in-a-move.md) that 0.1.0 had.
-
-## Moves before the owner was spared
-
-These are from before [1cc43e22](sparing-the-owner.md).
-
-Six servers take auctions while 100 MB move back and forth with default flags, up to 26 times a run. For stock clients so small a range [copies first](../docs/moves.md#ways).
-The hottest shard is about 60% busy, at 440,000 to 610,000 keys a second; 90% is 1.2 M. The ratio is of the p99 in moves over that at rest, for whichever is worst of
-all requests, the moving slots, writes and whole auctions. **Bold figures miss the bound of 1.5.** These are the runs since [the pace last changed](the-tail-sets-the-pace.md), on three machines, but for those below.
-
-| case | MB/s | ratio | the worst single move | |
-|---|---|---|---|---|
-| stock clients | 439, 401 | 1.31, **1.89** | **1.7, 4.9** | in the second, the median period read 1.21, and the host took 0.9% of the CPU time |
-| 90% busy | 243, 360 | 1.37, **1.57** | **2.3, 2.1** | |
-| with disks | 233 | 1.20 | 1.49 | void: shams of 0.908 |
-| Gimbal's client | 438, 433 | 1.22, 1.18 | **1.7, 2.2** | |
-| 4 drains of 470 MB | 131 | 1.20 | 1.32 | void: shams of 1.14 |
-| growth by 460 MB, 3 times | 105 | 1.35 | **1.75** | |
-| links of 140 MB/s; 30% busy | 75, 74 | 1.50, 1.44 | **1.9, 2.2** | the first is void: shams of 1.11 |
-| links of 1,250 MB/s | 142 | 1.46 | **1.8** | void: shams of 0.903 |
-
-- In seven more runs the host took 2.6 to 16% of the CPU time. Six were void, with 1.48, **1.75 to 4.7, and 291**. A drain read 1.46, but its median period **2.17**.
-- Drains and growth are compared with the cluster at rest without that server. Against the cluster with it, the ratios are 1.33 and 1.23, and **2.94** for that noisy drain.
-- The generator's lag, whose p99 was 110 to 320 µs, is part of every latency, and pulls the ratios towards 1. One bare TCP stream carried about 2 GB/s over loopback.
-
-One run each of 6b75c0f1, which [allows for a link's noise](noise-is-not-a-queue.md):
-
-| case | MB/s | ratio | the worst single move | |
-|---|---|---|---|---|
-| stock clients | 400 | **1.91** | **4.6** | its shams pooled 1.33 |
-| 90% busy | 316 | 1.27 | **1.9** | |
-| the proxy | 420 | 1.13 | 1.41 | |
-| links of 140 MB/s; 30% busy | 78 | **1.78** | **2.4** | |
-| `./dev demo` | 185 | 1.34 | | its controls read 0.93 to 1.01 |
-
-Small tablets are [slowed on purpose](../docs/moves.md#pace), and larger ones move faster. These are single runs of a slightly earlier trial, whose shams were not judged:
-
-| case | MB/s | ratio |
-|---|---|---|
-| 2 GB, ownership first in 16 waves; waves so small are now held to about 600 MB/s | 1,341 | 1.34 |
-| 2 drains of 3 GB | 716 | 1.21 |
-| 100 MB with TLS | 456 | 1.24 |
+These runs are of 0.1.0 and the code before it, and some of their commands have changed since. [docs/benchmarks.md](../docs/benchmarks.md) has the current figures.
+Every move here ran before [the ceiling on its pace](bugs/bug-p99-rises-in-a-move.md) that 0.1.0 had.
 
 ## Before the ceiling
 

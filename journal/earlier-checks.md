@@ -144,7 +144,7 @@ pauses and cuts, which may take more than two servers. It sets no limit on the t
   1.99 s, the tablet had started again after 1.3 s while the probe was trying dead servers.
 - The probe tries another server after 0.1 s. A client that instead waits on a paused or cut-off owner was seen to go 3.3 s without a write.
 
-Two [real power cuts](earlier-runs-at-scale.md#two-later-power-cuts) at that commit ended as documented. These checks do not cover later commits.
+Two [real power cuts](../docs/disk.md#a-real-power-cut) at that commit ended as documented. These checks do not cover later commits.
 
 **Repeated at `04d796f`: no wrong answer in 6 M operations, and `tests/faults` passed (126), but the second recorder's check FAILED.**
 
@@ -236,17 +236,3 @@ One failure was three torn pairs after an accepted loss, all in slots that were 
 **Fresh seeds.** 22,560 ran over all the swarms, on three programs between those two checks. 32 failed because the scanner did not yet know [a new refusal](bugs/bug-sweeps-passed-over-a-server-that-restarted-at-once.md). Four more failed, and are open:
 [one by a needless refusal](bugs/bug-a-blank-new-member-makes-recover-refuse.md), [two by a late notice](bugs/bug-an-interrupted-acceptance-is-noticed-late.md), and [one by a write that only disks with alarms had](bugs/bug-a-recovery-joined-copies-across-a-gap.md).
 The test of the largest map passed 20 times of 20 just before `a31c644`, beside other tests.
-
-**At `b6f044bf`, 80 of 82 runs of [the check from outside](../docs/testing.md#the-check-from-outside) passed. Only an accepted loss gave answers that its judge refused.** Someone who wrote none of the code ran it once,
-with seed 942034: 23 M operations, 211 moves and 441 faults. The 61 original scenarios all passed, and the longest outage was 1.56 s. Of its 106 rows, 55 were kept, **nine were broken**, and 25 were not checked.
-The other 17 were kept in part, since five scenarios were left out: `upgrade`, two of merges and two of clock rates. None runs `gimbal restart` or `gimbal maintenance`.
-
-| rows | run | what was seen |
-|---|---|---|
-| 3, 4, 7, 8, 10, 16, 79, 89 | three donors are lost in a move, and the loss is accepted | 242 violations on 21 keys, all in slots that the command named. The judge expects a key to go back as the command starts: 16 keys pass if that may happen up to 0.3 s later, and three more then fail only by reads that overlap the command. Two lack a write that was acknowledged after the crashes. Both writes are in [the salvage file](../docs/operations.md#accepting-a-loss), which the judge does not read. |
-| 65 | an import | The rule demands that an import fail at a list. Lists are now imported. |
-
-Both rules are older than the behaviour that they judge. [They were replaced later](judging-from-outside.md).
-
-Of the 144 scripts of earlier reviews, 134 passed at `cfa7e94d`, on saturated cores and before the last fix of recovery. None showed a wrong answer or lost data. Two showed [known issues](../docs/known-issues.md) F4 and C3.
-Eight did not finish their set-up, one of them probably by a needless refusal that has been mended since. Four of those passed once they had been adapted.

@@ -259,21 +259,3 @@ Started again, a read got `CLUSTERDOWN`, and `gimbal status` showed all 92 table
 cut**, and every client's next version was higher than any that it had seen.
 
 Four servers of two shards were also cut, at 15,000 writes a second. `gimbal recover` took 3.6 s for their 3.3 M records.
-
-## Two later power cuts
-
-Before 0.2.0, with direct I/O on ext4, four servers of two shards on separate cloud machines lost power together, and then the
-coordinator and etcd. They held 1.1 to 1.2 M records; 32 clients logged about 6,000 writes a second, beside a load of 15,000 more.
-The cluster was cut again after its recovery; there were no other runs. The earlier build's run above ended alike.
-
-| | first cut | second cut |
-|---|---|---|
-| slots that answered `CLUSTERDOWN` to reads and writes, at every server | all | all |
-| `gimbal recover`, once `gimbal status` had listed the disks with the time of the cut | 3.4 s | 3.1 s |
-| logged writes lost, of those acknowledged | 517 of 85,992 | 167 of 128,393 |
-| the oldest lost, before the last acknowledgement | **0.12 s** | **0.07 s** |
-| wrong values or versions; writes lost from before a kept one of their slot | none | none |
-| new writes, to every lost key and logged slot, with a version not above all logged in that slot | 0 of 16,891 | 0 of 16,527 |
-
-These cuts drop unsynced writes in the page cache, but keep direct ones and tear no page. A drive that loses its own cache falls
-back to the last sync, which these runs do not show.

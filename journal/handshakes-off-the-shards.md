@@ -22,23 +22,12 @@ With the server and its handshakes on *one* core, the same clients were all serv
 | before | not within 8 | not within 8 | 34 to 45 |
 | after | 3.2, 3.4, 3.4 | 2.3, 2.4, 2.8 | 42 to 84 |
 
-**So the goal of 1.5 times for those who stay connected was missed.** In a timeline from a shared machine, the worst came in the first 0.4 s, while the shard closed the old connections.
-The benchmark now reports that time apart, and [closing has left the shard](#goodbyes).
+**So the goal of 1.5 times for those who stay connected is missed.** In a timeline from a shared machine, the worst came in the first 0.4 s, while the shard closed the old connections.
+Closing and accepting are still its work. The benchmark now reports that time apart.
 
 **A wrong guess.** At first every hello was answered, and the clients' memory limit closed what did not fit. Four threads then answered a crowd faster than it could finish, and closed its
 handshakes to answer more of it. Leaving 1 MiB free was not enough, since those who got in took it. Now a hello waits while half of that memory is in use,
 unless it came a second after another was answered; so those who stall cannot keep later clients out.
-
-## Goodbyes
-
-For each client that had hung up, the shard encrypted and sent a `close_notify`, freed the TLS session and closed the socket. A crowd hangs up faster than that. The handshakes' threads now do all three.
-
-| the bystander's p99 in the first half second, ms; three runs in turn | full handshakes | resumed |
-|---|---|---|
-| on the shard | 92, 60, 61 | 94, 95, 54 |
-| **off it** | 0.34, 0.34, 0.85 | 1.8, 0.33, 1.3 |
-
-The shard still closes connections without TLS, and those that were reset.
 
 ## Resumption
 

@@ -61,7 +61,7 @@ The next 50,000 had five failures, of four kinds.
 
 **Seed 5015899 lost three acknowledged writes.** An owner had them pending when its links broke. The next epoch inherited and acknowledged them, and then lost all three members, with nothing on their disks.
 The old owner and an old backup still ran, both with whole logs, so the cut took the shorter. It now takes the longest whenever the map has a later epoch that may have served.
-A map that was made anew from the disks knows of no such epoch, so there the shortest of the cleanly closed logs still counted, [wrongly](#a-second-reader).
+A map that was made anew from the disks knows of no such epoch, so there the shortest of the cleanly closed logs still counts.
 
 ## Seed 505244, and three more holes
 
@@ -77,65 +77,10 @@ Writing the story, and reading each source of a date, found three holes that 100
 | A new copy was dated when it started, though its member may have been paused since the install was sent. | `a-late-install-does-not-date-a-copy`: 1 s too late | the install says when the seals were sent; a slot with inherited entries has no date |
 | A backup that heard its owner's pongs was assumed to know the commits of 400 ms ago. | `a-backup-notes-no-commit-that-may-be-stale`: 4.4 s too late | it reports only if all that it had then has committed |
 
-## The next 150,000 seeds
+## Still open
 
 The 50,000 seeds from 4000000 all passed. Of those from 5000000, only 5015899 failed. At b6f044bf, two of those from 6000000 fail.
 
-- **6035245 dropped a write that a disk had, and is mended.** After three losses in a row, the only copy is from before the second recovery. It has no commit point, and one pending entry.
-  `Copy::LimitTo` keeps a void copy's pending entries for the salvage, but this one was not void, since 0 is not above the shrunk void's 0. Now it is.
-  `a-salvage-has-a-first-write-from-before-an-earlier-recovery` shows it. A first story withheld only the news of commits, and passed with the bug: an entry's own message carries the epoch's start. It must withhold the acknowledgements.
-- **6015543 is a needless refusal (D7).** Two disks hung, and the owner was cut off from both backups but not from the coordinator. A move then split the tablet, and could not start.
-  The owner's sealed log was reported to its end, with entries that no backup ever got, and the note then expected those of a sound disk.
-
-## Needless refusals
-
-Each story failed before its fix, in at least three of four seeds. For D10 that was checked with the coordinator ignoring the new field.
-
-| issue | cause | now | story |
-|---|---|---|---|
-| D7 | A sealed member reported all its pending entries as due. | An owner reports what it has committed. Each sealed log's end caps the others' reports. | `a-sealed-owner-notes-only-its-commits`, `a-write-that-one-sealed-backup-lacks-is-not-missed` |
-| D10 | The note was a commit point, and a new epoch raises that with no write. | The note is the last write as of that point. | `epochs-without-a-write-are-no-loss` |
-| D8 | "None is unavailable" was said at once, while a member that had crashed still counted as heard, or beside recruits that were. | It is said only after a survey, and only if a complete member or every holder is heard. | `members-that-have-just-crashed-are-not-called-available` |
-| seed 7105343 | The reverse: `gimbal recover` took the other tablets, and passed over one with a gap, whose members had yet to notice. | A gap cannot end by itself, so the order is refused. | `a-recovery-does-not-pass-over-a-gap` |
-| D9 | An empty folder got its first block up to 200 ms after the server was admitted. | The block is synced as soon as the map comes. | `a-new-servers-disk-is-not-missed` |
-
-A note for each slot would be exact, but 16,384 versions every 2 s are too much for etcd. So a tablet's slots share a note, 512 at most, and a range that is said to have lost writes may have slots that had none.
-A first story for D10 still failed after the fix, rightly: keys in the next slots were expiring, and those are writes.
-
-If the power fails before a new disk's first sync has ended, `gimbal recover` still refuses, since that folder looks like one that was not mounted. We weighed two ways to close that.
-A block at start-up would leave files under a mistyped name, which then bar the right one. Giving a server no copies until it has synced would refuse a move just after it is listed.
-
-## A second reader
-
-Someone who had not written them read b6f044bf and 5b21fb98, and wrote a story for each doubt. The salvage of a first write held. Real servers salvaged such a write too, though only from a copy that had a commit point; the other case needs acknowledgements to be withheld. The choice of pending entries had three holes, and the order had a fourth. Over 300,000 seeds had shown none.
-
-| hole | now | story |
-|---|---|---|
-| With a rebuilt map the shortest closed log counted, though a lost epoch had shown the longest. Real servers lost that write too. | A rebuilt map may lack any epoch, so the longest counts. | `a-rebuilt-map-keeps-what-a-lost-epoch-inherited` |
-| An epoch that was installed and never served hid the entries of the one before. The next epoch had gone back to those. | Only an epoch that is known to have served hides any. | `an-epoch-that-never-served-hides-no-write` |
-| If that epoch had ordered a write of its own, the logs had forked, and either branch may have been shown. | The older is served, and the other is salvaged. `gimbal recover` refuses. | `forked-logs-are-served-or-salvaged` |
-| The wait for leases was checked only as an order began. Servers that were cut off during its survey were given up at once, and **gave stale reads**. | It is checked at every step. | `an-island-that-forms-during-an-order-stops-first` |
-
-An old story had required that a rebuilt map drop a write which got no answer. On the disks that is the same as the first hole, so it now requires that every member has the write. A third person checked that it is as strict.
-
-Always taking the longest log would be simpler. But then a slot with three complete copies could be cut at an entry that only one has, and be lost again with that server.
-
-## The seeds from 7000000
-
-All but one run are with few slots.
-
-| first seed | seeds | code | failed |
-|---|---|---|---|
-| 7000000 | 20,000 | 8197d8a7 | none |
-| 7100000 | 20,000 | just before 1606d16c | 7105343, [above](#needless-refusals) |
-| 7000000 | 200, with all slots | 1606d16c | 7000146 |
-| 7200000 | 50,000 | 1606d16c | 7233560 |
-| 7300000 | stopped after 10,000 | just before d2ddfc49 | 7306371 |
-| 7400000 | 50,000, in 3,240 s of CPU | 638475b9 | none |
-
-- **7000146 left an empty copy in memory for good.** A power cut had come between its first image and its install, so it had no epoch, was in no report, and was never released. Such a copy is now freed at once.
-- **7233560 lost a whole slot that three disks had.** Their copies began at a recovery's cut. A void copy asked whether its base was synced, and they took that version for a commit point, and moved up to it.
-  A later void would have stopped them, but the map had been rebuilt, and did not have it back yet. When it did, all three were void. A copy now refuses a point that its own voids gave up; `a-void-copy-takes-no-other-past-the-cut` shows it.
-- **7306371 was that fix's fault.** A filler of a slot that was never written asks for version 1, which was now refused too, so one recovery followed another for ever. A point before every epoch is allowed again.
-
-Three of the 100,000 seeds with few slots before the last run failed, each for a new reason. So one clean run of 50,000 does not show that none is left.
+- **6035245 drops a write that a disk had.** After three losses in a row, the only copy is from before the second recovery. It has no commit point, and one pending entry.
+  `Copy::LimitTo` keeps a void copy's pending entries for the salvage, but this one is not void, since 0 is not above the shrunk void's 0. Calling it void should mend that, if a copy that is carried on forgets its ceiling. That has not been tried.
+- **6015543 is a needless refusal.** Two disks hung, and the owner was cut off from both backups but not from the coordinator. It has not been traced.

@@ -51,13 +51,3 @@ With 3% loss to one zone, [the bad day](a-bad-day.md) had 26% of this client's a
 |---|---|---|
 | trouble that has lasted 0.5 s reloads the map at the unpaid pace | 22; 2.7 | 0.7 |
 | pings use only the top quarter of the budget, and half of the servers may be late if the rest are 32 times quicker | 21; 0.5 | 0 |
-
-## A client that is late itself
-
-In [the run at full size](the-run-at-full-size.md#what-went-wrong), threads with 50 clients each lacked CPU time, and their requests to sound servers failed. A poll read at most 64 sockets, and then rang every alarm that was due.
-With 5,000 sockets ready, replies that had long arrived were called late, repeated and timed out. The simulator could not show it, since its polls take all input. A poll now reads every socket that is ready.
-
-The evidence that this was the cause is weak. One thread with 50 clients and 102 servers was offered more than it could send, and stopped for four fifths of 3 s. On a crowded machine the old poll failed about 1,000 requests in two runs of three, and
-the new one none in two. On a quiet machine neither failed any, and the new one sent a tenth more. The large run has not been repeated.
-
-`could not be reached`, which that run's examples had, is also what a write gets if its deadline passes before the server's clock has been read.

@@ -11,7 +11,7 @@ There are two kinds, which differ in what keeps its copy.
 | The old process leaves its state in shared memory | Not built. It would make a restart cheap without a disk too, and needs a loader that frees what it has read. |
 | **The disk keeps its exact last state** | Chosen. A clean stop and its heir existed already. Without a working disk the server hands its copies over first, so the restart is never one of the two crashes. |
 
-The price is time, not data: if both of a tablet's other servers crash while this one loads, the tablet waits for it. [A donor](a-donor-outlasts-a-restart.md) has since ended that wait, and the unit sends its signal again.
+The price is time, not data: if both of a tablet's other servers crash while this one loads, the tablet waits for it. A plain SIGTERM never waits so, and stays as it was.
 
 `gimbal restart` makes the process run its program again, in place of exiting, so it needs no supervisor and works alike under any. systemd cannot be told to do that, but sends another signal for a restart than for a stop.
 The unit at first sent it by default. We took that back: `systemctl restart` has always kept the 2 s after two crashes, and this does not.

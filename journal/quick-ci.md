@@ -71,9 +71,3 @@ compiled alone, to show that its includes are complete, and that is 45% of its c
 
 Running the simulator at idle priority beside the process tests saved about five minutes, but each of several full runs then failed in one to three tests, at a load of 45 to 79.
 Where Linux groups processes by session, idle priority holds only within one. So those tests again wait until the cores are free, as they did at 60206d1.
-
-## What binds
-
-The goal is 15 minutes on 32 cores, and a run takes 27 to 30. The builds, linters and simulators cost about 25,000 CPU-seconds, which is 13 minutes by itself:
-10,300 for the campaign, 5,200 for clang-tidy, and 3,000 and 2,500 for ASan's build and campaign. The tests by real clocks come after them, and take about as long.
-So the goal needs fewer seeds, a second machine, or a simulator that is several times faster.

@@ -34,7 +34,7 @@ the backup that answers notes what both have, and applies it only when a second 
 
 **What was wrong.** The first version took every read with a key for a read of keys. `SLOTCOUNT` has one too, and passed its own connection's write in another slot; `a-count-sees-pending-writes` caught it.
 
-**Left out.** A tablet with four members or a filling owner is not guarded, nor is any in the first 250 ms of an epoch. A key that has expired still needs every member.
+**Left out.** A tablet with four members or a filling owner is not guarded, nor is any in the first 250 ms of an epoch. A key that has expired still needs every member. `DBSIZE` counts what the owner has committed, and may lack a write that a backup has shown and nobody has acknowledged.
 
 ## The client
 
@@ -71,6 +71,6 @@ What binds stock clients is TCP's 200 ms on their own connections, and their own
 
 A slot has a million epochs. If each of its three machines stalls once a minute, that is 16 million stalls in ten years, and a failover with its way back takes two or three epochs. So at most one stall in forty may get a verdict,
 and with stalls of 50 to 500 ms the verdict must take about 500. Now the second stall within ten minutes makes the network unsteady, so that the verdict takes 700 ms. Gimbal's client no longer pays for that in reads, unless two members stall together.
-On a shared machine, 140 s in which each of five servers stalled every 10 s cost five epochs, no more than 14 s do, and 1.1% of auctions were late. [The half hour](what-faults-cost.md) was run later.
+On a shared machine, 140 s in which each of five servers stalled every 10 s cost five epochs, no more than 14 s do, and 1.1% of auctions were late. The half hour was not run.
 
 In a cluster that never stalls, 150 ms would need pings and reports three times as often, and would turn every hiccup of 100 ms into a failover. We left the verdict at 200 to 300 ms.

@@ -18,7 +18,7 @@ They have one cause. Nobody knew how much memory a fill still needed, so nobody 
 - *Let the coordinator grant memory.* Its sizes are a second old, and it would have to give orders outside the map.
 - *Let the filler ask a holder for the size, and reserve it in its own pool.* The size is exact and follows deletions, and nothing depends on a coordinator.
 
-[The protocol](../src/tablet/fill/README.md#memory-for-a-copy) has the limits. The servers and the coordinator take them from one header, so the coordinator sends a copy only where, by its estimate of the size, it will be accepted.
+[The protocol](../docs/protocol.md#memory-for-a-copy) has the limits. The servers and the coordinator take them from one header, so the coordinator sends a copy only where, by its estimate of the size, it will be accepted.
 
 **Choices within it.**
 

@@ -5,7 +5,7 @@
 connection, tagged its cursors, and left a note for its heir. Two sweeps from one host could still miss the slot, and a job with a new address for each try failed for good.
 
 **Chosen: B does the slot's part, by asking its owner.** Nothing is used up, so any number of sweeps may overlap. We had rejected this because keys come twice. But `SCAN` allows that, and
-a key that comes twice costs time, where the other choices cost a right answer. [The shard's README](../src/shard/README.md#sweeps) has the rules. The options below were weighed by reasoning; only the chosen ones were built.
+a key that comes twice costs time, where the other choices cost a right answer. [protocol.md](../docs/protocol.md#sweeps) has the rules. The options below were weighed by reasoning; only the chosen ones were built.
 
 ## Who remembers a loss
 

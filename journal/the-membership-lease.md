@@ -16,7 +16,6 @@ Three of seven servers were cut off together, with a client. The operator accept
 
 A server that has heard the coordinator counts, or an owner that reaches only its backups would stop, and nobody would replace it: they still hear it.
 Exactly half is enough, so that the sound tablets of an evenly split cluster go on. An operator who gives up half of the servers must stop them first.
-No rule can spare that: a half that is cut off sees the same as one whose coordinators and other half have crashed. Either it stops in both cases or in neither, and nothing that the operator does reaches it.
 
 The answer says whether the asker is down, and not whether its map is the latest. In a large cluster that keeps changing, a shard's map is always a little behind.
 

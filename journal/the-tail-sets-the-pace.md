@@ -25,7 +25,6 @@ while no data flows through the server, so that [shards cannot teach each other]
 Capped by the calmest spell of eight probes, it gave 75 MB/s at 1.50 and 74 at 1.44. A window fixed at 16 KiB had 71 at 1.24, so searching for the window still costs something.
 
 The tail can grow for other reasons in a long move, so the rule stops at about 8 MB/s a shard. Repairs ignore it, and so still build that creeping queue on a slow link. The reference also goes stale while any fill waits on the server.
-`LinkWindow.KnownIssueARepairKeepsTheTailOfANearLinkShort` shows a repair's queue, and is expected to fail. In that model its p95 is 231 µs, where a move's is under 150.
 
 ## Handovers came too often
 

@@ -85,19 +85,6 @@ coordinator start 200 ms early, which gave every seed a new meaning.
   in five. Its mark gave it away.
 - `two-sweeps-of-one-pull-are-not-mixed` fails on seeds 7 and 53 of the first 100, at 2598842 and 787afb7 alike. Its mark is not reached, so it tests nothing there; no answer is wrong. It has since been mended, and passes on all 100.
 
-## Three seeds of 23,000, at 267f4c78
-
-We suspected the three latest changes of the protocol. None was the cause: they had only reshuffled the seeds.
-
-| seed | what happened | the mend |
-|---|---|---|
-| `swarm-sigterm-with-disks` 530 | Among six servers one was leaving, one was being drained, and two failed. The leaver counted only two others as up, saved its disk and exited. It was the last member of an epoch, so its tablet was unavailable, though the coordinator had seated the draining server. | The map says which draining servers have not been told to stop. A leaver counts those, and hands over to them if no other is left. |
-| `swarm-limping` 247 | A limping owner was replaced in one change, by a backup that had a cut to the recruit. No tablet used that link, so nobody knew. The new owner held every request until the link was found broken. | The owner first changes places with a backup, over links that are being pinged. That backup then serves while it tries the recruit. It costs each such tablet one more epoch. |
-| `swarm-collections-memory` 571 | A nearly full cluster healed, but took over 30 s. Each step that made room for a repair first waited 5 s for the coordinator to find a better place, though the coordinator had chosen it. | Such a step takes its room at once. |
-
-The next reshuffle, at 5772c44f, failed one of the 3,020 seeds with little memory: `swarm-collections-memory` 152. A server held room for a third copy that was waiting 3 s for its absentee, and had other copies that it could not fit.
-Clients filled the rest, and then every write got `OOM`. Such a copy now gives its room back. The seed also showed a filler with no complete member going 750 ms without a reservation, most likely because it asks the other fillers for the size before the donors. That is not mended.
-
 ## Planted bugs
 
 The first hunt reported all 34 as caught. Three of them were "caught" by a story that failed anyway, and six only

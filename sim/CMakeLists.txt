@@ -31,11 +31,6 @@ else()
            swarm-collections-with-disks:840
            swarm-compound:840
            swarm-crowded-moves:60
-           swarm-feed:200
-           swarm-feed-collections:60
-           swarm-feed-lists:40
-           swarm-feed-waves:100
-           swarm-feed-with-disks:30
            swarm-limping:840
            swarm-lists-and-sets:400
            swarm-memory:840
@@ -64,14 +59,7 @@ else()
            swarm-waves-with-disks:100
            swarm-with-disks:840)
   # These show open bugs. Each passes here if it fails with its own message.
-  foreach(known
-          "a-chain-of-keys-is-followed-in-a-slow-move:the script is told to try again"
-          "a-limp-is-found-on-a-crowded-machine:the slow server has kept its tablets"
-          "a-long-overload-of-few-links-changes-no-member:the overload has changed the map"
-          "a-script-at-a-backup-chases-no-expiring-keys:the script is told to try again"
-          "a-server-that-is-cut-off-names-no-replaced-owner:sent to the owner that was replaced"
-          "old-disks-get-back-a-large-slot:a backup needs the slot twice"
-          "the-halves-of-a-slot-meet-in-a-full-cluster:waited for memory until data was deleted")
+  foreach(known "a-server-that-is-cut-off-names-no-replaced-owner:sent to the owner that was replaced")
     string(REPLACE ":" ";" known ${known})
     list(GET known 0 story)
     list(GET known 1 failure)

@@ -44,13 +44,6 @@ def floor(tmp_path):
     ports.release()
 
 
-def test_a_run_that_needs_too_many_open_files_says_so(floor):
-    command = ["prlimit", "--nofile=100", GIMBAL, "bench", "--servers", floor.address, "--connections", "100"]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=60)
-    assert result.returncode != 0 and not result.stdout
-    assert "connections, but a process may open only 100 files" in result.stderr
-
-
 def test_a_server_that_forgets_writes_is_caught(floor):
     code, summary = bench(floor.address, "--duration", 1, "--keys", 10)
     assert code == 1

@@ -41,8 +41,6 @@ class OwnsEverySlot(socketserver.BaseRequestHandler):
         if words[0] == "INFO":
             info = getattr(self.server, "info", "")
             return f"${len(info)}\r\n{info}"
-        if "EXISTS" in words:
-            return "*1\r\n:0"
         return self.write(words) if "SET" in words or "SLOTLOAD" in words else "+OK"
 
 

@@ -34,7 +34,6 @@ def test_restarted_servers_keep_their_process_ids_and_every_key(new_cluster, dis
     assert set(read_all(cluster.client())) == {"v"}
     cluster.wait_healthy()
     cluster.assert_copies_identical()
-    wait_until(lambda: not cluster["s2"].donors() + cluster["s3"].donors(), "the donors to exit")
 
 
 def test_a_restart_runs_the_program_that_is_there_now(new_cluster, tmp_path):
@@ -71,22 +70,6 @@ def test_two_crashes_in_the_middle_of_a_restart_lose_nothing(new_cluster, disks)
 
     cluster.wait_healthy(up={server.name for server in cluster.servers} - set(crashed))
     assert read_all(cluster.client(bystander)) == ["new"] + ["old"] * (len(KEYS) - 1)
-
-
-def test_after_two_crashes_a_tablet_does_not_wait_for_the_restarted_server(new_cluster):
-    cluster = new_cluster(servers=6, threads=2)
-    write_all(cluster.client(), "old")
-    restarted, *crashed = members(cluster.wait_healthy()["tablets"][0])
-    bystander = cluster.outsiders(cluster.tablet(0))[0]
-    cluster.wait_saved()
-
-    assert cluster[restarted].kill(signal.SIGUSR2) == 0
-    for name in crashed:
-        cluster[name].kill()
-
-    cluster.wait_healthy(up={server.name for server in cluster.servers} - {restarted, *crashed})
-    assert set(read_all(cluster.client(bystander))) == {"old"}
-    wait_until(lambda: not cluster[restarted].donors(), "the donor to exit")
 
 
 def test_a_server_in_maintenance_is_waited_for_until_that_is_ended(new_cluster):

@@ -61,8 +61,6 @@ def test_no_command_reaches_another_teams_keys(log_in):
         "MSET {0} 1 {1} 2",
         "RENAME {0} {1}",
         "COPY {1} {0}",
-        "DUMP {1}",
-        "RESTORE {1} 0 x REPLACE",
         "SUNIONSTORE {0} {1}",
         "ZUNIONSTORE {0} 1 {1}",
         "BITOP OR {0} {1}",

@@ -1,4 +1,4 @@
-"""Checks the rules of the architecture that a compiler does not; see src/README.md."""
+"""Checks the rules of the architecture that a compiler does not; see docs/architecture.md."""
 
 import math
 import re

@@ -1,4 +1,4 @@
-"""One machine's part of a bad day on many. benchmarks/README.md says how to run it."""
+"""One machine's part of a bad day on many. docs/bench.md says how to run it."""
 
 import argparse
 import resource
@@ -23,16 +23,14 @@ def main() -> None:
     add = parser.add_argument
     add("phase", choices=[*PHASES, "report"])
     add("--index", type=int, help="this machine's place in --hosts, from 0")
-    add("--at", type=float, default=0, help="for play and peak: the Unix time to begin at")
+    add("--at", type=float, default=0, help="for play: the Unix time at which the day begins")
     add("--results", type=Path, default=Path("build/bad-day/results"), help="what report needs")
     add("--scratch", type=Path, default=Path("build/bad-day/scratch"), help="data and logs")
     Plan.define(parser)
     args = parser.parse_args()
     if args.phase == "report":
-        days, peaks = report.read_days(args.results), report.peaks(args.results)
-        if not days and not peaks:
-            raise SystemExit(f"{args.results} has no results of a day")
-        print(*(f"{day.text()}\n{day.draw()}\n" for day in days), peaks, sep="\n")
+        for day in report.read_days(args.results):
+            print(f"{day.text()}\n{day.draw()}\n")
         return
     plan = Plan.parse(args)
     if args.index not in range(len(plan.addresses)):

@@ -19,6 +19,8 @@ from .system import System
 DISTURBED = 0.7
 UNLUCKY_ZONE = ZONES[-1]
 LOST_PERCENT = 3
+# A rolling restart is the same step for each server, so a few show what all would.
+RESTARTS = 3
 RELOAD_PIPELINES = 16
 
 # Ranges with keys of their own: their slots, and their traffic beside the other records' 1.
@@ -49,13 +51,6 @@ def extra_ranges(plan: Plan) -> list[str]:
     return [f"{VIRAL_SLOTS},keys=1", *regions, _reloaded_range(plan)]
 
 
-def loaded_ranges(plan: Plan) -> list[str]:
-    """Those of them that the plan's events may need."""
-    viral, *regions, reloaded = extra_ranges(plan)
-    names = {when.name for when in timetable(plan, 0)}
-    return [viral, *regions * ("regions" in names), *[reloaded] * ("reload" in names)]
-
-
 def waking_ranges(plan: Plan, when: Interval, origin: float) -> list[str]:
     """Those that get traffic in this event, for a generator whose time counts from `origin`."""
     def awake(keys: str, share: float, since: float, until: float, ramp: float) -> str:
@@ -69,13 +64,11 @@ def waking_ranges(plan: Plan, when: Interval, origin: float) -> list[str]:
 
 
 def _restarted(system: System) -> list[Server]:
-    return system.plan.members[-system.plan.restarts:]
+    return system.plan.members[2:2 + RESTARTS]
 
 
 def _crashed(system: System) -> list[Server]:
-    plan = system.plan
-    named = [each for name in plan.crashed.split(",") for each in plan.members if each.name == name]
-    return named or [plan.members[0], system.move_target]
+    return [system.plan.members[0], system.move_target]
 
 
 def _unlucky(system: System) -> list[Server]:
@@ -88,15 +81,10 @@ def _only_traffic(machine: Machine, system: System, when: Interval) -> None:
 
 def _transfer(machine: Machine, system: System, when: Interval) -> None:
     if machine.is_control:
-        act = {"sham": system.sham, "move": system.move, "drain": system.drain}[when.name]
-        try:
-            megabytes = act(when.at(0.95)) / 1e6
-        finally:
-            machine.transfers.append((when.name, when.start, time.time()))
+        megabytes = (system.move if when.name == "move" else system.drain)(when.at(0.95)) / 1e6
         seconds, ended = time.time() - when.start, time.time() < when.at(0.95)
-        if when.name != "sham":
-            machine.note(f"{megabytes:,.0f} MB at {megabytes / seconds:,.0f} MB/s"
-                         + ("" if ended else ", NOT FINISHED"))
+        machine.note(f"{megabytes:,.0f} MB at {megabytes / seconds:,.0f} MB/s"
+                     + ("" if ended else ", NOT FINISHED"))
 
 
 def _reload(machine: Machine, system: System, when: Interval) -> None:
@@ -126,10 +114,9 @@ def _restart(machine: Machine, system: System, when: Interval) -> None:
     if not machine.server or machine.server not in chosen:
         return
     server, turn = machine.server, chosen.index(machine.server)
-    sleep_until(when.at(turn / len(chosen)))
-    if not holds_by(when.at((turn + 0.8) / len(chosen)),
-                    lambda: all(map(system.is_serving, chosen[:turn]))
-                    and not system.has_lost_copies(chosen)):
+    sleep_until(when.at(turn / RESTARTS))
+    if not holds_by(when.at((turn + 0.8) / RESTARTS),
+                    lambda: all(map(system.is_serving, chosen)) and system.is_replicated()):
         raise OSError(f"{server.name} missed its turn")
     began = time.time()
     system.hand_over(when.end)
@@ -141,12 +128,12 @@ def _restart(machine: Machine, system: System, when: Interval) -> None:
 
 
 def _crashes(machine: Machine, system: System, when: Interval) -> None:
-    """The source of a move and its target, or those of --crashed, die at once and come back."""
+    """The source and the target of a move die at once, and come back later."""
     moment = when.at(0.1)
     if machine.is_control:
-        system.be_moving_at(moment, _crashed(system)[0])
+        system.be_moving_at(moment)
     elif machine.server in _crashed(system):
-        if not holds_by(moment, lambda: not system.has_lost_copies(_crashed(system))):
+        if system.has_lost_copies():
             raise OSError("copies were already missing")
         sleep_until(moment)
         machine.signal("server", signal.SIGKILL)
@@ -199,7 +186,6 @@ EVENTS = {
     "steady": Event(2, _only_traffic),
     "viral": Event(2, _only_traffic),
     "regions": Event(3, _only_traffic),
-    "sham": Event(2, _transfer),
     "move": Event(2, _transfer),
     "drain": Event(2, _transfer),
     "reload": Event(2, _reload),
@@ -210,17 +196,13 @@ EVENTS = {
     "zone-loss": Event(3, _zone_loss, _unlucky, 2 / 3),
     "zone-return": Event(3, _zone_return, _unlucky, 2 / 3),
 }
-WHOLE_DAY = [name for name in EVENTS if name != "sham"]
 
 
 def timetable(plan: Plan, start: float) -> list[Interval]:
     table = []
-    for text in plan.events.split(",") if plan.events else WHOLE_DAY:
-        name, _, units = text.partition(":")
+    for name in plan.events.split(",") if plan.events else EVENTS:
         if name not in EVENTS:
             raise SystemExit(f"'{name}' is not one of the events: {', '.join(EVENTS)}")
-        if units and not (units.isdecimal() and int(units)):
-            raise SystemExit(f"'{text}' must end in a whole number of units, from 1")
-        table.append(Interval(name, start, start + int(units or EVENTS[name].units) * plan.unit))
+        table.append(Interval(name, start, start + EVENTS[name].units * plan.unit))
         start = table[-1].end
     return table

@@ -1,7 +1,5 @@
 """Gimbal, with one coordinator and one member of etcd on the control machine."""
 
-import collections
-import re
 import shlex
 import time
 
@@ -13,13 +11,9 @@ from ..rig.gimbal import budget_for
 from .machine import Machine, holds_by, sleep_until
 from .plan import SERVER_PORTS, Server
 from .system import System, await_start
-from .traffic import window_seconds
 
 # Two zones must have room for what three held.
 ROOM_FOR_A_ZONE = 1.5
-METRIC = re.compile(
-    r"^gimbal_(filled_bytes_total|busy_seconds_total|requests_total|records|memory_used_bytes|"
-    r"clients|bulk_share|pacer_window_bytes|slots_incomplete)(?:{.*})? (\S+)$", re.MULTILINE)
 
 
 class Gimbal(System):
@@ -72,27 +66,16 @@ class Gimbal(System):
     def begin_event(self) -> None:
         self._api.call("balancer", {"on": True})
 
-    def _http_address(self, server: Server) -> str:
-        return f"{server.host}:{self.plan.server_port + 2 * self.plan.threads}"
-
     def is_serving(self, server: Server) -> bool:
-        return self._api.fetch(self._http_address(server), "/readyz")[0].status == 200
+        address = f"{server.host}:{self.plan.server_port + 2 * self.plan.threads}"
+        return self._api.fetch(address, "/readyz")[0].status == 200
 
-    def metrics(self, server: Server) -> dict[str, float]:
-        sums: dict[str, float] = collections.defaultdict(float)
-        _, text = self._api.fetch(self._http_address(server), "/metrics")
-        for name, value in METRIC.findall(text.decode()):
-            sums[name] += float(value)
-        return sums
+    def is_replicated(self) -> bool:
+        return self._api.call("status")["replicated"]
 
-    def decisions(self) -> dict[str, list[dict]]:
-        return {name: self._api.call(name)[name] for name in ("events", "operations")}
-
-    def has_lost_copies(self, servers: list[Server]) -> bool:
+    def has_lost_copies(self) -> bool:
         """A tablet that moves may not count as replicated, but its donor still has a copy."""
-        names = {server.name for server in servers}
-        return any(each["state"] not in ("ok", "moving") for each in self._api.tablets()
-                   if names & {each["owner"], *each["backups"], *each["donors"]})
+        return any(tablet["state"] not in ("ok", "moving") for tablet in self._api.tablets())
 
     def condition(self) -> tuple[bool, list[str]]:
         status = self._api.call("status")
@@ -103,36 +86,31 @@ class Gimbal(System):
         self._api.call("drain", {"server": "spare", "cancel": True})
         return f"moves/{self._api.call('moves', {'slots': slots, 'to': 'spare', **fields})['id']}"
 
-    def sham(self, deadline: float) -> float:
-        self._api.call("balancer", {"on": False})
-        holds_by(deadline, lambda: not self._api.call("moves"))
-        return 0
-
     def move(self, deadline: float) -> float:
         # It would fill the spare by itself meanwhile. The next event turns it on again.
         self._api.call("balancer", {"on": False})
         path = self._start_move(self.plan.moved_slots)
-        holds_by(deadline, lambda: self._api.call(path)["phase"] == "ended")
+        holds_by(deadline, lambda: self._api.call(path)["state"] != "running")
         move = self._api.call(path)
         if move["state"] not in ("running", "done"):
-            self.machine.note(f"the move was {move['state']}: {move['why']}")
+            raise OSError(f"the move was {move['state']}: {move['why']}")
         return move["bytes"]
 
     def drain(self, deadline: float) -> float:
-        def on_it() -> list[int]:
+        def on_spare() -> list[int]:
             return [each["bytes"] for each in self._api.tablets()
-                    if self.plan.drained in (each["owner"], *each["backups"], *each["donors"])]
+                    if "spare" in (each["owner"], *each["backups"], *each["donors"])]
 
-        held = sum(on_it())
-        self._api.call("drain", {"server": self.plan.drained})
-        holds_by(deadline, lambda: not on_it(), pause=window_seconds(self.plan))
-        return held - sum(on_it())
+        held = sum(on_spare())
+        self._api.call("drain", {"server": "spare"})
+        holds_by(deadline, lambda: not on_spare())
+        return held - sum(on_spare())
 
-    def be_moving_at(self, moment: float, source: Server) -> None:
-        owned = [each for each in self._api.tablets() if each["owner"] == source.name
+    def be_moving_at(self, moment: float) -> None:
+        owned = [each for each in self._api.tablets() if each["owner"] == self.plan.members[0].name
                  and each["state"] == "ok" and "spare" not in each["backups"]]
         if not owned:
-            raise OSError(f"{source.name} has no tablet to move")
+            raise OSError("the first server has no tablet to move")
         tablet = max(owned, key=lambda each: each["bytes"])
         seconds = 3 * max(moment - time.time(), 1)
         path = self._start_move(tablet["slots"], max_rate=int(tablet["bytes"] / seconds) + 1)

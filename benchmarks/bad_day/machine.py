@@ -17,7 +17,7 @@ def sleep_until(moment: float) -> None:
     time.sleep(max(moment - time.time(), 0))
 
 
-def holds_by(deadline: float, condition: Callable[[], object], pause: float = 0.1) -> bool:
+def holds_by(deadline: float, condition: Callable[[], object]) -> bool:
     """A process that does not answer counts as a no."""
     while True:
         with contextlib.suppress(OSError):
@@ -25,7 +25,7 @@ def holds_by(deadline: float, condition: Callable[[], object], pause: float = 0.
                 return True
         if time.time() > deadline:
             return False
-        time.sleep(pause)
+        time.sleep(0.1)
 
 
 def _stat(pid: int | str) -> list[str]:
@@ -40,8 +40,6 @@ class Machine:
         self.server = next((each for each in plan.servers if each.host == self.address), None)
         self._results, self.scratch = results, scratch.resolve() / f"{plan.system}-{index}"
         self._notes: list[str] = []
-        # The name, start and end of each move, sham or drain that it has made.
-        self.transfers: list[tuple[str, float, float]] = []
         for folder in (results, self.scratch):
             folder.mkdir(parents=True, exist_ok=True)
 
@@ -77,13 +75,6 @@ class Machine:
             if stat[19] == started and (stat[0] != "Z" or stat[17] != "1"):
                 return int(pid)
         return None
-
-    def usage(self, name: str) -> dict[str, float]:
-        if not (pid := self.pid(name)):
-            return {}
-        stat = _stat(pid)
-        return {f"{name}_cpu_seconds": (int(stat[11]) + int(stat[12])) / os.sysconf("SC_CLK_TCK"),
-                f"{name}_resident_bytes": int(stat[21]) * os.sysconf("SC_PAGE_SIZE")}
 
     def signal(self, name: str, number: int) -> None:
         if pid := self.pid(name):

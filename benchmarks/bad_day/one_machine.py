@@ -7,6 +7,7 @@ capacity, and uses 70% of that. For a trial: --servers 6 --records 1M --rate 20K
 
 import argparse
 import contextlib
+import math
 import os
 import signal
 import subprocess
@@ -16,17 +17,19 @@ from pathlib import Path
 
 from harness.network import Network, why_unavailable
 
-from ..rig.capacity import FIRST_RATE, LATE_PERCENT_GOAL, P99_US_MAX, search
 from ..rig.cores import USABLE, confined_to
 from .events import timetable
 from .plan import Plan
-from .report import Day
+from .report import LATE_PERCENT_GOAL, Day
 
 # For etcd, the coordinator, the bulk loader and the generators' bookkeeping.
 CONTROL_CPUS = 3
 # From a command to the day's start: for Python to start, and the clients to connect.
 LEAD_SECONDS = 3.5
+# Capacity is the highest rate at which requests keep this p99, and auctions their goal.
+P99_US_MAX = 3000
 LOAD_SHARE = 0.7
+FIRST_RATE, RATE_STEP, RATE_TRIES = 100_000, 1.5, 6
 TRIAL_UNIT_SECONDS = 1.5
 
 
@@ -77,6 +80,17 @@ class Stage:
         return all(each.p99_us() <= P99_US_MAX and each.late_percent <= LATE_PERCENT_GOAL
                    for each in tallies)
 
+    def capacity(self) -> float:
+        low, high, rate = 0.0, math.inf, float(FIRST_RATE)
+        for _ in range(RATE_TRIES):
+            # Twice, since one stall of the machine would make the whole day easier.
+            low, high = (rate, high) if self.bears(rate) or self.bears(rate) else (low, rate)
+            rate = (low * RATE_STEP if math.isinf(high) else
+                    math.sqrt(low * high) or high / RATE_STEP)
+        if not low:
+            raise SystemExit("the cluster bore no rate that was tried: give a --rate")
+        return low
+
 
 def define(parser: argparse.ArgumentParser) -> None:
     parser.set_defaults(servers=60, threads=1, generators=10)
@@ -91,7 +105,7 @@ def _play_day(stage: Stage) -> Day:
         stage.run("load")
     # The first traffic sets the balancer to work, so it is not judged.
     stage.play(stage.plan.rate or FIRST_RATE, "--events", "steady", "--unit", stage.plan.unit / 2)
-    day = stage.play(stage.plan.rate or LOAD_SHARE * search(stage.bears))
+    day = stage.play(stage.plan.rate or LOAD_SHARE * stage.capacity())
     if keeps_records:
         stage.run("verify")
     return day

@@ -3,7 +3,6 @@
 import contextlib
 import dataclasses
 import json
-import math
 import shutil
 import signal
 import subprocess
@@ -13,20 +12,15 @@ import time
 from harness import SLOTS
 
 from ..rig.generator import GENERATOR
-from ..rig.recording import Recording, Tally
-from .events import EVENTS, Interval, loaded_ranges, timetable
-from .gauges import Gauges
+from .events import EVENTS, Interval, extra_ranges, timetable
 from .machine import Machine, holds_by, sleep_until
-from .plan import SERVER_PORTS, Plan
+from .plan import SERVER_PORTS
 from .system import System
 from .traffic import Traffic, window_seconds
 
 CHECK_RATE = 300
 CLOCK_SKEW_SECONDS = 0.1
 LOAD_TRIES = 3
-# A write that fails has its machine load this many again.
-RECORDS_PER_PASS = 8_000_000
-PEAK_THREADS = 2
 
 
 def start(machine: Machine, system: System, at: float) -> None:
@@ -45,12 +39,10 @@ def stream(machine: Machine, system: System, at: float) -> None:
         machine.launch("iperf3", "iperf3", "--server", "--one-off", "--port", port)
 
     def measure() -> bool:
-        command = ["iperf3", "--client", plan.spare.host, f"--port={port}", "--json",
-                   f"--time={math.ceil(plan.unit / 4)}"]
+        command = ["iperf3", "--client", plan.spare.host, f"--port={port}", "--time=1", "--json"]
         received = json.loads(_run(*command).stdout)["end"].get("sum_received")
         if received:
-            machine.save(f"stream-{time.time():.0f}",
-                         {"bytes_per_second": received["bits_per_second"] / 8})
+            machine.save("stream", {"bytes_per_second": received["bits_per_second"] / 8})
         return bool(received)
 
     if machine.server == plan.members[0] and not holds_by(time.time() + 10, measure):
@@ -61,81 +53,33 @@ def _run(*words: object) -> subprocess.CompletedProcess:
     return subprocess.run(list(map(str, words)), capture_output=True, text=True)
 
 
-def _part_of_slots(machine: Machine) -> range:
-    """Those that a server's machine loads and verifies."""
+def _sweep(machine: Machine, *flags: object) -> subprocess.CompletedProcess:
+    """Runs `gimbal bench` over this server's machine's part of the slots."""
+    plan = machine.plan
     assert machine.server
-    parts = len(machine.plan.servers)
-    return range(*((machine.server.number + step) * SLOTS // parts for step in (0, 1)))
-
-
-def _sweep(plan: Plan, slots: range, *flags: object) -> subprocess.CompletedProcess:
-    ranges = (word for text in loaded_ranges(plan) for word in ("--range", text))
+    first, end = ((machine.server.number + step) * SLOTS // len(plan.servers) for step in (0, 1))
+    ranges = (word for text in extra_ranges(plan) for word in ("--range", text))
     return _run(GENERATOR, "bench", "--servers", plan.seeds, *plan.record_flags, *ranges, *flags,
-                *(f"--only={slot}-{slot}" for slot in slots), "--threads", plan.threads,
-                "--timeout", 30)
-
-
-def _load(plan: Plan, slots: range) -> None:
-    for tries_left in reversed(range(LOAD_TRIES)):
-        done = _sweep(plan, slots, "--load", "--duration", 0)
-        if done.returncode == 0:
-            return
-        if not tries_left:
-            raise SystemExit(done.stderr)
-        print(f"loading again, after: {done.stderr.strip()}", flush=True)
-        time.sleep(plan.unit)
+                "--only", f"{first}-{end - 1}", "--threads", plan.threads, "--timeout", 30)
 
 
 def load(machine: Machine, system: System, at: float) -> None:
     """Writes every record."""
-    if machine.is_control:
-        system.begin_event()
-    if machine.server:
-        began, plan = time.time(), machine.plan
-        passes = math.ceil(plan.records / len(plan.servers) / RECORDS_PER_PASS)
-        for number in range(passes):
-            _load(plan, _part_of_slots(machine)[number::passes])
-        machine.save("load", {"seconds": time.time() - began})
+    for tries_left in reversed(range(LOAD_TRIES if machine.server else 0)):
+        done = _sweep(machine, "--load", "--duration", 0)
+        if done.returncode == 0:
+            return
+        if not tries_left:
+            raise SystemExit(done.stderr)
+        print(f"loading again, after: {done.stderr.strip()}")
 
 
 def verify(machine: Machine, system: System, at: float) -> None:
     """Reads every record."""
     if machine.server:
-        began = time.time()
-        done = _sweep(machine.plan, _part_of_slots(machine), "--verify", "--json")
+        done = _sweep(machine, "--verify", "--json")
         unread = {"keys": 0, "faults": 1, "examples": [done.stderr]}
-        audit = json.loads(done.stdout) if done.stdout else unread
-        machine.save("verify", {**audit, "seconds": time.time() - began})
-
-
-def peak(machine: Machine, system: System, at: float) -> None:
-    """Each kind of client in turn sends auctions for a unit, from the servers' machines too.
-
-    A request costs a client about what it costs a server, so a few machines cannot saturate many.
-    """
-    if not at:
-        raise SystemExit("peak needs an --at")
-    plan, path = machine.plan, machine.scratch / "peak.run"
-    senders = len(plan.addresses) - 1
-    bidders = max(math.ceil(plan.bidders / senders), PEAK_THREADS)
-    for turn, kind in enumerate([] if machine.is_control else plan.client_kinds):
-        begin = at + 2 * turn * plan.unit
-        sleep_until(begin - plan.unit / 2)
-        path.unlink(missing_ok=True)
-        done = _run(GENERATOR, "bench", "--servers", plan.seeds, "--client", kind, "--auction", 40,
-                    *plan.record_flags, "--zipf", plan.zipf, "--rate", plan.rate / senders,
-                    "--concurrency", bidders * plan.depth, "--maps", bidders,
-                    "--connections", bidders, "--threads", PEAK_THREADS, "--remember", 1_000_000,
-                    "--start-at", begin, "--duration", plan.unit, "--save", path,
-                    *(["--writes", 0] if plan.system == "floor" else []))
-        if not path.exists():
-            print(f"{kind} clients: {done.stderr.strip()}")
-            continue
-        recording = Recording(path)
-        machine.save(f"peak-{begin:.0f}", {
-            "plan": dataclasses.asdict(plan), "kind": kind, "examples": recording.examples,
-            "wrong_answers": recording.wrong_answers,
-            "tally": Tally(recording.between(0, plan.unit)).encode()})
+        machine.save("verify", json.loads(done.stdout) if done.stdout else unread)
 
 
 class Witness:
@@ -144,8 +88,6 @@ class Witness:
     def __init__(self, machine: Machine, system: System, day: list[Interval]) -> None:
         self._machine, self._system, self._day = machine, system, day
         self._conditions: list[tuple] = []
-        self._events: dict[str, dict] = {}
-        self._operations: dict[int, dict] = {}
         self._watcher = threading.Thread(target=self._watch, daemon=True)
         self._watcher.start()
         self._history, self._check = machine.scratch / "check.history", None
@@ -160,9 +102,6 @@ class Witness:
         while time.time() < self._day[-1].end:
             try:
                 self._conditions.append((time.time(), *self._system.condition()))
-                recent = self._system.decisions()
-                self._events.update((str(each), each) for each in recent["events"])
-                self._operations.update((each["id"], each) for each in recent["operations"])
             except OSError:
                 self._conditions.append((time.time(), False, []))
             time.sleep(window_seconds(self._machine.plan))
@@ -185,8 +124,6 @@ class Witness:
     def finish(self) -> dict:
         self._watcher.join()
         return {"plan": dataclasses.asdict(self._machine.plan), "conditions": self._conditions,
-                "events": list(self._events.values()),
-                "operations": list(self._operations.values()),
                 "check": self._judge(self._check) if self._check else "not run"}
 
 
@@ -197,7 +134,7 @@ def play(machine: Machine, system: System, at: float) -> None:
     day = timetable(machine.plan, at)
     traffic = Traffic(machine, day) if machine.is_client else None
     witness = Witness(machine, system, day) if machine.is_control else None
-    gauges, notes = Gauges(machine, system), []
+    notes = []
     for when in day:
         sleep_until(when.start)
         try:
@@ -211,8 +148,7 @@ def play(machine: Machine, system: System, at: float) -> None:
         notes.append(machine.take_notes())
     # The last window must be whole.
     sleep_until(day[-1].end + window_seconds(machine.plan))
-    result = {"gauges": gauges.finish(), "transfers": machine.transfers,
-              "traffic": traffic and traffic.finish(), "witness": witness and witness.finish()}
+    result = {"traffic": traffic and traffic.finish(), "witness": witness and witness.finish()}
     notes[-1] += machine.take_notes()
     machine.save(f"play-{at:.0f}", {"at": at, "notes": notes, **result})
 
@@ -226,4 +162,4 @@ def stop(machine: Machine, system: System, at: float) -> None:
     shutil.rmtree(machine.scratch / "data", ignore_errors=True)
 
 
-PHASES = {phase.__name__: phase for phase in (start, stream, load, play, peak, verify, stop)}
+PHASES = {phase.__name__: phase for phase in (start, stream, load, play, verify, stop)}

@@ -5,7 +5,6 @@ import math
 from collections.abc import Callable, Iterator
 
 from ..rig.recording import Tally
-from ..rig.svg import document, text
 from .events import Interval
 
 WIDTH, LEFT, RIGHT = 1000, 70, 985
@@ -39,6 +38,10 @@ PANELS = [
 ]
 
 
+def _text(x: float, y: float, words: str, anchor: str = "start", colour: str = "#222") -> str:
+    return f'<text x="{x:.0f}" y="{y:.0f}" text-anchor="{anchor}" fill="{colour}">{words}</text>'
+
+
 def _bands(timetable: list[Interval]) -> Iterator[str]:
     start, end = timetable[0].start, timetable[-1].end
     for number, when in enumerate(timetable):
@@ -46,16 +49,16 @@ def _bands(timetable: list[Interval]) -> Iterator[str]:
                        for moment in (when.start, when.end))
         yield (f'<rect x="{left:.1f}" y="{TOP - 36}" width="{right - left:.1f}" '
                f'height="{BOTTOM - TOP + 36}" fill="{"#eee" if number % 2 else "#fafafa"}"/>')
-        yield text((left + right) / 2, TOP - 22, when.name, "middle")
-        yield text(left, BOTTOM + 16, f"{when.start - start:.0f} s", "middle")
+        yield _text((left + right) / 2, TOP - 22, when.name, "middle")
+        yield _text(left, BOTTOM + 16, f"{when.start - start:.0f} s", "middle")
 
 
 def _panel(panel: Panel, windows: dict[str, list[Tally]]) -> Iterator[str]:
-    yield text(LEFT + 4, panel.top - 5, panel.title, colour="#666")
+    yield _text(LEFT + 4, panel.top - 5, panel.title, colour="#666")
     for tick in panel.ticks:
         style = 'stroke="#c00" stroke-dasharray="4"' if tick == panel.goal else 'stroke="#ccc"'
         yield f'<path d="M{LEFT} {panel.y(tick):.0f}H{RIGHT}" {style}/>'
-        yield text(LEFT - 6, panel.y(tick) + 4, f"{tick:g}{panel.unit}", "end")
+        yield _text(LEFT - 6, panel.y(tick) + 4, f"{tick:g}{panel.unit}", "end")
     for kind, tallies in windows.items():
         step = (RIGHT - LEFT) / len(tallies)
         points = " ".join(f"{LEFT + step * (at + 0.5):.0f},{panel.y(value):.0f}"
@@ -65,8 +68,11 @@ def _panel(panel: Panel, windows: dict[str, list[Tally]]) -> Iterator[str]:
 
 
 def draw(title: str, timetable: list[Interval], windows: dict[str, list[Tally]]) -> str:
-    legend = (text(RIGHT - 100 * at, 18, f"{kind} clients", "end", COLOURS[kind])
+    legend = (_text(RIGHT - 100 * at, 18, f"{kind} clients", "end", COLOURS[kind])
               for at, kind in enumerate(windows))
-    return document(WIDTH, BOTTOM + 26, [
-        text(LEFT, 18, title), *legend, *_bands(timetable),
-        *(part for panel in PANELS for part in _panel(panel, windows))])
+    return "\n".join([
+        f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {BOTTOM + 26}" '
+        'font-family="sans-serif" font-size="12">',
+        '<rect width="100%" height="100%" fill="white"/>', _text(LEFT, 18, title), *legend,
+        *_bands(timetable), *(part for panel in PANELS for part in _panel(panel, windows)),
+        "</svg>\n"])

@@ -55,11 +55,7 @@ class Plan:
     move_mb: int = _setting(0, f"of the move, if not {MOVED_SHARES} servers' shares")
     marked_reload: bool = _setting(False, "have the reload say that it is a batch job")
     unit: float = _setting(10.0, "seconds; an event lasts two to four of these")
-    events: str = _setting("", "with commas, if not the whole day; move:9 lasts nine units")
-    restarts: int = _setting(3, "servers that restart; each does the same, so a few stand for all")
-    drained: str = _setting("spare", "the server that Gimbal drains")
-    crashed: str = _setting("", "a move's source and another, as in s1,s2, if not its target")
-    depth: int = _setting(4, "for peak with no --rate: each client's auctions and writes in flight")
+    events: str = _setting("", "with commas, if not the whole day")
 
     @classmethod
     def define(cls, parser: argparse.ArgumentParser, but: tuple[str, ...] = ()) -> None:
@@ -78,8 +74,6 @@ class Plan:
             raise SystemExit(f"--system is one of {', '.join(PORT_OFFSETS)}")
         if plan.clients < 1 or len(plan.members) < 6 or len(plan.members) % len(ZONES):
             raise SystemExit("it takes a control machine, clients, 6, 9, 12... servers and a spare")
-        if plan.crashed and set(plan.crashed.split(",")) - {each.name for each in plan.members}:
-            raise SystemExit(f"--crashed names servers from s1 to s{len(plan.members)}")
         return plan
 
     @property
@@ -105,10 +99,6 @@ class Plan:
     @property
     def spare(self) -> Server:
         return self.servers[-1]
-
-    @property
-    def client_kinds(self) -> list[str]:
-        return self.kinds.split(",") if self.system == "gimbal" else ["stock"]
 
     @property
     def server_port(self) -> int:

@@ -149,6 +149,6 @@ class Redis(System):
     def drain(self, deadline: float) -> float:
         return self._move(self.move_target, self.plan.members[0], deadline)
 
-    def be_moving_at(self, moment: float, source: Server) -> None:
+    def be_moving_at(self, moment: float) -> None:
         sleep_until(moment - MOVE_LEAD_SECONDS)
-        self._start_move(source, self.move_target)
+        self._start_move(self.plan.members[0], self.move_target)

@@ -4,7 +4,7 @@ import abc
 import time
 from collections.abc import Callable
 
-from .machine import Machine, holds_by, sleep_until
+from .machine import Machine, holds_by
 from .plan import Server
 
 START_SECONDS = 120
@@ -50,26 +50,12 @@ class System(abc.ABC):
         """All data has three copies, so another fault is within the promises."""
         return True
 
-    def has_lost_copies(self, servers: list[Server]) -> bool:
-        """Of any data that these servers may hold."""
+    def has_lost_copies(self) -> bool:
         return not self.is_replicated()
 
     def condition(self) -> tuple[bool, list[str]]:
         """Whether nothing is moving or lacks a copy, and the servers that count as down."""
         return True, []
-
-    def metrics(self, server: Server) -> dict[str, float]:
-        """Some of the server's own, each summed over its shards."""
-        return {}
-
-    def decisions(self) -> dict[str, list[dict]]:
-        """The store's recent `events` and `operations`."""
-        return {"events": [], "operations": []}
-
-    def sham(self, deadline: float) -> float:
-        """Does all that move() does, but moves nothing."""
-        sleep_until(deadline)
-        return 0
 
     def move(self, deadline: float) -> float:
         """Moves the plan's slots to the target. Returns the bytes that arrived in time."""
@@ -79,6 +65,6 @@ class System(abc.ABC):
         """Takes them off it again. Returns the bytes that left in time."""
         raise OSError("it cannot move data")
 
-    def be_moving_at(self, moment: float, source: Server) -> None:
-        """Has some of the source's data on its way to the target then."""
+    def be_moving_at(self, moment: float) -> None:
+        """Has some of the first server's data on its way to the target then."""
         raise OSError("it cannot move data")

@@ -33,7 +33,8 @@ class Traffic:
 
     def __init__(self, machine: Machine, timetable: list[Interval]) -> None:
         self._machine, self._day_start, plan = machine, timetable[0].start, machine.plan
-        self._kind = plan.client_kinds[(machine.index - 1) % len(plan.client_kinds)]
+        kinds = plan.kinds.split(",") if plan.system == "gimbal" else ["stock"]
+        self._kind = kinds[(machine.index - 1) % len(kinds)]
         bidders = math.ceil(plan.bidders / plan.clients)
         descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[0] * DESCRIPTOR_SHARE
         count = math.ceil(bidders * len(plan.servers) * plan.threads / descriptors)
@@ -46,7 +47,6 @@ class Traffic:
         flags = ["--servers", plan.seeds, "--client", self._kind, "--auction", 40, "--driven",
                  *plan.record_flags, *waking, *plan.skew_flags, "--rate", self._rate,
                  "--start-at", origin, "--window", window_seconds(plan),
-                 "--moving", "{}-{}".format(*plan.moved_slots),
                  "--remember", REMEMBERED_KEYS // count,
                  *(["--writes", 0] if plan.system == "floor" else ["--read-back"])]
         self._generators = [self._launch(number, count, (bidders + number) // count, flags)

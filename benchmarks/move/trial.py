@@ -25,7 +25,6 @@ from .cold_memory import WarmPages
 from .gauges import Gauges
 from .movers import Mover, make_mover
 from .periods import Kind, Periods
-from .picture import draw
 from .rate import Rate, first_rate
 from .verdict import WINDOW_SECONDS, judge
 
@@ -109,7 +108,6 @@ def measure(args: argparse.Namespace, cores: Cores, folder: Path, case: Case) ->
         mover.prepare()
         generator = Generator(args, target.generator_cores, folder, target.address,
                               *workload.records.flags, *mover.key_flags, *target.client_flags)
-        print(f"{case.name}: loading the records, which takes about 6 s for each GB")
         generator.load()
         with generator.driven(
                 name, *workload.flags, "--rate", first_rate(case), "--maps", case.maps,
@@ -122,11 +120,7 @@ def measure(args: argparse.Namespace, cores: Cores, folder: Path, case: Case) ->
         if args.at:
             mover.put_back()
     recording = Recording(folder / f"{name}.run")
-    cut = periods.cut(recording)
-    row = judge(cut, periods.bytes_moved, recording)
-    title = (f"{case.mb:,} MB at {row['MB/s']:,.0f} MB/s, beside {row['keys a second']:,.0f} keys "
-             f"a second: {row['ratio']:.2f} times the p99 at rest")
-    (folder / f"{name}-ratios.svg").write_text(draw(title, cut, recording))
+    row = judge(periods.cut(recording), periods.bytes_moved, recording)
     if warm_pages:
         row["fresh pages, MB/s"] = warm_pages.fault_bytes_per_second / 1e6
     return {"case": case.name, **row}

@@ -18,5 +18,3 @@ claim to have it, and the members would differ.
 
 The story `a-rebuilt-map-keeps-pending-entries` fails with `rebuild.drops_pending_entries` planted, and
 `a-rebuilt-map-drops-what-only-one-backup-has` with `rebuild.takes_the_longest_log`.
-
-The shortest log [proved wrong too](../judging-recoveries.md#a-second-reader), and a rebuilt map now takes the longest.

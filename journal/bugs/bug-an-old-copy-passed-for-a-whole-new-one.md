@@ -41,5 +41,3 @@ With all servers at format 3, a tester also saw `gimbal recover` go on without t
 Four runs with servers of format 4 lost nothing.
 
 The rest went with [the redesign](../a-recovery-is-one-decision.md). Each copy now has its own time, and [the loss is measured](../measuring-a-loss.md). The stories that showed the open cases pass.
-
-Both stories pass now, and are among those of `story/`.

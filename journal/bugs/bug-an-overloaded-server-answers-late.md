@@ -31,5 +31,3 @@ Two more causes have been removed since.
 
 In the outside check's overload, on cores that were 95 to 97% busy with other work too, the answers over 2 s went from 2,798 to 526 in one run each. The slowest of the flood took 2.5 s, and most of the late ones came within the same 0.3 s.
 So a server that lacks CPU time can still be late. Input that waits for its first slice has no deadline until it is parsed, and we have not ruled that out as a cause. The script stays among the expected failures.
-
-At a load average of 130, the check's `limp-cpu` with seed 2 had 21 answers of over 2 s at 620370de, and 17 after the changes for slow links. All were at a server that ran for 4% of the time, and some were the greetings of new connections. We have not found the cause.

@@ -43,17 +43,3 @@ The cleaner may leave a 256th of the memory as garbage, and a fill gets only hal
   Without that condition it passed, by another course. We did not keep that: with no complete member, those records may be the last that `accept-loss` could find.
 
 **Since then** both of those stories pass, and `swarm-crowded-moves` has found [three more causes](../charging-for-memory.md#donors-and-fillers-that-wait-for-each-other). About one of its seeds in 300 still fails. One case that must be left is a single slot whose old and new halves fit together nowhere, after its reservation was given up by a second move or a cancel.
-
-`known/the-halves-of-a-slot-meet-in-a-full-cluster` shows that case, with 30 seeds of 30. The data takes under 90% of the memory, the slot waits for 40 s, and it settles once other keys are deleted.
-
-**Three of 6,448 fresh seeds** of all the swarms failed at a4619c64, each a cluster that clients had filled amid a move. All three fail at 8197d8a7 too. None is mended.
-
-| seed | data | what waits |
-|---|---|---|
-| `swarm-memory` 100059 | 98% | The one donor has 900 kB of a tablet and the filler 224, of 1,123. Neither has room for the rest. `SplitToFreeDonors` would let pieces settle, but it needs two donors. |
-| `swarm-memory` 100105 | 96% | Seven small tablets have three or four donors each, and no server has 30 kB to spare. |
-| `swarm-sigterm-memory` 100105 | 96% | A slot of 358 kB does not fit beside the filler's old copy of it, nor on another server. |
-
-Without the judge's allowance for donors, 12 of 1,500 seeds of `swarm-crowded-moves` fail. [A design that mends 11 of them](../a-way-to-settle.md) was built, but is not in the release.
-
-Three of 500 fresh seeds of `swarm-collections-memory` fail in other ways at 620370de, and were not traced. In 500041 and 500308 a tablet takes no `SET` within the bound after faults, and in 500390 a server ends 0.5% over its budget.

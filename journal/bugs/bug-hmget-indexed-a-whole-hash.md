@@ -18,5 +18,4 @@ That left the meter about twofold too low. A transaction of six `HMGET`s of seve
 Each field is now also charged 7 ns for each name that it is compared with, up to eight, and the list of fields is allocated once. Three such `HMGET`s are accepted. They took 30 to 34 ms with the charge alone, and 22 ms with both changes, in a run beside
 one of 54 ms with neither. The meter is an estimate, so starved cores can still take longer. `FurtherNamesAreChargedButOneCommandOnTheLargestHashFits` tests the charge.
 
-A tester then saw 34 and 35 ms in two runs of three, on a machine with three times as much work as cores. So `tests/known/test_clients.py::test_the_longest_transaction_of_hmgets_keeps_to_30_ms` is left out of CI.
-It is no longer listed as a bug. The limit is on the estimated work, and no estimate can allow for a thread that waits for its CPU.
+A tester then saw 34 and 35 ms in two runs of three, on a machine with three times as much work as cores. So `tests/known/test_clients.py::test_the_longest_transaction_of_hmgets_keeps_to_30_ms` stays an expected failure, though a quiet machine may pass it.

@@ -28,19 +28,11 @@ Recoveries crawled for another reason, which a trace of `tools/promises/run.py r
 `StartPull` now passes over refused slots, and `ChooseNextFills` puts such followers last among the repairs. `story/a-recovery-under-load-needs-few-round-trips` fails without that.
 The change was left out at first, because seed 7 of `swarm-of-power-cuts` then failed. That was [a mistake of the swarm's judge](bug-a-deletion-in-a-recovery-seemed-lost.md).
 
-With servers that stop in turn, a simulated recovery of 7 MB under writes now slows about as much as their CPU time does. These are seconds until three copies, over four seeds:
-
-| stopped after each 25 ms, for | 0 ms | 25 ms | 75 ms | 135 ms | 200 ms |
-|---|---|---|---|---|---|
-| all disks sound | 1.0 to 1.1 | 1.2 to 1.3 | 1.6 | 1.9 to 2.0 | 2.6 |
-| one disk empty | 1.0 | 1.3 to 1.5 | 3.4 to 7.0 | 5.0 to 8.5 | 7.4 to 13.0 |
-
-`story/throttled-servers-recover-at-a-useful-rate` keeps the case of 75 ms. Its first form never ended, because it waited for a moment in which no server was stopped. No run of real processes on starved cores is recorded since the change.
-
-A move between servers that stop for 135 ms in every 160 once did not end within 15 s. `story/servers-that-stop-for-long-move-at-a-useful-rate` passes now.
-
 ## What stays open
 
-**`gimbal rebalance`.** Uneven CPU time probably makes the rates of requests noisy; `tools/promises/run.py roll` showed it. No fix was tried.
+**Recoveries.** The story counts round trips. No run on starved cores is recorded since the change, so a recovery there may still be slow. That has no test.
+
+**Long stops.** A move between servers that stop for 135 ms in every 160 does not end within the 15 s of `known/servers-that-stop-for-long-move-at-a-useful-rate`. The cause is not established; it fails in the same way without the rule about slow probes.
+
+**`gimbal rebalance`.** Uneven CPU time probably makes the rates of requests noisy; `tools/promises/run.py roll` showed it. No fix was tried, and it has no test.
 We tried to reproduce it with five servers that were throttled by turns, under three loads, even and skewed. The command ended with 0 each time.
-`Balance.KnownIssueARebalanceEndsThoughServersAreStarvedInTurn` gives the coordinator such rates, and is expected to fail: with steady ones it needs under five rounds, and with noisy ones a first form of it took 48. The command stops after 100.

@@ -15,5 +15,3 @@ We have not established how much of this is the servers'. No fix was tried. The 
 `tests/known/test_crowding.py::test_the_outside_check_sees_no_outage_on_one_core` shows it with the servers and the clients all on one core. With only the servers on one core, beside 30 busy loops, the longest gap was 0.16 s.
 
 In `brim` and `fills-up`, one cause is that [a nearly full tablet admits about one write per round trip](bug-writes-queue-for-claims-near-the-memory-limit.md).
-
-**There is no strict expected failure.** The test above depends on what else shares the core: on a crowded machine it passed once, and twice saw outages, of 3.0 and 8.9 s. A story could stop the servers for 0.25 s at a time, but no program could pass it, so it would show nothing about the cause.

@@ -34,8 +34,6 @@ struct SwarmOptions {
   bool proxies = false;
   // Planned restarts take the place of the SIGTERMs that come with the faults.
   bool planned_restarts = false;
-  // A reader follows the change feed, and is killed and started again.
-  bool feed = false;
 };
 
 // A run whose cluster, load, moves and faults are all drawn from its seed.

@@ -9,7 +9,6 @@
 #include "sim/clients/late_repeats.h"
 #include "sim/clients/scanner.h"
 #include "sim/scenario/checks.h"
-#include "sim/scenario/feed_audit.h"
 
 namespace gimbal::sim {
 namespace {
@@ -43,8 +42,6 @@ class Swarm {
         scenario_.world, scenario_.cluster, [this] { return scenario_.faults.count() > 0; },
         std::move(keys));
   }
-
-  void AddFeed() { feed_.emplace(scenario_, hot_).KeepRestarting(); }
 
   // Two crashes beside a restart make slots wait for it.
   void PlanRestarts() {
@@ -126,10 +123,7 @@ class Swarm {
       ballast_->ExpectIntact();
     }
     if (scanner_) scenario_.Await("the scans to end", [&] { return scanner_->IsIdle(); });
-    const Tally tally = Conclude(scenario_, losses_);
-    // In a move only the owner may know what an edit of a large collection has replaced.
-    if (feed_) feed_->Conclude(/*keepers=*/scale_ > 1 ? 1 : kCopies);
-    return tally;
+    return Conclude(scenario_, losses_);
   }
 
   Tally RunCrowdedMoves() {
@@ -435,7 +429,6 @@ class Swarm {
   Scenario scenario_;
   Nemesis nemesis_;
   std::optional<Scanner> scanner_;
-  std::optional<FeedAudit> feed_;
   std::optional<LateRepeats> late_repeats_;
   std::optional<Ballast> ballast_;
   Losses losses_ = Losses::kTolerable;
@@ -462,7 +455,6 @@ Tally RunSwarm(World& world, SwarmOptions options) {
   if (options.memory) swarm.AddBallast(options.crowded_moves);
   if (options.compound) swarm.AddScans();
   if (options.waves) swarm.AddWaves();
-  if (options.feed) swarm.AddFeed();
   return options.crowded_moves ? swarm.RunCrowdedMoves() : swarm.Run();
 }
 

@@ -59,12 +59,6 @@ void Cluster::ReviveAll() {
   }
 }
 
-void Cluster::CrashDonorsOn(Host host) {
-  for (const auto& process : every_process_) {
-    if (process->host() == host && process->has_forked()) process->Crash();
-  }
-}
-
 void Cluster::StartServer(ServerNumber number) {
   if (servers_[number] == nullptr || !server(number).alive()) {
     servers_[number] = &StartNamesake(number);

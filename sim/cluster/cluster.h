@@ -83,8 +83,6 @@ class Cluster {
 
   // Starts whatever has crashed, and resumes whatever is paused.
   void ReviveAll();
-  // Those that restarts have left behind there.
-  void CrashDonorsOn(Host host);
   // Does nothing if it is alive.
   void StartServer(ServerNumber number);
   void StartCoordinator(uint16_t index);

@@ -53,12 +53,8 @@ Instant ShardLoop::EndTurn() {
   return stays_awake ? process().Now() : shard_->NextDeadline();
 }
 
-void ShardLoop::CloseSockets() {
-  for (const auto& socket : std::exchange(sockets_, {})) socket->OnServerCrash();
-}
-
 void ShardLoop::OnCrash() {
-  CloseSockets();
+  for (const auto& socket : std::exchange(sockets_, {})) socket->OnServerCrash();
   if (shard_ != nullptr) shard_->inbox().Close();
   shard_.reset();
 }
@@ -119,23 +115,11 @@ void ServerProcess::Stop() {
   });
 }
 
-void ServerProcess::LeaveADonorIfItMay() {
-  const auto is_done_with_its_disk = [](const auto& loop) {
-    const std::optional<Departure>& departure = loop->shard().departure();
-    return departure && departure->stage() >= Departure::Stage::kAwaitsItsHeir;
-  };
-  if (!running() || !std::ranges::all_of(loops_, is_done_with_its_disk)) return;
-  world().trace.Note("{} exits, and leaves a donor behind", name());
-  ForkAndExit();
-  for (const auto& loop : loops_) loop->CloseSockets();
-}
-
 void ServerProcess::ExitWhenEveryShard(bool (*is_done)(Shard&)) {
-  if (!alive() && !has_forked()) return;
+  if (!alive()) return;
   if (std::ranges::all_of(loops_, [&](const auto& loop) { return is_done(loop->shard()); })) {
     return Crash();
   }
-  LeaveADonorIfItMay();
   world().scheduler.After(5ms, [this, is_done] { ExitWhenEveryShard(is_done); });
 }
 

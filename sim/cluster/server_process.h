@@ -30,7 +30,6 @@ class ShardLoop : public Loop {
   // Only while the process is alive.
   Shard& shard() { return *shard_; }
   void Accept(std::shared_ptr<Socket> socket) { sockets_.push_back(std::move(socket)); }
-  void CloseSockets();
   void WantFlush() { flush_wanted_ = true; }
 
  private:
@@ -77,7 +76,6 @@ class ServerProcess : public Process {
   ShardLoop& loop(uint16_t shard) { return *loops_[shard]; }
 
  private:
-  void LeaveADonorIfItMay();
   void ExitWhenEveryShard(bool (*is_done)(Shard&));
 
   const ServerInfo info_;

@@ -20,7 +20,6 @@ void Faults::Crash(Process& process) {
   NoteOutage(process.host());
   process.Crash();
   if (process.host() >= cluster_.shape().servers) return;
-  cluster_.CrashDonorsOn(process.host());
   for (FakeFolder& folder : cluster_.disk(process.host())) folder.LosePower(world_.random);
 }
 
@@ -60,9 +59,7 @@ void Faults::Restart(ServerProcess& server) {
 
 void Faults::StartWhenItHasExited(const ServerProcess& server) {
   if (&cluster_.server(server.host()) != &server) return;
-  // It takes a second to load, on average.
-  if (!server.alive() && (!server.has_forked() || world_.random.Chance(0.05)))
-    return cluster_.StartServer(server.host());
+  if (!server.alive()) return cluster_.StartServer(server.host());
   world_.scheduler.After(50ms, [this, &server] { StartWhenItHasExited(server); });
 }
 

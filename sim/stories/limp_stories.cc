@@ -42,20 +42,6 @@ void ALimpingMemberIsReplaced(Story& s) {
   ExpectNoErrorsYet(s);
 }
 
-// Whichever recruit is chosen first, the backups cannot reach it, and nobody knows that yet.
-void ALimpingOwnersHeirServesWhileItTriesARecruit(Story& s) {
-  const Nodes members = s.tablet().members;
-  Delay(s, members[0]);
-  const auto has_a_recruit = [&] { return !s.tablet().filling.empty(); };
-  Expect(s.RunUntil(has_a_recruit, kEjectionBound), "nobody is recruited");
-  for (const NodeId backup : {members[1], members[2]}) {
-    s.faults.Cut(NumberOf(backup), NumberOf(s.tablet().filling.front()));
-  }
-  const Instant began = s.world.now();
-  s.See("SET k new", "+OK");
-  Expect(s.world.now() - began < 100ms, "the write has waited for the verdict on the link");
-}
-
 void ALimpingServerReturnsOnlyWhenWell(Story& s) {
   const NodeId slow = s.tablet().Owner();
   const MoveRequest back{.slots = s.tablet().slots, .to = NameOf(NumberOf(slow))};
@@ -132,8 +118,6 @@ std::vector<Script> LimpStories() {
   return {{"an-owner-with-slow-links-is-replaced", ALimpingMemberIsReplaced<Delay, 0>},
           {"a-backup-with-slow-links-is-replaced", ALimpingMemberIsReplaced<Delay, 1>},
           {"an-owner-with-a-tenth-of-its-cpu-is-replaced", ALimpingMemberIsReplaced<Starve, 0>},
-          {"a-limping-owners-heir-serves-while-it-tries-a-recruit",
-           ALimpingOwnersHeirServesWhileItTriesARecruit},
           {"a-limping-server-returns-only-when-well", ALimpingServerReturnsOnlyWhenWell},
           {"with-no-replacement-a-limping-owner-stays-a-backup",
            WithNoReplacementALimpingOwnerStaysABackup},

@@ -66,60 +66,13 @@ void TwoCrashesInARestartLoseNothing(Story& s) {
   const Nodes members = s.tablet().members;
   StopFor(PlannedAbsence::kRestart, s, members[1]);
   data.ChangeOthers();
+  if (s.cluster.shape().disks) s.losses = Losses::kBeyondPromise;
   s.Crash(members[0]);
   s.Crash(members[2]);
   s.RunFor(kRecoveryBound);
-  data.ExpectAllAt(s.tablet().Owner());
   s.cluster.StartServer(NumberOf(members[1]));
   s.RunFor(kRecoveryBound);
   data.ExpectAllAt(s.tablet().Owner());
-}
-
-// No bulk data gets through, so each read needs the donor or its heir.
-void AnHeirTakesOverFromTheLastDonor(Story& s) {
-  RestingData data(s);
-  const Nodes members = s.tablet().members;
-  StopFor(PlannedAbsence::kRestart, s, members[1]);
-  const ServerProcess& donor = s.ServerOf(members[1]);
-  data.ChangeOthers();
-  const auto chunks = s.Lose<SlotChunk>();
-  s.Crash(members[0]);
-  s.Crash(members[2]);
-  const Duration loading = s.world.random.Between(0ms, kRecoveryBound);
-  s.RunFor(loading);
-  s.cluster.StartServer(NumberOf(members[1]));
-  s.RunFor(kRecoveryBound - loading);
-  data.ExpectAllAt(s.tablet().Owner());
-  s.Await(
-      "the donor to exit", [&] { return !donor.has_forked(); }, kRecoveryBound);
-  data.ExpectAllAt(s.tablet().Owner());
-}
-
-void ASuccessorWithAnEmptyDiskDoesNotEndTheDonor(Story& s) {
-  RestingData data(s);
-  const Nodes members = s.tablet().members;
-  StopFor(PlannedAbsence::kRestart, s, members[1]);
-  data.ChangeOthers();
-  auto chunks = s.Lose<SlotChunk>();
-  for (FakeFolder& folder : s.cluster.disk(NumberOf(members[1]))) folder = {};
-  s.cluster.StartServer(NumberOf(members[1]));
-  s.RunFor(1s);
-  Expect(s.cluster.map().IsLive(members[1].server), "the donor was declared down");
-  Expect(s.cluster.map().FindServer(members[1].server)->name == NameOf(NumberOf(members[1])),
-         "it has lost its name");
-  Expect(s.tablet().stand_ins.empty(), "nobody is to copy from it");
-  chunks.Lift();
-  ExpectTwoCrashesLoseNothing(s, data, members);
-}
-
-void ADonorWithoutASuccessorHandsItsCopiesOver(Story& s) {
-  RestingData data(s);
-  const Nodes members = s.tablet().members;
-  StopFor(PlannedAbsence::kRestart, s, members[1]);
-  data.ChangeOthers();
-  s.traffic.Hush();
-  s.Await("the donor to exit", [&] { return !s.ServerOf(members[1]).has_forked(); });
-  ExpectTwoCrashesLoseNothing(s, data, members);
 }
 
 void ARestartWithAFailingDiskHandsItsCopiesOver(Story& s) {
@@ -224,13 +177,6 @@ std::vector<Script> PlannedAbsenceStories() {
        kDisks},
       {"an-order-makes-a-server-restart", AnOrderMakesAServerRestart, kDisks},
       {"two-crashes-in-a-restart-lose-nothing", TwoCrashesInARestartLoseNothing, kDisks},
-      {"an-heir-takes-over-from-the-last-donor",
-       AnHeirTakesOverFromTheLastDonor,
-       {.shards = 2, .disks = true}},
-      {"a-successor-with-an-empty-disk-does-not-end-the-donor",
-       ASuccessorWithAnEmptyDiskDoesNotEndTheDonor, kDisks},
-      {"a-donor-without-a-successor-hands-its-copies-over",
-       ADonorWithoutASuccessorHandsItsCopiesOver, kDisks},
       {"without-disks-two-crashes-in-a-restart-lose-nothing", TwoCrashesInARestartLoseNothing},
       {"a-restart-with-a-failing-disk-hands-its-copies-over",
        ARestartWithAFailingDiskHandsItsCopiesOver, kDisks},

@@ -18,24 +18,19 @@ std::vector<Script> CutStories();
 std::vector<Script> ClientStories();
 std::vector<Script> ClockStories();
 std::vector<Script> DealingStories();
-std::vector<Script> FeedStories();
 std::vector<Script> GapStories();
 std::vector<Script> VoidStories();
 std::vector<Script> LuaStories();
 std::vector<Script> CollectionStories();
-std::vector<Script> InheritanceStories();
 std::vector<Script> IslandStories();
-std::vector<Script> RefusalStories();
 std::vector<Script> SalvageStories();
 std::vector<Script> DeathStories();
-std::vector<Script> OverloadStories();
 std::vector<Script> OverwriteStories();
 std::vector<Script> PaceStories();
 std::vector<Script> SilenceStories();
 std::vector<Script> SnapshotStories();
 std::vector<Script> PlannedAbsenceStories();
 std::vector<Script> StandInStories();
-std::vector<Script> StandbyStories();
 std::vector<Script> SweepStories();
 std::vector<Script> ThreadStories();
 std::vector<Script> UnattendedStories();
@@ -54,20 +49,13 @@ std::vector<Case> Stories() {
         SweepStories(),   ThreadStories(),   DealingStories(),     SilenceStories()}) {
     for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
   }
-  for (const auto& scripts :
-       {StandInStories(), StandbyStories(), PlannedAbsenceStories(), OverloadStories()}) {
-    for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
-  }
-  for (const auto& scripts : {RefusalStories(), InheritanceStories()}) {
+  for (const auto& scripts : {StandInStories(), PlannedAbsenceStories()}) {
     for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
   }
   for (const Script& script : ClientStories()) cases.push_back(CaseOf("story", script));
-  for (const Script& script : FeedStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : OverwriteStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : UnattendedStories()) cases.push_back(CaseOf("story", script));
-  for (const auto& scripts : {KnownStories(), KnownOverloadStories()}) {
-    for (const Script& script : scripts) cases.push_back(CaseOf("known", script));
-  }
+  for (const Script& script : KnownStories()) cases.push_back(CaseOf("known", script));
   return cases;
 }
 

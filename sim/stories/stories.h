@@ -38,7 +38,6 @@ std::vector<Script> DepartureStories();
 
 // They show open bugs, and are expected to fail.
 std::vector<Script> KnownStories();
-std::vector<Script> KnownOverloadStories();
 
 // Those as known/NAME, and all the others as story/NAME.
 std::vector<Case> Stories();

@@ -92,7 +92,7 @@ void Process::Resume() {
 }
 
 void Process::Crash() {
-  if (state_ == State::kDead) return;
+  if (!alive()) return;
   world_.trace.Note("{} crashes", name_);
   state_ = State::kDead;
   for (Loop* loop : loops_) {
@@ -110,7 +110,7 @@ Loop::Loop(Process& process, NodeId node)
 }
 
 void Loop::Post(Task input) {
-  if (process_.state_ == Process::State::kDead) return;
+  if (!process_.alive()) return;
   inputs_.push_back(std::move(input));
   WakeAt(world_.now());
 }
@@ -141,7 +141,7 @@ void Loop::WakeAt(Instant when) {
   world_.scheduler.At(when, [this] {
     if (world_.now() < wake_at_) return;
     wake_at_ = Instant::max();
-    if (process_.running() || process_.has_forked()) Turn(!inputs_.empty());
+    if (process_.running()) Turn(!inputs_.empty());
   });
 }
 

@@ -39,10 +39,8 @@ class Process : public Clock {
   World& world() const { return world_; }
   Host host() const { return host_; }
   const std::string& name() const { return name_; }
-  bool alive() const { return state_ == State::kRunning || state_ == State::kPaused; }
+  bool alive() const { return state_ != State::kDead; }
   bool running() const { return state_ == State::kRunning; }
-  // It has exited, but its loops go on in a child, until Crash().
-  bool has_forked() const { return state_ == State::kForked; }
 
   // None of these may be called inside the process's own turn.
   void Pause();
@@ -52,12 +50,9 @@ class Process : public Clock {
   void Resume();
   void Crash();
 
- protected:
-  void ForkAndExit() { state_ = State::kForked; }
-
  private:
   friend class Loop;
-  enum class State : uint8_t { kRunning, kPaused, kForked, kDead };
+  enum class State : uint8_t { kRunning, kPaused, kDead };
 
   World& world_;
   const Host host_;

@@ -90,9 +90,6 @@ void AddUsersFlag(CLI::App& app, Credentials& credentials) {
               [&credentials](const std::string& path) {
                 credentials.users = OrThrow("--users-file", ReadUsers(path, credentials.has_peers));
                 credentials.files.users = path;
-                const absl::Status taken = credentials.TakeCertificatesOf(*credentials.users);
-                if (!taken.ok())
-                  throw CLI::ValidationError("--users-file", std::string(taken.message()));
               });
   // It keeps Lua out of the process, whatever the users' rights. It is off because most locks and
   // rate limiters are scripts; turn it on if nobody needs them. See journal/scripts.md.

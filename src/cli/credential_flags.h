@@ -12,7 +12,6 @@ namespace gimbal {
 
 // What a server or a coordinator demands.
 void AddCredentialFlags(CLI::App& app, Credentials& credentials);
-// After AddCredentialFlags(), since a user may log in by a certificate.
 void AddUsersFlag(CLI::App& app, Credentials& credentials);
 
 // --user, --password-file and --tls-ca; for another system than Gimbal, as in --redis-user.

@@ -108,12 +108,6 @@ void ReplyForbidden(const Command& command, const Caller& caller, Reply& reply) 
       fmt::format("NOPERM this user has no permissions to run the '{}' command", command.name));
 }
 
-// RESTORE's payload is longer than its value. A request that is carried is checked by itself.
-bool MayOutgrowAValue(const Command& command, size_t argument) {
-  return command.carries > Carries::kScript ||
-         (command.on_slot == handlers::Restore && argument == 3);
-}
-
 // Checks one request, but not those that it carries.
 Route CheckOne(Args args, const Caller& caller, Reply& reply) {
   const Command* command = Identify(args, reply);
@@ -151,8 +145,8 @@ Route CheckOne(Args args, const Caller& caller, Reply& reply) {
     ReplyWrongArity(command->name, reply);
     return {};
   }
-  for (size_t i = 0; i < args.size(); ++i) {
-    if (args[i].size() > kValueBytesMax && !MayOutgrowAValue(*command, i)) {
+  for (const std::string_view argument : args) {
+    if (argument.size() > kValueBytesMax) {
       reply.Error(kValueTooLarge);
       return {};
     }
@@ -197,7 +191,6 @@ Route Check(Args args, Caller caller, Reply& reply, const Route* carrier) {
   if (route.command == nullptr) return {};
   if (carrier != nullptr) {
     if (!route.slot || route.command->carries >= carrier->command->carries ||
-        route.command->is_for_followers ||
         (route.command->sweeps && carrier->command->carries == Carries::kTransaction)) {
       reply.Error(fmt::format("ERR '{}' is not allowed inside '{}'", route.command->name,
                               carrier->command->name));
@@ -332,18 +325,6 @@ const MapReplies& Commands::map_replies() {
 void Commands::SetUsers(Users users) {
   users_ = std::move(users);
   ++users_version_;
-}
-
-void Commands::LogIn(const User& user, ClientState& client) {
-  client.rights = user.rights;
-  client.user = std::make_unique<const User>(user);
-  client.rate_limit = user.rate_max == 0 ? nullptr : &shared().rate_limits.Of(user.name);
-}
-
-void Commands::LogInByCertificate(std::string_view name, ClientState& client) {
-  if (name.empty()) return;
-  const auto user = std::ranges::find(users_, name, &User::certificate_name);
-  if (user != users_.end()) LogIn(*user, client);
 }
 
 void Commands::CheckLogin(ClientState& client) const {

@@ -125,9 +125,6 @@ struct SalvageStep {
 
 class Commands;
 class DiskCounts;
-namespace feed {
-class ChangeLog;
-}
 
 // What commands without keys may know of the shard that runs them.
 class NodeView {
@@ -139,7 +136,6 @@ class NodeView {
   virtual NodeFacts Facts() const = 0;
   // Null at a proxy, which runs no procedures.
   virtual DiskCounts* disk_counts() { return nullptr; }
-  virtual feed::ChangeLog* change_log() { return nullptr; }
   // The same for all the shards of a server.
   virtual Instant MonotonicNow() const = 0;
   virtual const Clock& clock() const = 0;
@@ -195,8 +191,6 @@ struct Route {
   bool watches = false;
   // It also reads the later slots of its tablet.
   bool spans_slots = false;
-  // See Procedure::CountsTablets().
-  bool counts_a_tablet = false;
   // Its keys are in several slots, and `slot` is the first one's. See ClientState::may_span_slots.
   bool must_be_split = false;
   // For a step of a procedure, which writes no reply.
@@ -249,9 +243,6 @@ class Commands {
   // A connection whose user is no longer listed, with the same password and rights, gets NOAUTH for
   // its next request and is closed.
   void SetUsers(Users users);
-  void LogIn(const User& user, ClientState& client);
-  // As the first user that has this `certificate_name`, if any has.
-  void LogInByCertificate(std::string_view name, ClientState& client);
 
   void TurnScriptsOff() { scripts_are_off_ = true; }
 
@@ -280,7 +271,7 @@ class Commands {
   const RequestCounts& counts() const { return counts_; }
   ClientList& clients() { return clients_; }
   NodeView& node() { return node_; }
-  SharedNodeState& shared() const { return *shared_; }
+  SharedNodeState& shared() { return *shared_; }
   SlowLog& slow_log() { return shared_->slow_log; }
   // They last until the next call.
   const MapReplies& map_replies();

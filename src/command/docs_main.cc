@@ -15,13 +15,12 @@ constexpr std::string_view kIntroduction = R"(# Commands
 <!-- Generated from src/command/table.cc by `build/command_docs > docs/commands.md`. -->
 
 Gimbal speaks the Redis Cluster protocol: RESP2, RESP3 and inline. Commands reply as in Redis 7.0,
-error texts included, except where this page says otherwise; a test compares the two. So a command
-that is listed without remarks is as in Redis's reference, with the options shown.
+error texts included, except where this page says otherwise; a test compares the two.
 
 - A key may have 64 KiB, a value 1 MiB, a request 8 MiB in 65,536 arguments, and a reply 16 MiB, or 8 on a server that is nearly full.
 - A request whose work is estimated at over 30 ms gets an error and changes nothing. That allows an `MSET` or `MGET` of as many short
   keys as fit in a request, but not a `DEL` of more than about 55,000.
-- [Collections](collections.md) and [scripts](scripts.md) have limits of their own.
+- A hash, a set or a sorted set may have 10,000,000 elements. [collections.md](collections.md) has their limits and costs.
 - All the keys of a command must be in one slot. Give them the same `{hash tag}`.
 - A write is acknowledged once three servers have it, and every read is linearizable.
 - A full server refuses writes. It never evicts.
@@ -55,28 +54,20 @@ been paused or has received the slot lately keeps it for longer.
 | `MOVED <slot> <host:port>` | ask there | no |
 | `TRYAGAIN <ms> <why>` | ask again after that long | no |
 | `ERR`, `WRONGTYPE`, `CROSSSLOT`, `OOM`, `NOAUTH` | refused | no |
-| `READONLY` | this cluster is [a standby](standby.md); write to the one that it follows | no |
 | `CLUSTERDOWN` | more than two copies were lost; an operator must act | no |
 | `UNCERTAIN`, or a broken connection | repeat it with the same `ONCE` | perhaps |
 )";
 
 std::string Usage(const Command& command) {
   return absl::StrReplaceAll(absl::AsciiStrToUpper(std::string(command.name)), {{"|", " "}}) +
-         std::string(command.syntax);
-}
-
-// Redis's own reference describes the commands that do not differ.
-std::string Remarks(const Command& command) {
-  if (command.difference.empty()) return "";
-  if (command.difference.starts_with("From Redis")) return fmt::format(": {}", command.difference);
-  return fmt::format(": {} {}", command.summary, command.difference);
+         absl::StrReplaceAll(std::string(command.syntax), {{"|", "\\|"}});
 }
 
 void PrintGroup(const CommandGroup& group) {
-  fmt::print("\n## {}\n\n", group.title);
+  fmt::print("\n## {}\n\n| command | does | differs from Redis |\n|---|---|---|\n", group.title);
   for (const Command& command : group.commands) {
     if (command.on_slot == nullptr && command.on_node == nullptr) continue;
-    fmt::print("- `{}`{}\n", Usage(command), Remarks(command));
+    fmt::print("| `{}` | {} | {} |\n", Usage(command), command.summary, command.difference);
   }
 }
 

@@ -42,8 +42,6 @@ class Procedure {
 
   // What it has allocated and keeps between rounds. Its connection is charged for that.
   virtual size_t MemoryBytes() const = 0;
-  // Its steps count what a whole tablet has committed.
-  virtual bool CountsTablets() const { return false; }
 };
 
 }  // namespace gimbal

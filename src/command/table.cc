@@ -22,11 +22,6 @@ constexpr Command SpanningSlots(Command command) {
   return Reaching(Reach::kNoKey, Sweeping(command));
 }
 
-constexpr Command ForFollowers(Command command) {
-  command.is_for_followers = true;
-  return Sweeping(command);
-}
-
 constexpr Command ForScripts(Command command) {
   command.needs_right_to_scripts = true;
   return command;
@@ -121,14 +116,6 @@ constexpr Command kSlots[] = {
                  "whether this server has a disk; the epoch of the slots' last recovery; and for "
                  "how many microseconds the server has known of that.",
                  kOwn))),
-    ForFollowers(Write("slotrole key [source term]", -2, kOneKey, h::SlotRole,
-                       "For [a standby](standby.md): returns whom the key's tablet follows, in "
-                       "which term, and its slots. With arguments it asks for a change.",
-                       kOwn)),
-    ForFollowers(Write("slotfollow key term STAGE|NEXT|WHOLE|SETTLE|FORGET [argument...]", -4,
-                       kOneKey, h::SlotFollow,
-                       "For a standby: applies its source's writes, and returns its position.",
-                       kOwn)),
 };
 
 constexpr Command kKeys[] = {
@@ -145,11 +132,6 @@ constexpr Command kKeys[] = {
     Write("renamenx key new", 3, kTwoKeys, h::RenameNx, "The same, if that key is absent."),
     Write("copy key new [DB 0] [REPLACE]", -3, kTwoKeys, h::Copy,
           "Copies the value and its expiry to another key."),
-    Read("dump key [VALKEY]", -2, kOneKey, h::Dump, "The value, serialized as Redis does it.",
-         "A hash whose fields expire is in Redis 7.4's form, or with VALKEY in Valkey 9's."),
-    Write("restore key ms payload [REPLACE] [ABSTTL] [IDLETIME seconds] [FREQ count]", -4, kOneKey,
-          h::Restore, "Stores what DUMP gave, here or in Redis or Valkey.",
-          "IDLETIME and FREQ have no effect. The payload may fill a request."),
     Removal("expire key seconds [NX|XX|GT|LT]", -3, kOneKey, h::Expire, "Sets the time to live."),
     Removal("pexpire key ms [NX|XX|GT|LT]", -3, kOneKey, h::PExpire, "Sets the time to live."),
     Removal("expireat key seconds [NX|XX|GT|LT]", -3, kOneKey, h::ExpireAt,
@@ -351,17 +333,6 @@ constexpr Command kCluster[] = {
              "moves. Send it to the owner of slot (cursor - 1) / 2^32, or of slot 0 at the start; "
              "another node replies MOVED.",
              kOwn)),
-    Node("gimbal|changes cluster map positions committed", 6, h::GimbalChanges,
-         "For [the change feed](changes.md): the encoded writes that this server has after those "
-         "positions, and the servers if its map is newer.",
-         kOwn),
-    Node("gimbal|slotstate cluster slot reader step version", 7, h::GimbalSlotState,
-         "For the change feed: as SLOTSNAPSHOT, but with many steps in a reply, and only the "
-         "user's own keys.",
-         kOwn),
-    Needing(Rights::kReadWrite,
-            Node("gimbal|standby [lag-ms]", -2, h::GimbalStandby,
-                 "For a standby: returns the feed's tag of the cluster, and notes the lag.", kOwn)),
     Needing(Rights::kReadWrite,
             Node("gimbal|digest first last", 4, h::GimbalDigest,
                  "Returns a digest of each slot's records, or nil without a "

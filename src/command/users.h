@@ -21,8 +21,6 @@ struct User {
   // Commands on keys a second, at each server, and the estimated time of one. Zero is no limit.
   uint32_t rate_max = 0;
   uint8_t cost_max_ms = 0;
-  // A client whose certificate has this common name needs no password. Empty for none.
-  std::string certificate_name;
 
   bool HasLimits() const { return is_batch || rate_max != 0 || cost_max_ms != 0; }
   bool IsConfined() const { return !key_patterns.empty(); }

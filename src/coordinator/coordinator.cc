@@ -48,7 +48,6 @@ class Coordinator::Parts {
     senses.detector.Take(from, report);
     if (!term || !term->amnesia().empty()) return;
 
-    term->NoteWantedEpochs(report);
     if (report.map_version <= map().version()) {
       term->publisher().CatchUp(from, report.map_version);
     }

@@ -141,8 +141,9 @@ double Progress(const Context& context, const Tablet& tablet) {
   return 1 - slots_left / static_cast<double>(tablet.slots.Size());
 }
 
-ServerDisk DescribeDisk(const Reports::Server& server) {
-  ServerDisk all{.closed = true, .stopped_cleanly = true};
+ServerDisk DescribeDisk(const ServerInfo& info, const Reports::Server& server) {
+  ServerDisk all{
+      .stopping = info.state == ServerState::kStopping, .closed = true, .stopped_cleanly = true};
   for (const Reports::Shard& shard : server.shards) {
     const DiskStatus& disk = shard.report.disk;
     all.present |= disk.state != DiskState::kNone;
@@ -163,10 +164,7 @@ ServerStatus DescribeServer(const Context& context, const ServerInfo& info) {
   ServerStatus status{.info = info};
   if (IsLost(context, info.id)) status.info.state = ServerState::kDown;
   const Reports::Server* heard = context.reports.Find(info.id);
-  if (heard != nullptr) status.disk = DescribeDisk(*heard);
-  status.disk.stopping = info.state == ServerState::kStopping;
-  // Only once that is recorded may the operator stop the coordinators.
-  if (status.disk.stopping) status.disk.closed = info.has_saved;
+  if (heard != nullptr) status.disk = DescribeDisk(info, *heard);
   if (heard == nullptr || status.info.state == ServerState::kDown) return status;
   status.silent = IsSilent(context, info.id);
   status.unreachable = context.detector.IsUnreachable(info.id);
@@ -282,7 +280,6 @@ ClusterStatus DescribeCluster(const Context& context) {
   }
   const bool knows_three_machines = KnowsThreeMachines(context);
   for (const Tablet& tablet : map.tablets()) {
-    status.is_standby |= tablet.role.IsStandby();
     TabletStatus& shown = status.tablets.emplace_back(DescribeTablet(context, tablet));
     status.replicated = status.replicated && HasThreeCopies(context, tablet, shown.state);
     shown.shares_a_machine = knows_three_machines && map.SharesAMachine(tablet);

@@ -74,7 +74,6 @@ void Term::Decide() {
   balancer_.Review();
   NoteFullThirdMachines(context_, roster_);
   outlook_.Review();
-  GrantWantedEpochs(context_, std::exchange(wanting_epochs_, {}));
   coverage_.Review();
 
   if (context_.clock.Now() < next_upkeep_) return;
@@ -87,12 +86,6 @@ void Term::Decide() {
   if (config_.auto_recover && unavailable_ > 0) recovery_.StartUnattended();
   NoteSharedMachines();
   RepeatStopAnyway();
-}
-
-void Term::NoteWantedEpochs(const Report& report) {
-  for (const ReplicaStatus& status : report.replicas) {
-    if (status.wanted_epoch != Epoch{}) wanting_epochs_.insert(status.tablet.slots.first);
-  }
 }
 
 void Term::RepeatStopAnyway() {
@@ -245,7 +238,10 @@ void Term::SetBalancer(bool on, Done done) {
 
 void Term::Recover(const RecoveryRequest& request, Reply<RecoveryPlan> reply) {
   if (request.accept_loss && !request.dry_run) {
-    const absl::Status given_up = roster_.GiveUpTheMissing(request.slots);
+    absl::Status given_up = roster_.GiveUpTheMissing(request.slots);
+    for (const Tablet& tablet : context_.map().Overlapping(request.slots)) {
+      given_up.Update(roster_.fencing().Check(tablet));
+    }
     if (!given_up.ok()) return reply(given_up);
   }
   recovery_.Start(request, std::move(reply));

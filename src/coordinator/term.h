@@ -38,7 +38,6 @@ class Term : public Admin {
   // The term began from a coordinator's memory, and the store has none of it.
   void WriteBack(const Notes& stale) { draft_.RecordAgain(ledger_.notes(), stale); }
   void Decide();
-  void NoteWantedEpochs(const Report& report);
   // `heard` is how many servers this coordinator hears.
   void Record(size_t heard);
   // In place of Record(), until the ledger has ended.
@@ -94,7 +93,7 @@ class Term : public Admin {
   Absentees absentees_{context_};
   Repair repair_;
   RepairOutlook outlook_{context_};
-  Recovery recovery_{context_, survey_, commit_notes_, repair_, roster_.fencing()};
+  Recovery recovery_{context_, survey_, commit_notes_, repair_};
   Balancer balancer_;
   CoverageKeeper coverage_;
 
@@ -106,8 +105,6 @@ class Term : public Admin {
   // It is not recorded: after a takeover these servers stay until they have saved, or the operator
   // insists again.
   std::set<ServerId> forced_to_stop_;
-  // The first slots of the tablets whose owners have asked since the last round.
-  std::set<Slot> wanting_epochs_;
 };
 
 }  // namespace gimbal::coordination

@@ -7,7 +7,6 @@
 #include <openssl/x509v3.h>
 
 #include <array>
-#include <atomic>
 #include <cstdlib>
 #include <map>
 #include <mutex>
@@ -127,16 +126,6 @@ bool OffersTls13(SSL* ssl) {
 int OnHello(SSL* ssl, int* alert, void* /*unused*/) {
   if (OffersTls13(ssl)) SSL_clear_options(ssl, SSL_OP_NO_TICKET);
   return RefuseLongHello(ssl, alert);
-}
-
-// A bad certificate only leaves its verdict, since its holder may have a password.
-void AskForACertificate(SSL* ssl) {
-  constexpr int kChainBytesMax = 16 * 1024;
-  // OpenSSL resumes no verified session without one.
-  constexpr std::array<unsigned char, 1> kSessionContext{1};
-  SSL_set_verify(ssl, SSL_VERIFY_PEER, [](int, X509_STORE_CTX*) { return 1; });
-  SSL_set_max_cert_list(ssl, kChainBytesMax);
-  SSL_set_session_id_context(ssl, kSessionContext.data(), kSessionContext.size());
 }
 
 int OnTicket(SSL* ssl, SSL_SESSION* ticket) {
@@ -298,23 +287,6 @@ std::string TlsSession::Binding() const {
   return binding;
 }
 
-std::string TlsSession::CertifiedName() const {
-  if (!Established() || SSL_get_verify_result(ssl_.get()) != X509_V_OK) return "";
-  const X509* certificate = SSL_get0_peer_certificate(ssl_.get());
-  // A ticket can outlive the certificate that it was given for.
-  if (certificate == nullptr || FlawInDates(certificate) != nullptr) return "";
-  const X509_NAME* subject = X509_get_subject_name(certificate);
-  const int at = X509_NAME_get_index_by_NID(subject, NID_commonName, -1);
-  if (at < 0 || X509_NAME_get_index_by_NID(subject, NID_commonName, at) >= 0) return "";
-  unsigned char* text = nullptr;
-  const int size =
-      ASN1_STRING_to_UTF8(&text, X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, at)));
-  if (size < 0) return "";
-  std::string name(text, text + size);
-  OPENSSL_free(text);
-  return name;
-}
-
 std::string TlsSession::CloseNotify() {
   if (!Established()) return "";
   SSL_shutdown(ssl_.get());
@@ -330,7 +302,6 @@ struct TlsContext::Shared {
 
   std::mutex mutex;
   std::shared_ptr<SSL_CTX> context;
-  std::atomic<bool> asks_for_certificates = false;
   // Copies go in and out, since OpenSSL spoils the ticket of a connection that breaks.
   std::map<std::pair<std::string, uint16_t>, std::shared_ptr<SSL_SESSION>> tickets;
 };
@@ -396,13 +367,8 @@ std::unique_ptr<TlsSession> TlsContext::AcceptClient() const {
   if (ssl != nullptr) {
     SSL_set_accept_state(ssl);
     SSL_set_num_tickets(ssl, 1);
-    if (shared_->asks_for_certificates) AskForACertificate(ssl);
   }
   return std::make_unique<TlsSession>(ssl);
-}
-
-void TlsContext::AskClientsForCertificates(bool ask) const {
-  if (shared_ != nullptr) shared_->asks_for_certificates = ask;
 }
 
 SSL* TlsContext::NewSslToDial(const std::string& host) const {

@@ -49,8 +49,6 @@ class TlsSession {
 
   bool Established() const;
   bool WasResumed() const;
-  // The common name in the other end's certificate. Empty unless the CA vouches for it today.
-  std::string CertifiedName() const;
   bool HasHandshakeOutput() const { return !pipe_->outgoing.empty(); }
   // The same at both ends only if nobody is in between. Random unless it is Established().
   std::string Binding() const;
@@ -91,8 +89,6 @@ class TlsContext {
   std::unique_ptr<TlsSession> Accept() const;
   // The same, but a client of TLS 1.3 gets a ticket, with which it can resume until Adopt().
   std::unique_ptr<TlsSession> AcceptClient() const;
-  // Whether AcceptClient() of any copy asks for one. A client may still show none, or a bad one.
-  void AskClientsForCertificates(bool ask) const;
   // The other end's certificate must come from the CA and, unless `host` is empty, name it.
   std::unique_ptr<TlsSession> Dial(const std::string& host) const;
   // The same, but it resumes with the last ticket from that host and port, and keeps the next.

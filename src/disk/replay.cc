@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <set>
-#include <thread>
 #include <utility>
 
 #include "base/marks.h"
@@ -15,7 +14,6 @@
 namespace gimbal {
 namespace {
 
-constexpr StreamPosition kBytesBetweenYields = 64 * kKiB;
 // A count is only a hint, and must not be able to claim much memory.
 constexpr uint32_t kRecordsExpectedMax = 1 << 20;
 
@@ -61,10 +59,6 @@ bool Replay::Take(std::span<const DecodedBlock::PlacedItem> items) {
   for (size_t next = 0; next < items.size(); ++next) {
     if (next % kItemsAhead == 0) {
       Prefetch(items.subspan(next, std::min(kItemsAhead, items.size() - next)));
-    }
-    // Another server's shard may be waiting for this CPU.
-    if (items[next].at / kBytesBetweenYields != item_position_ / kBytesBetweenYields) {
-      std::this_thread::yield();
     }
     item_position_ = items[next].at;
     closed_.reset();

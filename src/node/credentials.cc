@@ -14,8 +14,6 @@
 namespace gimbal {
 namespace {
 
-constexpr std::string_view kCertificateWord = "cert=";
-
 // The number in NAME=N, or 0 if it is not one from 1 to `most`.
 uint32_t LimitIn(std::string_view word, uint32_t most) {
   const uint32_t limit = ParseInteger<uint32_t>(word.substr(word.find('=') + 1)).value_or(0);
@@ -36,11 +34,6 @@ absl::StatusOr<User> UserIn(const TypedLine& line, std::span<const std::string> 
       user.may_run_scripts = true;
     } else if (word == "batch") {
       user.is_batch = true;
-    } else if (word.starts_with(kCertificateWord)) {
-      if (word == kCertificateWord || !user.certificate_name.empty()) {
-        return line.Mistake("needs one common name, as in cert=bidder.example.com");
-      }
-      user.certificate_name = word.substr(kCertificateWord.size());
     } else if (word.starts_with("max-rate=")) {
       user.rate_max = LimitIn(word, 10'000'000);
       if (user.rate_max == 0) return line.Mistake("needs a max-rate from 1 to 10000000");
@@ -54,7 +47,7 @@ absl::StatusOr<User> UserIn(const TypedLine& line, std::span<const std::string> 
     } else {
       return line.Mistake(
           "is not NAME read-only|read-write PASSWORD [+@scripting] [~PATTERN...] [batch] "
-          "[max-rate=N] [max-cost-ms=N] [cert=NAME]");
+          "[max-rate=N] [max-cost-ms=N]");
     }
   }
   if (pattern_bytes > kPatternBytesMax) return line.Mistake("has over 1024 bytes of patterns");
@@ -82,22 +75,10 @@ absl::Status Credentials::Reload() {
   if (!fresh_users.ok()) return fresh_users.status();
   const TlsContext fresh_tls(files.tls);
   if (!fresh_tls.error().empty()) return absl::InvalidArgumentError(fresh_tls.error());
-  if (absl::Status taken = TakeCertificatesOf(*fresh_users); !taken.ok()) return taken;
 
   token.Set(*fresh_token);
   if (!files.users.empty()) users = *fresh_users;
   tls.Adopt(fresh_tls);
-  return absl::OkStatus();
-}
-
-absl::Status Credentials::TakeCertificatesOf(const Users& listed) const {
-  const bool takes_certificates =
-      std::ranges::any_of(listed, [](const User& user) { return !user.certificate_name.empty(); });
-  if (takes_certificates && (files.tls.ca.empty() || files.tls.certificate.empty())) {
-    return absl::InvalidArgumentError(files.users +
-                                      " has cert=, which needs --tls-cert, --tls-key and --tls-ca");
-  }
-  tls.AskClientsForCertificates(takes_certificates);
   return absl::OkStatus();
 }
 
@@ -129,12 +110,6 @@ absl::StatusOr<Users> ReadUsers(const std::string& path, bool is_for_a_server) {
     if (absl::Status visible = CheckVisible(line); !visible.ok()) return visible;
     const absl::StatusOr<User> user = UserIn(line, words);
     if (!user.ok()) return user.status();
-    const auto has_its_certificate = [&](const User& other) {
-      return other.certificate_name == user->certificate_name && other.name != user->name;
-    };
-    if (!user->certificate_name.empty() && std::ranges::any_of(users, has_its_certificate)) {
-      return line.Mistake("has the cert= of another user");
-    }
     if (user->HasLimits() && !is_for_a_server) {
       return line.Mistake(
           "has batch, max-rate or max-cost-ms, which only servers apply: give them to the proxy's "

@@ -58,8 +58,6 @@ struct Credentials {
   // Reads `files` again. The new token and certificates take effect in every copy of this object,
   // and the new users only in this one. If any file is bad, nothing changes.
   absl::Status Reload();
-  // Has TLS ask clients for certificates if one of these users can log in by one.
-  absl::Status TakeCertificatesOf(const Users& listed) const;
 
   PeerSecurity ForPeers() const { return {peer_secret, tls}; }
   // The flags that would close the ports that are open to all; empty if none is.

@@ -40,7 +40,6 @@ Connection::Connection(Services& services, Newcomer newcomer)
       session_(std::make_unique<Session>(services.sessions, static_cast<Link&>(*this))),
       account_(services.memory, *this),
       stranger_(services.strangers.Add(*this, newcomer.accepted_at)) {
-  if (stream_.tls() != nullptr) session_->LogInByCertificate(stream_.tls()->CertifiedName());
   AskForTurn();
 }
 

@@ -118,9 +118,6 @@ class Session {
   bool Idle() const { return requests_.empty() && !IsSpreading() && costly_ == nullptr; }
   // The connection should be closed once its output has been sent.
   bool Finished() const { return client_.quit && Idle(); }
-  void LogInByCertificate(std::string_view name) {
-    services_.commands.LogInByCertificate(name, client_);
-  }
   bool Authenticated() const { return client_.rights != Rights::kNone; }
   bool HasOpenTransaction() const { return client_.multi.bytes > 0; }
 

@@ -128,10 +128,10 @@ Instant InputQueue::ReadyAt() const {
   return size_ == batches ? rest_ends_at_ : Instant{};
 }
 
-WorkClass InputQueue::ClassOf(Line line) {
+InputQueue::Waiting& InputQueue::WaitingIn(Line line) {
   constexpr std::array kClasses{WorkClass::kShort, WorkClass::kShort, WorkClass::kPipelined,
                                 WorkClass::kBatch};
-  return kClasses[line];
+  return waiting_[static_cast<size_t>(kClasses[line])];
 }
 
 double InputQueue::WeightOf(Line line, Instant now) {
@@ -169,7 +169,7 @@ void InputQueue::Read(Line line, Instant now) {
     Remove(*reader);
     reader->ReadInTurn(now - reader->queued_at_, now);
     now = clock_.Now();
-  } while (!IsRationed(ClassOf(line), now) && now < until && !waiting.in_order.empty());
+  } while (line != kBatches && now < until && !waiting.in_order.empty());
 }
 
 void InputQueue::CountRequests(WorkClass work, uint64_t count, Duration put_off) {

@@ -22,8 +22,7 @@ inline constexpr std::array kWorkClassNames{"short", "pipelined", "batch"};
 // - Deep pipelines and batch jobs are read in the turns that have no short requests. Otherwise each
 //   of the two classes gets a small share of the time, however many connections it has.
 // - A thread that shares its CPU has less time to spare than it seems to. So batch jobs also rest
-//   between reads, for as long as it takes to keep short requests from waiting. Pipelines do not
-//   rest, but get only one small read in a turn, after which the thread gives way to others.
+//   between reads, for as long as it takes to keep short requests from waiting.
 // - Once short requests have a standing queue the shard is overloaded, until none of them waits. It
 //   then reads them by their clients' rank, which is the same at every server, so that some clients
 //   get all their answers in time. The others share a little of the time, the oldest input first.
@@ -76,13 +75,6 @@ class InputQueue {
   }
   void NoteReadAtOnce(WorkClass work, Instant arrived, Instant now);
 
-  void SetSharesItsCpu(bool shares) { shares_its_cpu_ = shares; }
-  // Such input gets one read in a turn, which the caller keeps small.
-  bool IsRationed(WorkClass work, Instant now) const {
-    return work == WorkClass::kBatch ||
-           (work == WorkClass::kPipelined && shares_its_cpu_ && now < expects_short_until_);
-  }
-
   // Its oldest unread request arrived at about `since`.
   void Add(Reader& reader, WorkClass work, Rank rank, Instant since);
   void Remove(Reader& reader);
@@ -109,8 +101,7 @@ class InputQueue {
   // What a turn can be given to. The first two are both of short requests.
   enum Line : uint8_t { kRanked, kShed, kPipelines, kBatches, kLines };
 
-  static WorkClass ClassOf(Line line);
-  Waiting& WaitingIn(Line line) { return waiting_[static_cast<size_t>(ClassOf(line))]; }
+  Waiting& WaitingIn(Line line);
   double WeightOf(Line line, Instant now);
   std::optional<Line> NextLine(bool has_read_at_once);
   void Rest(Duration worked, double weight, Instant now);
@@ -129,7 +120,6 @@ class InputQueue {
   Instant late_since_;
   bool has_read_at_once_ = false;
   Instant expects_short_until_;
-  bool shares_its_cpu_ = false;
 
   // The share of the time in which batch jobs do not rest.
   double batch_duty_ = 1;

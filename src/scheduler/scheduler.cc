@@ -14,7 +14,7 @@ constexpr Duration kSteadyLoadMemory = 100ms;
 // The links' tick grows as the spare time falls from the first to the second. With more, nothing
 // needs the time that it would save. A write waits for two ticks at most.
 // See journal/cheap-writes.md.
-constexpr double kSpareForNoTick = 0.38;
+constexpr double kSpareForNoTick = 0.3;
 constexpr double kSpareForTheWholeTick = 0.1;
 constexpr Duration kLinkTickMax = 700us;
 
@@ -35,9 +35,6 @@ constexpr double kRepairShareMin = 1.0 / 8;
 // A shard polls for this long after a request. From about a thousand requests a second it never
 // sleeps, and one that is only monitored uses no CPU to speak of.
 constexpr Duration kPollingTime = 3ms;
-
-// Less than a turn of pipelines takes.
-constexpr Duration kGiveWayAfter = 150us;
 
 // With a core to itself a thread waits for a hundredth of the time at most; on a crowded machine,
 // for 5 to 20%. One long wait, as when a process starts, shows in one interval only.
@@ -73,7 +70,6 @@ void Scheduler::EndForeground(Instant now, bool served) {
   last_turn_began_at_ = now - took;
   if (served) served_at_ = now;
   busy_time_ += took;
-  worked_since_giving_way_ += took;
   debt_ = std::min(debt_ + took / kShareDivisor, 2 * kDebtMax);
 
   const Duration passed = now - std::exchange(load_estimated_at_, now);
@@ -141,7 +137,6 @@ std::optional<Duration> Scheduler::RunBackground() {
     has_time = debt_ > kDebtMax;
   } while (has_time && charged < kBackgroundTimeMax);
   if (charged == Duration{}) return std::nullopt;
-  worked_since_giving_way_ += now_ - began;
   return now_ - began;
 }
 
@@ -170,15 +165,8 @@ bool Scheduler::IsPolling() const {
   return HasRequests() && !IsCpuContended();
 }
 
-bool Scheduler::GivesWay(bool has_input_that_can_wait) {
-  if (!MayGiveWay() || worked_since_giving_way_ < kGiveWayAfter) return false;
-  if (!has_input_that_can_wait && !HasWork()) return false;
-  worked_since_giving_way_ = {};
-  return true;
-}
-
 bool Scheduler::WantsCpuWait() const {
-  return busy_poll_ != BusyPoll::kOn && HasRequests() &&
+  return busy_poll_ == BusyPoll::kAuto && HasRequests() &&
          now_ >= cpu_wait_noted_at_ + kCpuWaitInterval;
 }
 
@@ -188,7 +176,7 @@ void Scheduler::NoteCpuWait(Duration total) {
   waited_in_ = (waited_in_ << 1 | (waited ? 1 : 0)) & kLatestIntervals;
   if (std::popcount(waited_in_) < kIntervalsToBelieve) return;
   waited_in_ = 0;
-  if (IsCpuContended() && busy_poll_ == BusyPoll::kAuto) {
+  if (IsCpuContended()) {
     crowded_until_ = now_ + kCrowdedFor;
   } else {
     contended_until_ = now_ + kPollAgainAfter;

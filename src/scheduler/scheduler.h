@@ -31,9 +31,6 @@ enum class BusyPoll : uint8_t {
 // - A busy shard gathers output that expects more to follow, since a send costs as much as several
 //   requests.
 // - A shard that has requests polls, since waking a thread is most of a short request's time.
-//
-// Work that can wait also gives way to other threads, which may be other servers' shards with short
-// requests. See journal/giving-way.md.
 class Scheduler {
  public:
   // How long a turn reads new input, and how long one connection runs before it yields. That is
@@ -82,11 +79,6 @@ class Scheduler {
   bool StaysAwake() const { return IsPolling() || HasWork(); }
   bool HasWork() const;
   bool IsPolling() const;
-  // After each turn: whether to offer the CPU to any thread that waits for it. The kernel would
-  // take it away only at its next tick, after up to 4 ms.
-  bool GivesWay(bool has_input_that_can_wait);
-  // A repair cannot wait, and beside a busy program it would crawl.
-  bool MayGiveWay() const { return !repairing_; }
   // When bulk work that has used its share up may go on.
   Instant NextDeadline() const;
 
@@ -99,7 +91,7 @@ class Scheduler {
   // spent ready to run but waiting for a CPU.
   bool WantsCpuWait() const;
   void NoteCpuWait(Duration total);
-  // Others have lately needed its CPU, so it does not poll for a while.
+  // Polling has stopped for a while, because it was taking a CPU that others needed.
   bool IsCpuContended() const { return now_ < contended_until_; }
   // The thread has lately waited for its CPU even though it did not poll, so no core is spare.
   bool IsCrowded() const { return now_ < crowded_until_; }
@@ -135,7 +127,6 @@ class Scheduler {
   double steady_load_ = 0;
   Instant load_estimated_at_;
   Duration busy_time_{};
-  Duration worked_since_giving_way_{};
 
   std::vector<Entry> tasks_;
   // That of the task that ran last. A task that had no work for a while starts again from here.

@@ -127,37 +127,6 @@ TEST(Scheduler, AShardIsCrowdedOnlyWhileItWaitsForItsCpuWithoutPolling) {
   EXPECT_FALSE(thread.scheduler.IsCrowded());
 }
 
-TEST(Scheduler, AShardThatNeverPollsAlsoFindsThatItSharesItsCpu) {
-  Thread thread(BusyPoll::kOff);
-  thread.Serve(100ms, 0);
-  EXPECT_FALSE(thread.scheduler.IsCpuContended());
-  thread.Serve(20ms, 20);
-  EXPECT_TRUE(thread.scheduler.IsCpuContended());
-}
-
-TEST(Scheduler, OnlyWorkThatCanWaitGivesWayToOtherThreads) {
-  Thread thread;
-  thread.BusyTurn(5ms);
-  EXPECT_FALSE(thread.scheduler.GivesWay(/*has_input_that_can_wait=*/false));
-  EXPECT_TRUE(thread.scheduler.GivesWay(true));
-  thread.BusyTurn(20us);
-  EXPECT_FALSE(thread.scheduler.GivesWay(true));
-  thread.BusyTurn(Scheduler::kTurnBudget);
-  EXPECT_TRUE(thread.scheduler.GivesWay(true));
-
-  thread.AddTask(1, 50us);
-  int times = 0;
-  for (int slice = 0; slice < 30; ++slice) {
-    thread.IdleTurn();
-    times += thread.scheduler.GivesWay(false) ? 1 : 0;
-  }
-  EXPECT_EQ(times, 10);
-
-  thread.scheduler.SetRepairing(true);
-  thread.BusyTurn(5ms);
-  EXPECT_FALSE(thread.scheduler.GivesWay(true));
-}
-
 TEST(Scheduler, AShardSleepsUntilBulkWorkMayGoOn) {
   Thread thread(BusyPoll::kOff);
   const auto& bulk = thread.AddTask(1, 400us, /*is_bulk=*/true);

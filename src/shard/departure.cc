@@ -16,7 +16,7 @@ constexpr Duration kAnswerTimeout = 15s;
 // a node that has left their map, so the server stays while any is open, for up to this long after
 // it last had a slot to serve.
 constexpr Duration kRedirectingMax = 5s;
-// For the clients that are about to connect, and the fillers whose map is behind.
+// For the clients that are about to connect.
 constexpr Duration kLinger = 300ms;
 // A review looks at every tablet, and a departure can last for minutes.
 constexpr Duration kReviewInterval = 20ms;
@@ -28,47 +28,20 @@ void Departure::OnCoordinatorHeard(Instant now) {
   heard_at_ = now;
 }
 
-void Departure::OnStopped() {
-  const ServerInfo* self = map_.FindServer(self_);
-  stopped_to_restart_ |= stage_ < Stage::kSaving && !LacksServers() && disk_ != nullptr &&
-                         self != nullptr && self->absence == PlannedAbsence::kRestart;
-  stage_ = std::max(stage_, Stage::kSaving);
-}
-
 void Departure::Advance(Instant now, bool has_clients) {
-  if (MayExit() || (now < next_review_ && (!MayStop() || stage_ >= Stage::kCannotSave))) return;
+  if (MayExit() || (now < next_review_ && (!MayStop() || stage_ == Stage::kCannotSave))) return;
   next_review_ = now + kReviewInterval;
-  stage_ = stage_ < Stage::kSaving ? FindServingStage(now, has_clients) : FindStoppedStage(now);
+  stage_ = stage_ < Stage::kSaving ? FindServingStage(now, has_clients) : FindStoppedStage();
 }
 
-Departure::Stage Departure::FindStoppedStage(Instant now) {
-  if (disk_ == nullptr || disk_->IsClosed()) {
-    return AwaitsItsHeir(now) ? Stage::kAwaitsItsHeir : Stage::kMayExit;
-  }
+Departure::Stage Departure::FindStoppedStage() const {
+  if (disk_ == nullptr || disk_->IsClosed()) return Stage::kMayExit;
   if (!disk_->HasGivenUp() && stage_ != Stage::kCannotSave) return Stage::kSaving;
   // An heir that never had a map has begun a new file, and is an heir no more unless it ends that.
   const bool is_heir = disk_->AwaitsMap() && !Planted("departure.heir_exits_unsaved");
   const bool stays =
       (IsNeeded() || is_heir) && !forced_ && !Planted("departure.exits_without_saving");
   return stays ? Stage::kCannotSave : Stage::kMayExit;
-}
-
-// The disk has the copies, so only time is at stake. Without a coordinator no tablet fails over.
-bool Departure::AwaitsItsHeir(Instant now) {
-  const ServerInfo* self = map_.FindServer(self_);
-  if (!stopped_to_restart_ || (self != nullptr && self->state == ServerState::kStopping) ||
-      LacksCoordinator(now) || Planted("departure.exits_before_its_heir")) {
-    return false;
-  }
-  const auto is_donor = [this](const Tablet& tablet) {
-    return std::ranges::count(tablet.donors, self_, &NodeId::server) > 0;
-  };
-  if (std::ranges::any_of(map_.tablets(), is_donor)) needed_at_ = now;
-  return now - needed_at_ < kLinger;
-}
-
-bool Departure::LacksCoordinator(Instant now) const {
-  return now - heard_at_ >= (answered_ ? kAnswerTimeout : kFirstAnswerTimeout);
 }
 
 Departure::Stage Departure::FindServingStage(Instant now, bool has_clients) {
@@ -84,7 +57,7 @@ Departure::Stage Departure::FindServingStage(Instant now, bool has_clients) {
   const bool saves =
       (disk_ != nullptr && disk_->IsWorking()) || Planted("departure.exits_without_a_disk");
   if (LacksServers()) return saves ? Stage::kSavesForLackOfServers : Stage::kLacksServers;
-  if (LacksCoordinator(now)) {
+  if (now - heard_at_ >= (answered_ ? kAnswerTimeout : kFirstAnswerTimeout)) {
     return saves ? Stage::kSavesForLackOfCoordinator : Stage::kLacksCoordinator;
   }
   return Stage::kHandingOver;
@@ -135,12 +108,9 @@ bool Departure::HoldsACopy() const {
 bool Departure::LacksServers() const {
   const ServerInfo* self = map_.FindServer(self_);
   if (self == nullptr || self->state != ServerState::kDraining) return false;
-  const size_t staying = std::ranges::count_if(map_.servers(), [&](const auto& entry) {
-    const auto& [id, server] = entry;
-    return server.state == ServerState::kUp ||
-           (server.state == ServerState::kDraining && server.drains_but_stays && id != self_);
-  });
-  return staying < kCopies;
+  const size_t up = std::ranges::count_if(
+      map_.servers(), [](const auto& entry) { return entry.second.state == ServerState::kUp; });
+  return up < kCopies;
 }
 
 std::string_view Describe(Departure::Stage stage) {
@@ -166,8 +136,6 @@ std::string_view Describe(Departure::Stage stage) {
     case Departure::Stage::kCannotSave:
       return "it stays, because its disk has not saved copies that are still needed; it exits when "
              "the disk works again or other servers have the tablets, or on a second signal";
-    case Departure::Stage::kAwaitsItsHeir:
-      return "it stays a donor until its successor has loaded the disk";
     case Departure::Stage::kMayExit:
       return "no copy would be lost by exiting";
   }

@@ -17,8 +17,7 @@ namespace gimbal {
 // A copy is needed for as long as a tablet names the server as a member or a donor, even if the map
 // has the server down. No timeout ever gives up a needed copy. The server exits with one only if
 // nothing can take it, as when the whole cluster is stopped, or if a stand-in keeps its seat for a
-// restart; and only once its disk has saved it. In a restart it also stays a donor until the map
-// has its heir in its place. In maintenance a stand-in is enough.
+// restart; and only once its disk has saved it. In maintenance a stand-in is enough.
 class Departure {
  public:
   enum class Stage : uint8_t {
@@ -34,8 +33,6 @@ class Departure {
     // It has stopped serving, for good: its disk may already say that it took nothing more.
     kSaving,
     kCannotSave,
-    // It is done with its disk, which its successor may load.
-    kAwaitsItsHeir,
     kMayExit,
   };
 
@@ -53,7 +50,7 @@ class Departure {
   // The active coordinator answers each report of a server that is leaving.
   void OnCoordinatorHeard(Instant now);
   // The shard has been sealed, and its disk is closing.
-  void OnStopped();
+  void OnStopped() { stage_ = std::max(stage_, Stage::kSaving); }
   // The operator would rather lose what the disk cannot save than have the server stay.
   void OnForced() { forced_ = true; }
   void Advance(Instant now, bool has_clients);
@@ -61,18 +58,11 @@ class Departure {
   // It can change back, if the server is given a tablet again before it has stopped.
   bool MayStop() const { return stage_ >= Stage::kHandedOver; }
   bool MayExit() const { return stage_ == Stage::kMayExit; }
-  // It has stopped, but others may still copy from it.
-  bool IsOnlyADonor() const { return stopped_to_restart_ || stage_ == Stage::kCannotSave; }
-  bool HasGivenUpItsFolder() const {
-    return stopped_to_restart_ && stage_ >= Stage::kAwaitsItsHeir;
-  }
   Stage stage() const { return stage_; }
 
  private:
   Stage FindServingStage(Instant now, bool has_clients);
-  Stage FindStoppedStage(Instant now);
-  bool AwaitsItsHeir(Instant now);
-  bool LacksCoordinator(Instant now) const;
+  Stage FindStoppedStage() const;
   bool IsAMember() const;
   bool IsNeeded() const;
   // The tablet can do without this server's copy until it is back.
@@ -87,7 +77,6 @@ class Departure {
   Stage stage_ = Stage::kHandingOver;
   bool answered_ = false;
   bool forced_ = false;
-  bool stopped_to_restart_ = false;
   Instant heard_at_;
   Instant member_at_;
   Instant needed_at_;

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/marks.h"
-#include "command/standby/steps.h"
 #include "command/table.h"
 #include "scheduler/scheduler.h"
 
@@ -29,37 +28,6 @@ bool Serves(const Replica* replica, const Call& call) {
          (replica->IsOwner() || (call.backups_may_read && !call.route.writes));
 }
 
-bool IsOfAFollower(const Route& route) {
-  return route.command != nullptr && route.command->is_for_followers;
-}
-
-// Passes on what a follower has asked for, and undoes what anyone else has written to a standby.
-// Returns false if the request must run again in the next epoch.
-bool KeepToRole(const Route& route, Replica& replica, SlotTransaction& transaction, Reply& reply) {
-  if (IsOfAFollower(route)) [[unlikely]] {
-    auto& owner = static_cast<Owner&>(replica);
-    if (const auto& role = transaction.wanted_role()) owner.WantRole(*role);
-    owner.WantEpoch(transaction.wanted_epoch());
-    return transaction.wanted_epoch() == Epoch{};
-  }
-  if (replica.role().IsStandby() && transaction.wrote() && !Planted("standby.takes_writes")) {
-    // A read hides what has expired, and deletes nothing. A repeat under ONCE has written nothing,
-    // and so gets the outcome from before the switch.
-    transaction.DiscardWrites();
-    if (route.writes) {
-      reply.Discard();
-      reply.Error("READONLY this cluster is a standby: write to the one that it follows");
-    }
-  }
-  return true;
-}
-
-// For a request that needs the whole copy. An owner announces its own start.
-void WakeIfPendingMayHinder(Replica& replica, const Copy& copy) {
-  const bool is_starting = replica.IsOwner() && !replica.HasStarted();
-  if (!is_starting && copy.IsComplete()) replica.WakeAfterPending();
-}
-
 bool HasNotRun(const Wait& wait) {
   return wait.what == Wait::For::kChange || wait.what == Wait::For::kKey;
 }
@@ -74,17 +42,12 @@ bool WouldWaitForRoom(const Owner& owner, const Executor::Attempt& attempt) {
   return !owner.CanOrder() || (attempt.budget.time == kRequestWorkMax && owner.AwaitsClaim());
 }
 
-bool SweepsTheStore(const Call& call) {
-  return call.route.counts_a_tablet || (!call.route.writes && !call.ReadsKeys() && !call.follows);
-}
-
 // A scan, a count or a snapshot would depend on ever newer entries. So at an owner it waits for the
 // guarded ones that it found, and passes the rest, which nobody saw before it began.
 bool AwaitsGuardedEntries(const Call& call, const SlotState& state, Version log_end) {
   const Replica& owner = *state.replica;
   return owner.IsGuarded(log_end) && owner.commit() < log_end &&
-         (call.route.spans_slots || call.route.counts_a_tablet ||
-          state.shared.entries_in_doubt > 0) &&
+         (call.route.spans_slots || state.shared.entries_in_doubt > 0) &&
          !Planted("count.passes_guarded_entries");
 }
 
@@ -173,16 +136,6 @@ bool Executor::Execute(const Call& call, Args args, View view, const WorkBudget&
       transaction_.LimitNow(call.reads_as_of);
     }
   }
-  if (state.replica->role().IsStandby()) [[unlikely]] {
-    transaction_.meter() = WorkMeter();
-    if (IsOfAFollower(call.route)) {
-      // Only the source's clock counts, which may yet renew a key that has expired by this one.
-      transaction_.LimitNow(0);
-    } else if (!standby::IsReadable(transaction_)) {
-      ReplyTryAgain(reply, "the slot of this standby is being replaced");
-      return true;
-    }
-  }
   const MeteredRun run =
       Commands::RunOnSlot(call.route, args, transaction_, reply, call.Limit(budget));
   work_ += run.work;
@@ -213,7 +166,7 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
     return HoldForRoom(slot);
   }
 
-  if (SweepsTheStore(call) && replica.IsOwner()) {
+  if (!call.route.writes && !call.ReadsKeys() && !call.follows && replica.IsOwner()) {
     const Version log_end =
         EpochOf(call.log_end) == replica.ref().epoch ? call.log_end : replica.last();
     if (AwaitsGuardedEntries(call, state, log_end)) {
@@ -233,7 +186,9 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
   }
   if (const std::optional<Slot> missed = transaction_.missed_slot()) {
     out.resize(begin);
-    WakeIfPendingMayHinder(replica, *tablets_.slots()[*missed].copy);
+    // Pending entries may be in its way. An owner announces its own start.
+    const bool is_starting = replica.IsOwner() && !replica.HasStarted();
+    if (!is_starting && tablets_.slots()[*missed].copy->IsComplete()) replica.WakeAfterPending();
     return AwaitWholeSlot(replica, *missed, reply);
   }
   if (!transaction_.missed().empty()) {
@@ -243,7 +198,6 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
   }
   // A sweep makes one shard after another look hot, and the balancer must not chase it.
   if (call.route.procedure == nullptr) Count(call, args, state);
-  if (!KeepToRole(call.route, replica, transaction_, reply)) return Hold(slot);
   if (!transaction_.wrote()) return FinishRead(replica, call.route, attempt.may_wait);
 
   if (!replica.IsOwner()) {

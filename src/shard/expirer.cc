@@ -89,15 +89,6 @@ Owner* Expirer::OwnerThatMayLog(Slot slot) {
   return owner != nullptr && owner->CanOrder() && context_.time.IsKnown() ? owner : nullptr;
 }
 
-void Expirer::Begin(Slot slot, SlotTransaction::View view) {
-  const SlotState& state = tablets_.slots()[slot];
-  transaction_.Begin(*state.replica, slot, *state.copy, view);
-  // Its source says what has expired.
-  if (state.replica->role().IsStandby() && !Planted("standby.expires_keys_itself")) {
-    transaction_.LimitNow(0);
-  }
-}
-
 bool Expirer::HasTakenItsShare(const Owner& owner) {
   std::deque<Version>& pending = logged_[owner.ref()];
   while (!pending.empty() && pending.front() <= owner.commit()) pending.pop_front();
@@ -124,7 +115,7 @@ bool Expirer::PullMissedKey(Slot slot) {
 bool Expirer::Expire(Slot slot, const Key& key) {
   Owner* owner = OwnerThatMayLog(slot);
   if (owner == nullptr) return false;
-  Begin(slot, SlotTransaction::View::kLatest);
+  transaction_.Begin(*owner, slot, *tablets_.slots()[slot].copy, SlotTransaction::View::kLatest);
   const std::optional<Record> record = transaction_.Get(key);
   const bool has_fields = record && record->type == ValueType::kCollection;
   if (has_fields) collection::Expire(key, transaction_);
@@ -150,7 +141,8 @@ void Expirer::ReviewAHurriedSlot() {
 
 // In a copy that is filling, a head that has not arrived looks like one that was deleted.
 bool Expirer::Review(Slot slot, const CollectionId& id, SlotTransaction::View view) {
-  Begin(slot, view);
+  const SlotState& state = tablets_.slots()[slot];
+  transaction_.Begin(*state.replica, slot, *state.copy, view);
   collection::Review(id, transaction_);
   return transaction_.missed().empty() || Planted("collection.reviewed_while_filling");
 }
@@ -194,7 +186,7 @@ bool Expirer::ExpireSome(Slot slot, WallMs now) {
 
   std::vector<std::string> once_keys;
   const Version old_through = ages_.OldThrough(slot);
-  Begin(slot, SlotTransaction::View::kLatest);
+  transaction_.Begin(*state.replica, slot, *state.copy, SlotTransaction::View::kLatest);
   records.VisitExpired(due, [&](const Record& record) {
     const bool is_old =
         record.version <= old_through || Planted("once.forgotten_by_the_wall_clock");
@@ -218,7 +210,7 @@ bool Expirer::ExpireSome(Slot slot, WallMs now) {
 void Expirer::RaiseFloor(Slot slot, OutcomeFloor floor) {
   Owner* owner = OwnerThatMayLog(slot);
   if (owner == nullptr) return;
-  Begin(slot, SlotTransaction::View::kLatest);
+  transaction_.Begin(*owner, slot, *tablets_.slots()[slot].copy, SlotTransaction::View::kLatest);
   const OutcomeFloor before = OutcomeFloor::In(transaction_.Get(OutcomeFloor::kKey));
   if (PullMissedKey(slot) && !Planted("once.floor_is_raised_without_a_pull")) return;
   floor.RaiseTo(before);

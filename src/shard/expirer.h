@@ -45,7 +45,6 @@ class Expirer {
 
   bool IsMemoryShort() const;
   void Step();
-  void Begin(Slot slot, SlotTransaction::View view);
   // The slot's owner, if that is here and has room in its log.
   Owner* OwnerThatMayLog(Slot slot);
   bool HasTakenItsShare(const Owner& owner);

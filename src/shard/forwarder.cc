@@ -110,7 +110,7 @@ bool Forwarder::Receive() {
 
 void Forwarder::Admit(std::unique_ptr<Request> request) {
   RunQueue& run_queue = services_.run_queue;
-  if (!backlogs_.contains(request->from.get()) && run_queue.MayBeginSlice(request->call.ahead)) {
+  if (!backlogs_.contains(request->from.get()) && run_queue.MayBeginSlice()) {
     return Run(std::move(request));
   }
   std::unique_ptr<Backlog>& backlog = backlogs_[request->from.get()];

@@ -266,56 +266,16 @@ TEST(RunQueue, UnreadRepliesDoNotShutNewInputOut) {
   EXPECT_EQ(turns_that_may_read, 5);
 }
 
-struct StoppedClock : Clock {
-  Instant Now() const override { return Instant{1h}; }
-  WallMs WallNow() const override { return 1; }
-};
-
-TEST(RunQueue, ACrowdFromOtherThreadsGetsABudgetForEachAndAPipelineOnlyOne) {
-  constexpr Duration kRequest = Scheduler::kTurnBudget / 10;
-  struct Forwarded : RunQueue::Task {
-    void RunSlice() override { run(); }
-    std::function<void()> run;
-  };
-  const StoppedClock clock;
-  MemoryPool pool{96 * kMiB, MemoryPool::Backing::kHeap};
-  const ClientMemory memory{pool, 1};
-  RunQueue queue{clock, memory, /*threads=*/4};
-
-  const auto admitted_in_a_turn = [&](size_t ahead) {
-    int count = 0;
-    for (; queue.MayBeginSlice(ahead); ++count) queue.Charge(kRequest);
-    queue.EndTurn([] {});
-    return count;
-  };
-  EXPECT_EQ(admitted_in_a_turn(0), 40);
-  EXPECT_EQ(admitted_in_a_turn(1000), 10);
-
-  const auto run_in_a_turn = [&](size_t connections) {
-    int count = 0;
-    std::vector<Forwarded> tasks(connections);
-    for (Forwarded& task : tasks) {
-      task.run = [&] {
-        ++count;
-        queue.Charge(kRequest);
-      };
-      queue.Enqueue(task, RunQueue::Lane::kReady);
-    }
-    queue.EndTurn([] {});
-    for (Forwarded& task : tasks) queue.Remove(task);
-    return count;
-  };
-  EXPECT_EQ(run_in_a_turn(500), 40);
-  EXPECT_EQ(run_in_a_turn(50), 10);
-}
-
 // Each removal once searched the whole lane, which stalled a shard when many connections closed.
 TEST(RunQueue, ATaskLeavesALongLaneAtOnce) {
   struct Waiting : RunQueue::Task {
     Waiting() { ShareTurnsWith(""); }
     void RunSlice() override {}
   };
-  const StoppedClock clock;
+  struct StoppedClock : Clock {
+    Instant Now() const override { return Instant{1h}; }
+    WallMs WallNow() const override { return 1; }
+  } clock;
   MemoryPool pool{96 * kMiB, MemoryPool::Backing::kHeap};
   const ClientMemory memory{pool, 1};
   RunQueue queue{clock, memory};

@@ -53,11 +53,11 @@ bool RunQueue::CostlyIsDue() {
   return (requests_ == requests_before_ && !expects_input_) || clock_.Now() >= costly_due_at_;
 }
 
-bool RunQueue::BeginSlice(Duration budget) {
+bool RunQueue::BeginSlice() {
   if (serving_) return true;
   if (began_ == Instant::max()) began_ = clock_.Now();
   slice_began_ = used_;
-  return used_ < budget;
+  return used_ < Scheduler::kTurnBudget;
 }
 
 void RunQueue::NoteTime(Instant now) { used_ = std::max(used_, now - began_); }
@@ -67,9 +67,9 @@ void RunQueue::Restart() {
   used_ = {};
 }
 
-void RunQueue::Serve(Lane lane, Duration budget) {
+void RunQueue::Serve(Lane lane) {
   Lines& lines = lanes_[static_cast<size_t>(lane)];
-  while (!lines.in_order.empty() && !memory_.IsExceeded() && BeginSlice(budget)) {
+  while (!lines.in_order.empty() && !memory_.IsExceeded() && BeginSlice()) {
     Task* task = lines.in_order.front().tasks.front();
     lines.in_order.splice(lines.in_order.end(), lines.in_order, lines.in_order.begin());
     const void* const connection = task->connection_;

@@ -22,10 +22,6 @@ namespace gimbal {
 // run again from the lane of costly requests. So a turn has at most one costly request, however
 // many connections send them, and they get at most half of the time while anything else is waiting.
 //
-// A hot slot's shard also runs what all the server's other threads have read. So that its own
-// sockets cannot crowd that out, many clients' short requests get a budget for each thread, both as
-// they arrive from siblings and in the ready lane. See journal/hot-keys.md.
-//
 // Time is counted as the requests' estimates or by the clock, whichever is more.
 class RunQueue {
  public:
@@ -77,10 +73,7 @@ class RunQueue {
   };
 
   // It serves no lane while `memory` is exceeded.
-  RunQueue(const Clock& clock, const ClientMemory& memory, size_t threads = 1)
-      : clock_(clock),
-        memory_(memory),
-        budget_of_a_crowd_(Scheduler::kTurnBudget * std::min(threads, kBudgetsMax)) {}
+  RunQueue(const Clock& clock, const ClientMemory& memory) : clock_(clock), memory_(memory) {}
 
   // Does nothing if the task is in a lane already.
   void Enqueue(Task& task, Lane lane);
@@ -101,23 +94,17 @@ class RunQueue {
     Restart();
     Serve(Lane::kOverdue);
     Restart();
-    Duration budget = Scheduler::kTurnBudget;
     do {
-      if (HasACrowdReady()) budget = budget_of_a_crowd_;
-      Serve(Lane::kReady, budget);
+      Serve(Lane::kReady);
       flush();
-    } while (Has(Lane::kReady) && used_ < budget && !memory_.IsExceeded());
+    } while (Has(Lane::kReady) && used_ < Scheduler::kTurnBudget && !memory_.IsExceeded());
     Restart();
   }
 
   // For new input, unless it is offered inside RunSlice(). False if the turn's budget is spent.
-  bool BeginSlice(Duration budget = Scheduler::kTurnBudget);
+  bool BeginSlice();
   // The same, for input that comes from no connection of this shard, and so passes no other check.
-  // Its connection had `ahead` other requests in flight.
-  bool MayBeginSlice(size_t ahead) {
-    return !memory_.IsExceeded() &&
-           BeginSlice(ahead < kShortPipelineMax ? budget_of_a_crowd_ : Scheduler::kTurnBudget);
-  }
+  bool MayBeginSlice() { return !memory_.IsExceeded() && BeginSlice(); }
   bool SliceIsSpent() const { return used_ - slice_began_ >= Scheduler::kTurnBudget; }
   // What a request that is run now may use.
   WorkBudget RequestBudget() const {
@@ -145,21 +132,13 @@ class RunQueue {
   static constexpr uint64_t kRequestsPerLook = 8;
   // A ready lane that never empties must not starve the costly one.
   static constexpr uint64_t kTurnsGivenToReadyMax = 16;
-  // A turn must stay short beside an auction's 10 ms.
-  static constexpr size_t kBudgetsMax = 8;
-  static constexpr size_t kShortPipelineMax = 16;
-  static constexpr size_t kConnectionsOfACrowd = 64;
 
-  bool HasACrowdReady() const {
-    return lanes_[static_cast<size_t>(Lane::kReady)].in_order.size() >= kConnectionsOfACrowd;
-  }
   bool CostlyIsDue();
   void Restart();
-  void Serve(Lane lane, Duration budget = Scheduler::kTurnBudget);
+  void Serve(Lane lane);
 
   const Clock& clock_;
   const ClientMemory& memory_;
-  const Duration budget_of_a_crowd_;
   // Each has at most one entry for each connection, and for each request that is held.
   std::array<Lines, 4> lanes_;
   // Of the present budget; the clock is not read until its first slice begins.

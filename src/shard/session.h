@@ -88,9 +88,6 @@ class Session final : private Requester, private RunQueue::Task {
   // The client has closed the connection, or its sending half.
   void NoteEndOfInput() { client_.input_ended = true; }
 
-  void LogInByCertificate(std::string_view name) {
-    services_.commands.LogInByCertificate(name, client_);
-  }
   bool Authenticated() const { return client_.rights != Rights::kNone; }
 
   // Every request received has its reply in the output.

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "base/marks.h"
 #include "shard/request_runner.h"
 #include "shard/session.h"
 
@@ -46,8 +45,6 @@ void Session::AdvanceProcedure() {
                  .writes = true,
                  .procedure = client_.procedure.get(),
                  .clock_doubted_at = client_.clock_doubted_at}};
-      step.route.counts_a_tablet =
-          client_.procedure->CountsTablets() && !Planted("dbsize.passes_guarded_entries");
       std::string error;
       if (StartOnSlot(step, {}, error) && !error.empty()) round_.error = std::move(error);
     }

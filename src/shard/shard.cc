@@ -1,7 +1,6 @@
 #include "shard/shard.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 #include <variant>
 
@@ -39,7 +38,7 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
       context_{{options.server.id, options.index}, clock, outbox, pool, store_, map(), *this},
       client_memory_(pool, options.server.shards),
       waitlist_(client_memory_, runner_),
-      run_queue_(clock, client_memory_, options.server.shards),
+      run_queue_(clock, client_memory_),
       tablets_(context_, options.server.shards, options.chunk_bytes),
       disk_(disk == nullptr
                 ? nullptr
@@ -73,17 +72,17 @@ void Shard::AddBackgroundTasks() {
                   .has_work = [this] { return !stopped_ && tablets_.slots().HasFreeingWork(); },
                   .run_slice = [this] { tablets_.slots().FreeSome(); }});
   scheduler_.Add({.shares = 4,
-                  .has_work = [this] { return !HasGivenUpItsFolder() && store_.HasWork(); },
+                  .has_work = [this] { return store_.HasWork(); },
                   .run_slice =
                       [this] {
                         store_.WorkUrgently();
                         store_.Work();
                       },
-                  .is_urgent = [this] { return !HasGivenUpItsFolder() && store_.HasUrgentWork(); },
+                  .is_urgent = [this] { return store_.HasUrgentWork(); },
                   .is_bulk = [this] { return store_.DiscardedBytesLeft() > 0; }});
   scheduler_.Add(
       {.shares = 4,
-       .has_work = [this] { return (!stopped_ || IsOnlyADonor()) && tablets_.donor().HasWork(); },
+       .has_work = [this] { return (!stopped_ || CannotSave()) && tablets_.donor().HasWork(); },
        .run_slice = [this] { tablets_.donor().Work(); },
        .is_bulk = [] { return true; }});
   scheduler_.Add({.shares = 4,
@@ -93,14 +92,11 @@ void Shard::AddBackgroundTasks() {
                   .has_work = [this] { return expirer_.HasWork(); },
                   .run_slice = [this] { expirer_.Work(); },
                   .is_urgent = [this] { return expirer_.HasUrgentWork(); }});
-  scheduler_.Add({.shares = 4,
-                  .has_work = [this] { return change_log_.HasWork(); },
-                  .run_slice = [this] { change_log_.Work(); }});
   if (disk_ == nullptr) return;
   scheduler_.Add({.shares = 4,
-                  .has_work = [this] { return UsesItsDisk() && disk_->HasWork(); },
+                  .has_work = [this] { return disk_->HasWork(); },
                   .run_slice = [this] { disk_->Work(); },
-                  .is_urgent = [this] { return UsesItsDisk() && disk_->HasUrgentWork(); },
+                  .is_urgent = [this] { return disk_->HasUrgentWork(); },
                   .is_bulk = [this] { return !stopped_ && disk_->IsSavingPulledCopies(); }});
 }
 
@@ -108,14 +104,17 @@ std::unique_ptr<Session> Shard::Connect(ClientLink& link, PortOffset port) {
   return std::make_unique<Session>(services_, link, port);
 }
 
-// A stopped shard needs the map only to learn that its copies are replaced.
-bool Shard::FollowsTheMap() const { return !stopped_ || IsOnlyADonor(); }
+bool Shard::CannotSave() const {
+  return departure_ && departure_->stage() == Departure::Stage::kCannotSave;
+}
+
+// A stopped shard needs the map only to learn that the copies which it cannot save are replaced.
+bool Shard::FollowsTheMap() const { return !stopped_ || CannotSave(); }
 
 void Shard::OnMessage(NodeId from, const Message& message) {
   const bool heeds = TakesPart() || std::holds_alternative<StopAnyway>(message) ||
                      (FollowsTheMap() && std::holds_alternative<MapUpdate>(message));
-  const bool donates =
-      IsOnlyADonor() && IsForADonor(message) && !Planted("departure.gives_nothing");
+  const bool donates = CannotSave() && IsForADonor(message) && !Planted("departure.gives_nothing");
   if (!heeds && !donates) return;
   served_a_peer_ |= IsOnBehalfOfAClient(message);
   std::visit(
@@ -196,13 +195,7 @@ void Shard::On(NodeId from, const ExpiryWanted& wanted) {
 
 void Shard::On(NodeId from, const Ping& ping) {
   map_follower_.OnPeerVersion(from, ping.map_version);
-  change_log_.OnPeersDemand(ping.feed_demand);
   tablets_.On(from, ping);
-}
-
-void Shard::On(NodeId from, const Pong& pong) {
-  change_log_.OnPeersDemand(pong.feed_demand);
-  tablets_.On(from, pong);
 }
 
 void Shard::On(NodeId from, const SyncQuery& query) {
@@ -229,10 +222,10 @@ void Shard::On(NodeId /*from*/, const Outcome& outcome) {
   // in that epoch knows them.
   for (const Slot slot : waitlist_.OnOutcome(outcome)) catch_up(slot);
   // The new members do not get these entries until they pull them, and no disk takes an entry
-  // before it is applied. The change feed must also know where a slot had none.
+  // before it is applied.
   for (const Slot slot : outcome.tablet.slots.Each()) {
     const Copy* copy = tablets_.slots()[slot].copy.get();
-    if (copy != nullptr && (!copy->pending.empty() || change_log_.IsOn())) catch_up(slot);
+    if (copy != nullptr && !copy->pending.empty()) catch_up(slot);
   }
 }
 
@@ -307,22 +300,14 @@ void Shard::Advance() {
   overdue_reads_.Advance(now);
   tablets_.key_puller().EndGlimpses(/*requests_are_queued=*/run_queue_.HasAny());
   disk_counts_.Flush();
-  if (UsesItsDisk()) disk_->Advance(now);
+  if (disk_ != nullptr) disk_->Advance(now);
   sweep_responder_.Advance(now);
   map_follower_.Advance(now);
   map_confirmer_.Advance(now);
   reporter_.Advance(now);
   expirer_.Advance(now);
-  change_log_.Advance(now);
-  if (departure_) AdvanceDeparture(now);
+  if (departure_) departure_->Advance(now, /*has_clients=*/services_.sessions > 0);
   forwarder_.Flush();
-}
-
-void Shard::AdvanceDeparture(Instant now) {
-  const bool used_its_disk = UsesItsDisk();
-  departure_->Advance(now, /*has_clients=*/services_.sessions > 0);
-  // A donor only applies pending entries, and its heir will have those too.
-  if (used_its_disk && !UsesItsDisk()) tablets_.slots().SetWatcher(nullptr);
 }
 
 void Shard::RunPostedTasks() {
@@ -357,15 +342,6 @@ KeyCounts Shard::CountKeyLookups() const {
   return counts;
 }
 
-std::optional<double> Shard::StandbyLag() const {
-  const auto is_followed = [](const Replica& one) {
-    return one.IsOwner() && one.role().IsStandby();
-  };
-  if (std::ranges::none_of(tablets_.replicas().All(), is_followed)) return std::nullopt;
-  const Instant current_at = commands_.shared().standby_current_at;
-  return current_at == Instant::min() ? HUGE_VAL : Seconds(MonotonicNow() - current_at);
-}
-
 Vitals Shard::TakeVitals() const {
   return {.meters = meters_,
           .map_version = map().version(),
@@ -379,8 +355,6 @@ Vitals Shard::TakeVitals() const {
           .errors = commands_.counts().errors(),
           .requests_waiting = waitlist_.size(),
           .records = store_.RecordCount(),
-          .change_log_bytes = change_log_.MemoryBytes(),
-          .standby_lag = StandbyLag(),
           .filled = tablets_.fills().Totals(),
           .slots_incomplete = tablets_.fills().SlotsIncomplete(),
           .busy_time = scheduler_.busy_time(),

@@ -10,7 +10,6 @@
 
 #include "base/ids.h"
 #include "base/time.h"
-#include "command/feed/change_log.h"
 #include "disk/shard_disk.h"
 #include "scheduler/scheduler.h"
 #include "shard/client_memory.h"
@@ -125,16 +124,12 @@ class Shard : private TabletEvents, private NodeView {
  private:
   bool IsReady() const;
   bool TakesPart() const { return !stopped_ && (disk_ == nullptr || !disk_->AwaitsMap()); }
-  bool IsOnlyADonor() const { return departure_ && departure_->IsOnlyADonor(); }
-  // Its memory is then spilled to a file, which upkeep would undo.
-  bool HasGivenUpItsFolder() const { return departure_ && departure_->HasGivenUpItsFolder(); }
-  bool UsesItsDisk() const { return disk_ != nullptr && !HasGivenUpItsFolder(); }
+  // It has stopped for good, but its disk has failed. Others may still copy from it.
+  bool CannotSave() const;
   bool FollowsTheMap() const;
   KeyCounts CountKeyLookups() const;
-  std::optional<double> StandbyLag() const;
   void AddBackgroundTasks();
   void Advance();
-  void AdvanceDeparture(Instant now);
   void RunPostedTasks();
   bool IsInALoss(const MapUpdate& update) const;
 
@@ -153,18 +148,11 @@ class Shard : private TabletEvents, private NodeView {
   void On(NodeId from, const ExpiryRefused& refused) { expiry_waits_.OnRefused(from, refused); }
   void On(NodeId from, const Outcome& outcome);
   void On(NodeId from, const Ping& ping);
-  void On(NodeId from, const Pong& pong);
   void On(NodeId from, const SyncQuery& query);
   void On(NodeId from, const SyncReply& reply);
   void On(NodeId from, const Seal& seal);
 
   void OnCommitted(Slot slot, Version version) override { waitlist_.OnCommitted(slot, version); }
-  void OnApplying(const Copy& copy, std::span<const Entry> entries, Version commit) override {
-    if (change_log_.IsOn()) change_log_.OnApplying(copy, entries, commit);
-  }
-  void OnCopyEnding(const Copy& copy) override {
-    if (change_log_.IsOn()) change_log_.OnCopyEnding(copy);
-  }
   void OnKeyPulled(Slot slot, uint64_t hash) override { waitlist_.OnKeyPulled(slot, hash); }
   void OnChanged(SlotRange slots) override { waitlist_.OnChanged(slots); }
   void OnNews() override { reporter_.OnNews(); }
@@ -174,7 +162,6 @@ class Shard : private TabletEvents, private NodeView {
   const ClusterMap& Map() const override { return map(); }
   NodeFacts Facts() const override;
   DiskCounts* disk_counts() override { return &disk_counts_; }
-  feed::ChangeLog* change_log() override { return &change_log_; }
   const Clock& clock() const override { return context_.clock; }
   Instant MonotonicNow() const override { return context_.clock.Now(); }
   std::optional<ClusterClock::Time> ClusterTime() const override { return context_.time.Now(); }
@@ -201,7 +188,6 @@ class Shard : private TabletEvents, private NodeView {
   Waitlist waitlist_;
   RunQueue run_queue_;
   Tablets tablets_;
-  feed::ChangeLog change_log_{context_, tablets_.slots(), options_.server.shards};
   std::unique_ptr<ShardDisk> disk_;
   DiskCounts disk_counts_;
   Meters meters_;

@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 
 #include "command/command.h"
 #include "scheduler/input_queue.h"
@@ -33,9 +32,6 @@ struct Vitals {
   RequestCounts::Errors errors;
   size_t requests_waiting = 0;
   uint64_t records = 0;
-  size_t change_log_bytes = 0;
-  // In seconds, if it owns slots of a standby. It is infinite until a follower has caught up.
-  std::optional<double> standby_lag;
 
   FillCounts filled;
   uint64_t slots_incomplete = 0;

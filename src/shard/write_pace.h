@@ -15,15 +15,14 @@ class WritePace {
   bool NoteWrite(Instant now) {
     const Duration owed = std::max(paid_at_, now) - now;
     paid_at_ = now + std::min(owed + kGap, kOwedMax);
-    return owed <= 3 * kGap;
+    return owed <= kGap;
   }
 
  private:
-  // Writes can wait if they are this far apart on average, which a loop's are not even if each
-  // waits for two ticks. Four may come together.
-  static constexpr Duration kGap = 2ms;
+  // Writes can wait if they are this far apart on average. Two may come together.
+  static constexpr Duration kGap = 10ms;
   // A loop is remembered through a pause of this length.
-  static constexpr Duration kOwedMax = 24 * kGap;
+  static constexpr Duration kOwedMax = 8 * kGap;
 
   Instant paid_at_ = Instant::min();
 };

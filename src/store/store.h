@@ -78,8 +78,6 @@ class Store {
   // Brings this shard's part of MemoryPool::Committed() up to date. Call it now and then.
   void PublishGarbage();
 
-  // Where all its segments and indexes are.
-  std::span<char> Memory() const { return arena_.Memory(); }
   const MemoryPool& pool() const { return pool_; }
   SlotSnapshots& snapshots() { return snapshots_; }
 

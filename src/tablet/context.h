@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <span>
 #include <string>
 #include <string_view>
 
@@ -19,7 +18,6 @@
 namespace gimbal {
 
 class DiskCounts;
-struct Copy;
 
 // What the protocol tells the layer that holds requests. None of these may call back into it.
 class TabletEvents {
@@ -27,11 +25,6 @@ class TabletEvents {
   virtual ~TabletEvents() = default;
 
   virtual void OnCommitted(Slot slot, Version version) = 0;
-  // The copy is about to store these entries, which committed together at `commit`.
-  virtual void OnApplying(const Copy& /*copy*/, std::span<const Entry> /*entries*/,
-                          Version /*commit*/) {}
-  // It is about to be freed, or to take over the writes of a newer copy.
-  virtual void OnCopyEnding(const Copy& /*copy*/) {}
   // The priority pull for the key with this hash has ended, with or without an answer.
   virtual void OnKeyPulled(Slot slot, uint64_t key_hash) = 0;
   // Requests for these slots that could not run may be able to now.
@@ -55,8 +48,6 @@ struct Context {
   // Also set by the shard, since only commands know what is in a collection's pages. Gives the page
   // below this one on the way to `goal`, and leaves in `goal` what to look for there.
   std::optional<PageNumber> (*next_page)(std::string_view page, std::string& goal) = nullptr;
-  // Set by the shard's change log, for its pings.
-  uint64_t feed_demand = 0;
 
   Room OwnRoom() const { return {pool.Unreserved(), pool.Allowance(), pool.Leeway()}; }
 };

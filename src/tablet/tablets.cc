@@ -29,7 +29,7 @@ bool HasReached(const ClusterMap& map, const TabletRef& proposal) {
 
 Sealed AnswerTo(const Seal& seal, const SlotTable& table) {
   const SlotRange slots = seal.proposal.slots;
-  return {seal.proposal, table.Tails(slots), table.LastWritesOf(slots), seal.detour};
+  return {seal.proposal, table.Tails(slots), table.LastWritesOf(slots)};
 }
 
 }  // namespace
@@ -112,10 +112,6 @@ void Tablets::On(NodeId from, const CommitQuery& query) {
 }
 
 void Tablets::On(NodeId from, const Seal& seal) {
-  if (seal.detour && seal.detour->member != context_.self &&
-      !Planted("seal.relay_answers_for_another")) {
-    return context_.outbox.Send(seal.detour->member, seal);
-  }
   // A shard that has moved on may have freed its copy, and would seem never to have been installed.
   if (!replicas_.MayInstall(seal.proposal)) return;
   SealBefore(seal.proposal);
@@ -125,7 +121,6 @@ void Tablets::On(NodeId from, const Seal& seal) {
 
 // The fence no longer tells which proposals are out of date, so only the map's own is answered.
 void Tablets::AnswerAfterSealingAll(NodeId from, const Seal& seal) {
-  if (seal.detour && seal.detour->member != context_.self) return;
   const Tablet* known = context_.map.FindTablet(seal.proposal.slots.first);
   if (known == nullptr || known->started || TabletRef{known->slots, known->epoch} != seal.proposal)
     return;
@@ -133,12 +128,8 @@ void Tablets::AnswerAfterSealingAll(NodeId from, const Seal& seal) {
 }
 
 void Tablets::On(NodeId from, const Sealed& sealed) {
-  if (sealed.detour && sealed.detour->owner != context_.self) {
-    return context_.outbox.Send(sealed.detour->owner, sealed);
-  }
   const auto handover = handovers_.find(sealed.proposal);
-  if (handover == handovers_.end()) return;
-  handover->second.OnSealed(sealed.detour ? sealed.detour->member : from, sealed);
+  if (handover != handovers_.end()) handover->second.OnSealed(from, sealed);
 }
 
 void Tablets::On(NodeId from, const Install& install) {
@@ -245,9 +236,8 @@ std::vector<ReplicaStatus> Tablets::UnsettledReplicas() const {
   for (const Replica& replica : replicas_.All()) {
     const Owner* owner = replica.IsOwner() ? static_cast<const Owner*>(&replica) : nullptr;
     const bool worn = owner != nullptr && owner->IsWorn();
-    const bool wants = owner != nullptr && owner->wanted_epoch() != Epoch{};
     const Tablet* known = context_.map.FindTablet(replica.ref().slots.first);
-    if (known != nullptr && known->settled >= replica.ref().epoch && !worn && !wants) continue;
+    if (known != nullptr && known->settled >= replica.ref().epoch && !worn) continue;
     const Fill& fill = *fills_.Find(replica.ref());
     statuses.push_back({.tablet = replica.ref(),
                         .started = owner != nullptr && owner->HasStarted(),
@@ -255,9 +245,7 @@ std::vector<ReplicaStatus> Tablets::UnsettledReplicas() const {
                         .worn = worn,
                         .slots_incomplete = fill.slots_incomplete,
                         .slots_lost = fill.slots_lost,
-                        .filled = fill.counts,
-                        .wanted_role = wants ? owner->wanted_role() : RegionRole{},
-                        .wanted_epoch = wants ? owner->wanted_epoch() : Epoch{}});
+                        .filled = fill.counts});
   }
   return statuses;
 }

@@ -10,7 +10,6 @@
 #include "command/data/snapshot_reply.h"
 #include "store/slot_snapshots.h"
 #include "transfer/backup_file.h"
-#include "transfer/scratch_file.h"
 #include "transfer/slot_spool.h"
 #include "transfer/transfer.h"
 
@@ -29,19 +28,17 @@ constexpr int kOverflowedSnapshotsMax = 10;
 // Reads a snapshot of every slot. Only a slot that has been read to its end goes into the file.
 class SnapshotReader {
  public:
-  SnapshotReader(const Options& options, SlotSpool& spool, SlotSpool::Use use, const Tally& tally)
+  SnapshotReader(const Options& options, SlotSpool& spool, BackupWriter& writer)
       : options_(options),
         spool_(spool),
-        use_(use),
-        tally_(tally),
+        writer_(writer),
         courier_(options.cluster,
                  [this](Slot slot, const RespValue& reply) { return OnReply(slot, reply); }) {
     std::random_device entropy;
     name_ = std::to_string(std::uniform_int_distribution<uint64_t>()(entropy));
   }
 
-  // Reads every `stride`th slot of the range.
-  absl::Status Read(SlotRange range, size_t stride = 1);
+  absl::Status ReadAll();
 
  private:
   using Outcome = SnapshotStep::Outcome;
@@ -62,21 +59,16 @@ class SnapshotReader {
 
   const Options& options_;
   SlotSpool& spool_;
-  const SlotSpool::Use use_;
-  const Tally& tally_;
+  BackupWriter& writer_;
   Courier courier_;
   std::string name_;
   std::vector<Progress> slots_{kSlotCount};
   std::vector<Slot> waiting_;
-  // In slots.
   double done_ = 0;
-  double total_ = 0;
 };
 
-absl::Status SnapshotReader::Read(SlotRange range, size_t stride) {
-  for (size_t slot = range.first; slot <= range.last; slot += stride)
-    waiting_.push_back(static_cast<Slot>(slot));
-  total_ = static_cast<double>(waiting_.size());
+absl::Status SnapshotReader::ReadAll() {
+  for (const Slot slot : kAllSlots.Each()) waiting_.push_back(slot);
   while (true) {
     for (const Slot slot : std::exchange(waiting_, {})) AskForStep(slot);
     if (absl::Status read = courier_.Deliver(); !read.ok() || waiting_.empty()) return read;
@@ -95,7 +87,6 @@ void SnapshotReader::AskForStep(Slot slot) {
 
 absl::Status SnapshotReader::OnReply(Slot slot, const RespValue& reply) {
   Progress& progress = slots_[slot];
-  courier_.NoteCost(reply.elements.empty() ? 0 : reply.elements.back().text.size());
   if (progress.is_saved) return absl::OkStatus();
   const std::vector<RespValue>& words = reply.elements;
   const auto* word = std::ranges::find(kSnapshotOutcomes, words.empty() ? "" : words[0].text);
@@ -110,7 +101,9 @@ absl::Status SnapshotReader::OnReply(Slot slot, const RespValue& reply) {
   // The step after the last frees the snapshot, which a slot of one step does not have.
   if (++progress.step > 1 || !progress.is_saved) AskForStep(slot);
   absl::Status kept =
-      progress.is_saved ? spool_.Take(slot, words[3].text, use_) : spool_.Add(slot, words[3].text);
+      progress.is_saved
+          ? spool_.Take(slot, words[3].text, [&](auto runs) { return writer_.AddSlot(runs); })
+          : spool_.Add(slot, words[3].text);
   NoteShare(slot, static_cast<double>(words[2].integer) / UINT32_MAX);
   return kept;
 }
@@ -136,34 +129,16 @@ absl::Status SnapshotReader::BeginAgain(Slot slot, Outcome outcome) {
 
 void SnapshotReader::NoteShare(Slot slot, double share) {
   done_ += share - std::exchange(slots_[slot].share, share);
-  options_.on_progress(done_ / total_, tally_);
+  options_.on_progress(done_ / kSlotCount, writer_.tally());
 }
 
 }  // namespace
 
-absl::StatusOr<Tally> Backup(const Options& options, const std::filesystem::path& file, Slot first,
-                             size_t stride) {
+absl::StatusOr<Tally> Backup(const Options& options, const std::filesystem::path& file) {
   return WriteBackup(file, [&](BackupWriter& writer) {
     absl::StatusOr<SlotSpool> spool = SlotSpool::Create(file);
-    if (!spool.ok()) return spool.status();
-    const auto use = [&](std::span<const std::string_view> runs) { return writer.AddSlot(runs); };
-    return SnapshotReader(options, *spool, use, writer.tally())
-        .Read({first, kAllSlots.last}, stride);
+    return spool.ok() ? SnapshotReader(options, *spool, writer).ReadAll() : spool.status();
   });
-}
-
-absl::Status ReadCluster(const Options& options, Sink& sink, SlotRange slots) {
-  absl::StatusOr<SlotSpool> spool = SlotSpool::Create(ScratchFolder() + "/gimbal");
-  if (!spool.ok()) return spool.status();
-  const auto use = [&](std::span<const std::string_view> runs) {
-    absl::Status status;
-    const auto add = [&](const Record& record) {
-      if (status.ok()) status = sink.Add(record);
-    };
-    VisitKeysOfSlot(runs, add, sink.tally());
-    return status;
-  };
-  return SnapshotReader(options, *spool, use, sink.tally()).Read(slots);
 }
 
 }  // namespace gimbal::transfer

@@ -47,14 +47,16 @@ CheckedFrame ReadFrame(std::istream& in, std::string& bytes) {
   }
 }
 
-absl::Status FillAndSync(int descriptor, const std::filesystem::path& file,
-                         absl::FunctionRef<absl::Status(std::ostream&)> fill) {
+absl::StatusOr<Tally> FillAndSync(int descriptor, const std::filesystem::path& file,
+                                  absl::FunctionRef<absl::Status(BackupWriter&)> fill) {
   // It closes the descriptor.
   __gnu_cxx::stdio_filebuf<char> buffer(descriptor, std::ios::out | std::ios::binary);
   std::ostream out(&buffer);
-  if (absl::Status filled = fill(out); !filled.ok()) return filled;
+  BackupWriter writer(out, file);
+  if (absl::Status filled = fill(writer); !filled.ok()) return filled;
+  writer.Finish();
   if (!out.flush() || fsync(descriptor) != 0) return FileFailure(file);
-  return absl::OkStatus();
+  return writer.tally();
 }
 
 }  // namespace
@@ -83,8 +85,8 @@ void BackupWriter::Add(const Record& record) {
   if (records_.size() >= kFrameRecordBytes) WriteFrame(/*last=*/false);
 }
 
-void VisitKeysOfSlot(std::span<const std::string_view> runs,
-                     absl::FunctionRef<void(const Record&)> add, Tally& tally) {
+absl::Status BackupWriter::AddSlot(std::span<const std::string_view> runs) {
+  const auto add = [&](const Record& record) { Add(record); };
   std::vector<Record> heads;
   // By key, the run from that page on.
   absl::flat_hash_map<std::string_view, std::string_view> pages;
@@ -106,13 +108,8 @@ void VisitKeysOfSlot(std::span<const std::string_view> runs,
   };
   for (const Record& head : heads) {
     if (collection::CutIntoParts(head, find_page, add)) continue;
-    tally.LeaveOut(head.key.bytes, "a collection that has lost some of its pages");
+    tally_.LeaveOut(head.key.bytes, "a collection that has lost some of its pages");
   }
-}
-
-absl::Status BackupWriter::AddSlot(std::span<const std::string_view> runs) {
-  VisitKeysOfSlot(
-      runs, [this](const Record& record) { Add(record); }, tally_);
   return out_ ? absl::OkStatus() : FileFailure(name_);
 }
 
@@ -130,20 +127,6 @@ void BackupWriter::WriteFrame(bool last) {
 
 absl::StatusOr<Tally> WriteBackup(const std::filesystem::path& file,
                                   absl::FunctionRef<absl::Status(BackupWriter&)> fill) {
-  Tally tally;
-  const absl::Status written = WriteWholeFile(file, [&](std::ostream& out) {
-    BackupWriter writer(out, file);
-    if (absl::Status filled = fill(writer); !filled.ok()) return filled;
-    writer.Finish();
-    tally = writer.tally();
-    return absl::OkStatus();
-  });
-  if (!written.ok()) return written;
-  return tally;
-}
-
-absl::Status WriteWholeFile(const std::filesystem::path& file,
-                            absl::FunctionRef<absl::Status(std::ostream&)> fill) {
   namespace fs = std::filesystem;
   std::error_code error;
   // The rename would put a file in the place of a device or a pipe.
@@ -156,11 +139,14 @@ absl::Status WriteWholeFile(const std::filesystem::path& file,
   std::string partial = file.string() + ".partial-XXXXXX";
   const int descriptor = mkostemp(partial.data(), O_CLOEXEC);
   if (descriptor < 0) return FileFailure(file);
-  absl::Status written = FillAndSync(descriptor, partial, fill);
-  if (written.ok() && rename(partial.c_str(), file.c_str()) != 0) written = FileFailure(file);
-  if (written.ok()) return SyncDirectory(fs::absolute(file).parent_path());
-  unlink(partial.c_str());
-  return written;
+  absl::StatusOr<Tally> tally = FillAndSync(descriptor, partial, fill);
+  if (tally.ok() && rename(partial.c_str(), file.c_str()) != 0) tally = FileFailure(file);
+  if (!tally.ok()) {
+    unlink(partial.c_str());
+    return tally;
+  }
+  const absl::Status synced = SyncDirectory(fs::absolute(file).parent_path());
+  return synced.ok() ? tally : synced;
 }
 
 absl::StatusOr<std::string_view> ReadBackupFrame(std::istream& in, BackupPosition& at,

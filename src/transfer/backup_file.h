@@ -33,16 +33,12 @@ struct SalvageLabel {
 };
 std::optional<SalvageLabel> LabelIn(const Record& record);
 
-// Takes valid runs with the records and pages of one slot, each once and in any order. A large
-// collection is given in parts. One that lacks a page is left out, and the tally names it.
-void VisitKeysOfSlot(std::span<const std::string_view> runs,
-                     absl::FunctionRef<void(const Record&)> add, Tally& tally);
-
 class BackupWriter {
  public:
   BackupWriter(std::ostream& out, std::filesystem::path name) : out_(out), name_(std::move(name)) {}
 
-  // As VisitKeysOfSlot() takes them.
+  // Takes valid runs with the records and pages of one slot, each once and in any order. A large
+  // collection that lacks a page is left out, and the tally names it.
   absl::Status AddSlot(std::span<const std::string_view> runs);
   // Without regard to pages. A failure to write shows when the file is finished.
   void Add(const Record& record);
@@ -62,8 +58,6 @@ class BackupWriter {
 };
 
 // The file appears only if `fill` succeeds, and only once it is whole and synced.
-absl::Status WriteWholeFile(const std::filesystem::path& file,
-                            absl::FunctionRef<absl::Status(std::ostream&)> fill);
 absl::StatusOr<Tally> WriteBackup(const std::filesystem::path& file,
                                   absl::FunctionRef<absl::Status(BackupWriter&)> fill);
 

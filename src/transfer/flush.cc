@@ -31,7 +31,6 @@ absl::StatusOr<Tally> Flush(const Options& options) {
     const int64_t cursor = reply.elements[0].integer;
     tally.records += reply.elements[1].integer;
     tally.bytes += reply.elements[2].integer;
-    courier.NoteCost(reply.elements[1].integer * kCostOfARecord);
     if (cursor != 0) courier.Add(slot, FlushStepFrom(slot, cursor));
     const double now_done = cursor == 0 ? 1 : static_cast<uint32_t>(cursor) / kCursorEnd;
     done += now_done - std::exchange(slot_done[slot], now_done);

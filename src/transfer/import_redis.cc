@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <list>
 
-#include "transfer/cluster/record_sink.h"
+#include "command/arguments.h"
+#include "io/system_clock.h"
 #include "transfer/redis/source_layout.h"
 #include "transfer/redis/source_reader.h"
 #include "transfer/transfer.h"
@@ -11,39 +12,70 @@
 namespace gimbal::transfer {
 namespace {
 
+// Keys expire by the target's clocks, which may differ from this machine's and from the source's.
+struct TargetReading {
+  WallMs time = 0;
+  // The target's clock said at least that by then.
+  Instant at;
+  // What it answers to GIMBAL CLUSTER.
+  int64_t tag = 0;
+};
+
+absl::StatusOr<TargetReading> ReadTarget(const Endpoint& server, const client::Login& login) {
+  auto link = Link::Open(server, login);
+  auto reply = link.ok() ? link->Call({"TIME"}) : link.status();
+  if (!reply.ok()) return reply.status();
+  const std::vector<RespValue>& time = (*reply)->elements;
+  const auto seconds = time.size() == 2 ? ParseInteger<int64_t>(time[0].text) : std::nullopt;
+  const auto micros = time.size() == 2 ? ParseInteger<int64_t>(time[1].text) : std::nullopt;
+  if (!seconds || !micros) return absl::UnavailableError(server.ToString() + " tells no time");
+  TargetReading reading{*seconds * 1000 + *micros / 1000, SystemClock().Now()};
+  if (reply = link->Call({"GIMBAL", "CLUSTER"}); !reply.ok()) return reply.status();
+  reading.tag = (*reply)->integer;
+  return reading;
+}
+
+absl::StatusOr<TargetReading> ReadAnyTarget(const CourierOptions& cluster) {
+  absl::StatusOr<TargetReading> reading;
+  for (const Endpoint& server : cluster.seeds) {
+    if (reading = ReadTarget(server, cluster.login); reading.ok()) break;
+  }
+  return reading;
+}
+
+// Redis Cluster and Gimbal both begin at port 7000, so the two are easily confused.
+absl::Status CheckIsNotTheTarget(const Endpoint& at, Link& link, int64_t target_tag) {
+  const auto reply = link.Call({"GIMBAL", "CLUSTER"});
+  if (!reply.ok() || target_tag == 0 || (*reply)->integer != target_tag) return reply.status();
+  return absl::FailedPreconditionError(
+      fmt::format("{} belongs to the cluster that is to be filled", at.ToString()));
+}
+
 absl::Status CopyAll(const SourceLayout& layout, const SourceFacts& facts,
                      const client::Login& login, const Options& options, RecordSink& sink) {
-  struct Scan {
-    Scan(Link link, TargetClock& clock, bool has_expiring_fields)
-        : reader(std::move(link), clock, has_expiring_fields) {}
-
-    SourceReader reader;
-    std::string cursor = "0";
+  absl::StatusOr<TargetReading> target = ReadAnyTarget(options.cluster);
+  const auto target_time = [&](Instant at) -> absl::StatusOr<WallMs> {
+    if (!target.ok()) target = ReadAnyTarget(options.cluster);
+    if (!target.ok()) return target.status();
+    return target->time + std::chrono::floor<std::chrono::milliseconds>(at - target->at).count();
   };
-  TargetClock target(options.cluster);
-  std::list<Scan> scans;
+  std::list<SourceReader> readers;
   double total = 1;
   for (const auto& [at, node] : layout) {
     absl::StatusOr<Link> link = OpenSourceNode(at, node, login);
-    absl::Status opened = link.ok() ? target.CheckIsNotAt(at, *link) : link.status();
+    absl::Status opened =
+        link.ok() && target.ok() ? CheckIsNotTheTarget(at, *link, target->tag) : link.status();
     if (!opened.ok()) return opened;
-    scans.emplace_back(*std::move(link), target, facts.has_expiring_fields);
-    total += static_cast<double>(scans.back().reader.CountKeys().value_or(0));
+    readers.emplace_back(*std::move(link), sink, target_time, facts.has_expiring_fields);
+    total += static_cast<double>(readers.back().CountKeys().value_or(0));
   }
-  const auto on_absent = [&](std::string_view key, std::string_view obstacle) {
-    if (!obstacle.empty()) sink.tally().LeaveOut(key, obstacle);
-    return absl::OkStatus();
-  };
 
   // By turns, so that the load is spread at both ends.
-  while (!scans.empty()) {
-    for (auto& [reader, cursor] : scans) {
-      std::vector<std::string> keys;
-      absl::Status status = reader.Scan(cursor, keys);
-      if (status.ok()) status = reader.Copy(std::move(keys), sink, on_absent);
-      if (!status.ok()) return status;
+  while (!readers.empty()) {
+    for (SourceReader& reader : readers) {
+      if (absl::Status copied = reader.CopySome(); !copied.ok()) return copied;
     }
-    scans.remove_if([](const Scan& scan) { return scan.cursor == "0"; });
+    readers.remove_if([](const SourceReader& reader) { return reader.finished(); });
     options.on_progress(std::min(1.0, static_cast<double>(sink.tally().records) / total),
                         sink.tally());
   }

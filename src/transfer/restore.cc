@@ -8,7 +8,6 @@
 
 #include "command/collection/patchwork.h"
 #include "transfer/backup_file.h"
-#include "transfer/backup_folder.h"
 #include "transfer/cluster/record_sink.h"
 #include "transfer/transfer.h"
 
@@ -17,7 +16,7 @@ namespace {
 
 // A slot's records follow each other in the file, and go to one shard. So the file is read at this
 // many places by turns, which gives every shard work in every round.
-constexpr size_t kStripes = std::min<size_t>(4096, kSlotCount);
+constexpr size_t kStripes = 256;
 
 struct Stripe {
   BackupPosition at;
@@ -151,56 +150,23 @@ absl::Status SendNewest(std::span<CheckedFile> files, const RestoreOrder& order,
   return absl::OkStatus();
 }
 
-// They have no slot in common.
-absl::StatusOr<Tally> SendParts(std::span<CheckedFile> files, const RestoreOrder& order,
-                                const Options& options) {
-  return OnThreads(files.size(), options,
-                   [&](size_t i, const Options& own) -> absl::StatusOr<Tally> {
-                     RecordSink sink(own);
-                     absl::Status status = SendBackup(files[i], order, own, sink);
-                     if (status.ok()) status = sink.Flush();
-                     if (!status.ok()) return status;
-                     return sink.tally();
-                   });
-}
-
-// With each folder's parts in its place.
-absl::StatusOr<std::vector<std::filesystem::path>> FilesOf(const RestoreOrder& order) {
-  std::vector<std::filesystem::path> files;
-  for (const std::filesystem::path& path : order.files) {
-    std::error_code error;
-    const auto parts =
-        std::filesystem::is_directory(path, error) ? PartsIn(path) : std::vector{path};
-    if (!parts.ok()) return parts.status();
-    files.insert(files.end(), parts->begin(), parts->end());
-  }
-  return files;
-}
-
 }  // namespace
 
 absl::StatusOr<Tally> Restore(const Options& options, const RestoreOrder& order) {
-  const auto names = FilesOf(order);
-  if (!names.ok()) return names.status();
-  std::vector<CheckedFile> files(names->begin(), names->end());
-  const auto check = [&](size_t i, const Options&) -> absl::StatusOr<Tally> {
-    if (absl::Status checked = files[i].Check(); !checked.ok()) return checked;
-    return Tally{};
-  };
-  if (auto checked = OnThreads(files.size(), options, check); !checked.ok()) return checked;
+  std::vector<CheckedFile> files(order.files.begin(), order.files.end());
+  for (CheckedFile& file : files) {
+    if (absl::Status checked = file.Check(); !checked.ok()) return checked;
+  }
   if (std::ranges::all_of(files, &CheckedFile::is_salvage) && !order.has_no_backup) {
     return absl::FailedPreconditionError(
         "nothing was restored. A salvage may have old values and pieces of collections, which "
         "would keep a backup's out. Name the latest backup in the same command, or give "
         "--no-backup");
   }
-  if (order.files.size() == 1 && std::ranges::none_of(files, &CheckedFile::is_salvage)) {
-    Options shared = options;
-    shared.cluster.sharers = PartCountOf(names->front()).value_or(1);
-    return SendParts(files, order, shared);
-  }
   RecordSink sink(options);
-  absl::Status status = SendNewest(files, order, options, sink);
+  absl::Status status = files.size() == 1 && !files.front().is_salvage()
+                            ? SendBackup(files.front(), order, options, sink)
+                            : SendNewest(files, order, options, sink);
   if (status.ok()) status = sink.Flush();
   if (!status.ok()) return status;
   return sink.tally();

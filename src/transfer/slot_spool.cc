@@ -29,10 +29,6 @@ absl::StatusOr<SlotSpool> SlotSpool::Create(const std::filesystem::path& beside)
 
 absl::Status SlotSpool::Add(Slot slot, std::string_view run) {
   if (run.empty()) return absl::OkStatus();
-  if (constexpr size_t kMemoryMax = size_t{32} << 20; bytes_in_memory_ + run.size() <= kMemoryMax) {
-    bytes_in_memory_ += in_memory_[slot].emplace_back(run).size();
-    return absl::OkStatus();
-  }
   for (size_t done = 0; done < run.size();) {
     const ssize_t written =
         pwrite(file_.get(), run.data() + done, run.size() - done, static_cast<off_t>(end_ + done));
@@ -46,9 +42,6 @@ absl::Status SlotSpool::Add(Slot slot, std::string_view run) {
 
 // If the file system cannot make holes, the room comes back when the backup ends.
 void SlotSpool::Discard(Slot slot) {
-  if (const auto held = in_memory_.extract(slot)) {
-    for (const std::string& run : held.mapped()) bytes_in_memory_ -= run.size();
-  }
   const auto discarded = extents_.extract(slot);
   if (!discarded) return;
   for (const Extent& extent : discarded.mapped()) {
@@ -59,24 +52,20 @@ void SlotSpool::Discard(Slot slot) {
 }
 
 absl::Status SlotSpool::Take(Slot slot, std::string_view last_run, Use use) {
-  const std::vector<std::string>& held = in_memory_[slot];
-  std::vector<std::string_view> runs(held.begin(), held.end());
-  runs.push_back(last_run);
   const auto found = extents_.find(slot);
-  if (found == extents_.end()) {
-    absl::Status used = use(runs);
-    Discard(slot);
-    return used;
-  }
+  if (found == extents_.end()) return use({&last_run, 1});
   const std::vector<Extent>& extents = found->second;
   const size_t first = extents.front().offset;
   const size_t bytes = extents.back().offset + extents.back().bytes - first;
   void* mapped =
       mmap(nullptr, bytes, PROT_READ, MAP_SHARED, file_.get(), static_cast<off_t>(first));
   if (mapped == MAP_FAILED) return FileFailure(name_);
+  std::vector<std::string_view> runs;
+  runs.reserve(extents.size() + 1);
   for (const Extent& extent : extents) {
     runs.emplace_back(static_cast<const char*>(mapped) + extent.offset - first, extent.bytes);
   }
+  runs.push_back(last_run);
   absl::Status used = use(runs);
   munmap(mapped, bytes);
   Discard(slot);

@@ -15,8 +15,8 @@
 namespace gimbal::transfer {
 
 // Keeps what has been read of the slots that a backup has not finished, since any of them may have
-// to begin again. A slot can be larger than the tool's memory, so beyond some MiB this is a file,
-// which has no name.
+// to begin again. A slot can be larger than the tool's memory, so this is a file, which has no
+// name. Most of it is freed again before the kernel has written it out.
 class SlotSpool {
  public:
   // The file is made beside that one.
@@ -24,7 +24,7 @@ class SlotSpool {
 
   absl::Status Add(Slot slot, std::string_view run);
   void Discard(Slot slot);
-  // Shows `use` `last_run` and the slot's other runs, in no order, and discards them.
+  // Shows `use` all the slot's runs and then `last_run`, and discards them.
   using Use = absl::FunctionRef<absl::Status(std::span<const std::string_view>)>;
   absl::Status Take(Slot slot, std::string_view last_run, Use use);
 
@@ -40,8 +40,6 @@ class SlotSpool {
   Descriptor file_;
   std::filesystem::path name_;
   size_t end_ = 0;
-  std::map<Slot, std::vector<std::string>> in_memory_;
-  size_t bytes_in_memory_ = 0;
   // In the order of their offsets.
   std::map<Slot, std::vector<Extent>> extents_;
 };

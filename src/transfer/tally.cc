@@ -12,14 +12,6 @@ void Tally::Count(const Record& record) {
   bytes += record.key.bytes.size() + record.value.size();
 }
 
-void Tally::Add(const Tally& other) {
-  records += other.records;
-  bytes += other.bytes;
-  left_out += other.left_out;
-  in_other_databases += other.in_other_databases;
-  if (left_out_examples.empty()) left_out_examples = other.left_out_examples;
-}
-
 void Tally::LeaveOut(std::string_view key, std::string_view what) {
   constexpr size_t kExamplesMax = 10;
   constexpr size_t kShownKeyBytesMax = 200;

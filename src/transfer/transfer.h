@@ -9,7 +9,6 @@
 #include <functional>
 
 #include "transfer/cluster/courier.h"
-#include "transfer/sink.h"
 #include "transfer/tally.h"
 
 namespace gimbal::transfer {
@@ -31,16 +30,10 @@ struct Options {
 
 // Each slot is as it was at one moment during the backup.
 // The file appears only once it is whole and synced.
-// It has every `stride`th slot, from `first` on.
-absl::StatusOr<Tally> Backup(const Options& options, const std::filesystem::path& file,
-                             Slot first = 0, size_t stride = 1);
-
-// Gives the sink every key once, as a backup would have it.
-absl::Status ReadCluster(const Options& options, Sink& sink, SlotRange slots = kAllSlots);
+absl::StatusOr<Tally> Backup(const Options& options, const std::filesystem::path& file);
 
 struct RestoreOrder {
-  // Backups, their folders, and salvages. Several must be of one cluster, and each key comes from
-  // the newest.
+  // Backups and salvages. Several must be of one cluster, and each key comes from the newest.
   std::vector<std::filesystem::path> files;
   std::bitset<kSlotCount> slots = std::bitset<kSlotCount>().set();
   // Without this, salvages are refused unless a backup comes with them.
@@ -57,5 +50,8 @@ absl::StatusOr<Tally> Flush(const Options& options);
 // It fails unless it can tell that it has seen every key.
 absl::StatusOr<Tally> ImportRedis(const Options& options, const Endpoint& source,
                                   const client::Login& login);
+
+// A file of commands, as for `redis-cli --pipe`. Those of one slot keep their order.
+absl::StatusOr<Tally> ImportCommands(const Options& options, const std::filesystem::path& file);
 
 }  // namespace gimbal::transfer

@@ -20,7 +20,6 @@
 #include "base/slot.h"
 #include "base/time.h"
 #include "wire/coverage.h"
-#include "wire/region_role.h"
 
 namespace gimbal {
 
@@ -60,12 +59,8 @@ struct ServerInfo {
   PlannedAbsence absence = PlannedAbsence::kNone;
   // When that plan lapses, by the coordinator's clock.
   WallMs expected_by = 0;
-  // It is draining but has not been told to stop, so it can take tablets that no other server can.
-  bool drains_but_stays = false;
-  // It was told to stop, and has closed its disk with everything saved.
-  bool has_saved = false;
   GIMBAL_FIELDS(id, name, host, zone, port, shards, memory_budget, state, may_free_loaded, version,
-                has_died, announced, has_tls, absence, expected_by, drains_but_stays, has_saved)
+                has_died, announced, has_tls, absence, expected_by)
 
   bool Valid() const {
     return id != ServerId{} && shards > 0 && absence <= PlannedAbsence::kMaintenance;
@@ -183,12 +178,11 @@ struct Tablet {
   Nodes stand_ins;
   // Absentees that are members again, and so lack only what they missed.
   Nodes returned;
-  RegionRole role;
 
   GIMBAL_FIELDS(slots, epoch, members, started, history, settled, filling, donors, absentees,
                 operation, next_members, rate_max, voids, recovery, frozen, third_machine_is_full,
                 saved_twice, cause, turn, bytes_expected, awaits_absentee, stand_ins, returned,
-                repair_cannot_end, role)
+                repair_cannot_end)
 
   bool Valid() const { return members.size() >= kCopies && AreWithin(voids, slots, epoch); }
   NodeId Owner() const { return members.front(); }

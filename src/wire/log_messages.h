@@ -147,10 +147,7 @@ struct Ping {
   std::vector<ServerId> silent;
   // For how long the promises are to be fresh.
   Duration term = kPromise;
-  // It rises while anyone reads the change feed, and is 0 once the sender has stopped keeping
-  // writes. So a server that joins while the reader is away keeps them too.
-  uint64_t feed_demand = 0;
-  GIMBAL_FIELDS(sent_at, map_version, tablets, silent, term, feed_demand)
+  GIMBAL_FIELDS(sent_at, map_version, tablets, silent, term)
 
   bool Valid() const { return term > Duration{} && term <= kPromise; }
 };
@@ -164,24 +161,15 @@ struct Pong {
   WallMs wall = 0;
   // As in the ping.
   Duration term = kPromise;
-  uint64_t feed_demand = 0;
-  GIMBAL_FIELDS(ping_sent_at, map_version, room, promised, wall, term, feed_demand)
+  GIMBAL_FIELDS(ping_sent_at, map_version, room, promised, wall, term)
 
   bool Valid() const { return term > Duration{} && term <= kPromise; }
-};
-
-// The two ends of a seal and its answer, if another member passes them on.
-struct Detour {
-  NodeId owner;
-  NodeId member;
-  GIMBAL_FIELDS(owner, member)
 };
 
 // Owner of a proposal to the earlier members: serve no epoch before this one in these slots.
 struct Seal {
   TabletRef proposal;
-  std::optional<Detour> detour;
-  GIMBAL_FIELDS(proposal, detour)
+  GIMBAL_FIELDS(proposal)
 };
 
 // A time for which a former member may still be answering reads.
@@ -237,8 +225,7 @@ struct Sealed {
   TabletRef proposal;
   std::vector<LogTail> tails;
   LastWrites last_writes;
-  std::optional<Detour> detour;
-  GIMBAL_FIELDS(proposal, tails, last_writes, detour)
+  GIMBAL_FIELDS(proposal, tails, last_writes)
 
   bool Valid() const { return Cover(tails, proposal.slots) && Fit(last_writes, proposal.slots); }
 };
@@ -254,8 +241,7 @@ struct Install {
   Voids voids;
   // The log has every write that was acknowledged before then.
   WallMs sealed_at = 0;
-  RegionRole role;
-  GIMBAL_FIELDS(tablet, members, tails, last_writes, voids, sealed_at, role)
+  GIMBAL_FIELDS(tablet, members, tails, last_writes, voids, sealed_at)
 
   bool Valid() const {
     return members.size() >= kCopies && Cover(tails, tablet.slots) &&

@@ -47,11 +47,7 @@ struct ReplicaStatus {
   uint32_t slots_lost = 0;
   FillCounts filled;
   OnDisk on_disk = OnDisk::kNo;
-  // From the owner: a client has asked for a next epoch that has this role, and is at least that.
-  RegionRole wanted_role;
-  Epoch wanted_epoch{};
-  GIMBAL_FIELDS(tablet, started, handover, worn, slots_incomplete, slots_lost, filled, on_disk,
-                wanted_role, wanted_epoch)
+  GIMBAL_FIELDS(tablet, started, handover, worn, slots_incomplete, slots_lost, filled, on_disk)
 };
 
 // A copy that a shard is filling, or that it keeps as a donor.
@@ -85,7 +81,7 @@ struct Report {
   // Servers that have not answered its pings for kSuspicion. It pings the members of its tablets
   // and proposals, and goes on pinging a silent server until that answers or the map has it down.
   std::vector<ServerId> silent;
-  // Only those that the map does not show as settled, and those that want a new epoch.
+  // Only those that the map does not show as settled, and worn ones.
   std::vector<ReplicaStatus> replicas;
   // Of the whole server.
   uint64_t memory_used = 0;
@@ -137,9 +133,7 @@ struct SlotLoad {
 struct CommitPoint {
   SlotRange slots;
   Version commit{};
-  // None of the slots was written after this and up to `commit`. 0 stands for `commit`.
-  Version last_write{};
-  GIMBAL_FIELDS(slots, commit, last_write)
+  GIMBAL_FIELDS(slots, commit)
 };
 
 // Owner to every coordinator, for some of its slots; it gets round them all each kLoadInterval.
@@ -152,7 +146,7 @@ struct LoadReport {
   // Of two for one slot, the first counts.
   std::vector<CommitPoint> commits;
   WallMs commits_at = 0;
-  // From a member that is sealed, or has lost its owner. Nothing later has committed in that epoch.
+  // From a backup that has lost its owner. Nothing later has committed in that epoch.
   std::vector<CommitPoint> log_ends;
   GIMBAL_FIELDS(period, slots, commits, commits_at, log_ends)
 };

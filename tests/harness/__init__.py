@@ -1,4 +1,4 @@
-"""Runs real Gimbal processes for tests; see tests/README.md."""
+"""Runs real Gimbal processes for tests; see docs/testing.md."""
 
 from .background import repeating, running, starving
 from .ballast import Ballast

@@ -84,9 +84,9 @@ class Process:
         self._popen.terminate()
 
     def signal(self, how, spares_the_witness=False):
-        """Does not wait. A kill takes a server's witness and donor too, as the loss of its machine would."""
+        """Does not wait. A kill takes a server's witness too, as the loss of its machine would."""
         if how == signal.SIGKILL and not spares_the_witness:
-            for child in self.children() + self.donors():
+            for child in self.children():
                 with contextlib.suppress(ProcessLookupError):
                     os.kill(child, how)
         self._ended_by_test |= how in (signal.SIGKILL, signal.SIGTERM)
@@ -97,14 +97,6 @@ class Process:
             return []
         listed = Path(f"/proc/{self.pid}/task/{self.pid}/children").read_text()
         return [int(pid) for pid in listed.split()]
-
-    def donors(self):
-        """The processes that its restarts have left behind, and that still run."""
-        def runs(pid):
-            with contextlib.suppress(OSError):
-                words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
-                return words[1:-1] == self.command[1:]
-        return [int(pid) for pid in re.findall(r"process (\d+) stays a donor", self.log()) if runs(pid)]
 
     def wait(self, timeout=PATIENCE):
         """For one that was told to end. Returns its exit code."""

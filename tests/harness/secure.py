@@ -28,16 +28,6 @@ class Secrets:
         self._certify("node", "-CA", self["ca.pem"], "-CAkey", self["ca.key"],
                       "-addext", f"subjectAltName={name}", "-addext", "basicConstraints=CA:FALSE")
 
-    def client_tls(self, subject, ca="ca"):
-        """With a certificate from that authority, which is made if it is new."""
-        if not self[f"{ca}.pem"].exists():
-            self._certify(ca)
-        self._certify("client", "-CA", self[f"{ca}.pem"], "-CAkey", self[f"{ca}.key"],
-                      "-subj", subject, "-addext", "basicConstraints=CA:FALSE")
-        context = self.tls()
-        context.load_cert_chain(self["client.pem"], self["client.key"])
-        return context
-
     def __getitem__(self, name):
         return self.folder / name
 
@@ -84,11 +74,10 @@ class SecureCluster(Cluster):
     def client_flags(self):
         return self.secrets.client_flags()
 
-    def dial(self, port, context=None, session=None):
-        """A socket that has finished TLS, and by default shown no credentials."""
+    def dial(self, port):
+        """A socket that has finished TLS, and shown no credentials."""
         plain = socket.create_connection(("127.0.0.1", port), PATIENCE)
-        self._to_close.append((context or self.secrets.tls()).wrap_socket(
-            plain, server_hostname="127.0.0.1", session=session))
+        self._to_close.append(self.secrets.tls().wrap_socket(plain, server_hostname="127.0.0.1"))
         return self._to_close[-1]
 
     def connect(self, server, shard=0):

@@ -105,10 +105,8 @@ def test_a_move_keeps_a_stock_clients_p99_within_1_5_times(new_cluster):
 
 
 @seldom_shows("journal/bugs/bug-saturated-cores-give-outages-of-over-2-s.md")
-def test_the_outside_check_sees_no_outage_on_one_core(tmp_path, monkeypatch):
+def test_the_outside_check_sees_no_outage_on_one_core(tmp_path):
     check = Path(__file__).parents[2] / "tools/promises/run.py"
-    # The check gives etcd this as a flag, and etcd refuses to have both.
-    monkeypatch.delenv("ETCD_UNSAFE_NO_FSYNC")
     done = subprocess.run(
         ["taskset", "-c", str(max(os.sched_getaffinity(0))), sys.executable, "-B", check, "steady",
          "--gimbal", GIMBAL, "--servers", "3", "--no-disk", "--seconds", "6", "--out", tmp_path],

@@ -13,13 +13,12 @@ One JSON object a line; times are seconds on one monotonic clock. A line without
   px, race       SETV's lifetime; without race, nobody writes the key again while it runs
   count          a counter's value, after f = incr or get
   err, ro        first word of the error (TIMEOUT, BROKEN, CONNECT, BAD are the client's); READONLY read
-Other lines have "e": meta, fault, move, scan, stall, feed (see feed.py), or problem for what the runner itself saw. A fault's "style" is
+Other lines have "e": meta, fault, move, scan, stall, or problem for what the runner itself saw. A fault's "style" is
   beyond         more is down than the promises cover, until its t1: CLUSTERDOWN is allowed, and outages are not judged
   strain         a server limps or is overloaded: outages are not judged, since probes give up after 0.25 s
   blip           one of a series: an outage counts from the latest one's start
 """
 import bisect, collections, gzip, itertools, json, multiprocessing, os, sys
-import feed
 
 INF = float("inf")
 ANY, UNREAD = "<any>", "<never read>"
@@ -28,7 +27,6 @@ ANSWERED = ("ok", "conflict")
 ANSWER_S, SLACK_S, ONCE_S = 2.0, 0.1, 60  # the slack is for the client's own scheduling
 RACE_SLACK_S, UNREAD_PX = 0.01, "<never read, and expiring>"  # servers and clients share one clock
 PROXY_S, POWER_CUT_S = 3.0, 1.0  # p1's --timeout-ms; how much a power cut of every server may lose
-MOMENTS = 6  # how many are tried for an accepted loss
 SEARCH_STEPS = 400_000  # for one completion; past it the key is "undecided", which fails the run
 
 
@@ -302,79 +300,33 @@ def check_through_cuts(ops, cuts):
     return list(dict.fromkeys(found + check_key(ops)))
 
 
-def gave_up(loss, slot):
-    has = lambda ranges: any(a <= slot <= b for a, b in ranges)
-    return has(loss["lost_slots"]) and not has(loss["intact"])
-
-
-def check_slot_through_losses(keys, losses):
-    """check_through_losses for each key of a slot. They all go back at one moment, between t_accept and t_accepted, when the command had ended.
-
-    It tries the moment before a read first shows a change, and the ends of the slot's longest silences. Trying only some can fail a sound history, and pass no other.
-    """
-    def moments(loss):
-        ends = sorted(o["t1"] for ops in keys for o in ops if o["out"] in ANSWERED and o["t1"] > loss["t_accept"])
-        silences = [(a, min(b - 1e-6, loss["t_accepted"])) for a, b in zip([loss["t_accept"], *ends], [*ends, INF]) if a <= loss["t_accepted"]]
-        reads = [sorted((o for o in ops if o["f"] in READS and o["out"] == "ok"), key=lambda o: o["t1"]) for ops in keys]
-        changes = [b["t1"] for some in reads for a, b in zip(some, some[1:]) if b["t1"] > loss["t_accept"] and feed.value_of(a) != feed.value_of(b)]
-        first = [min(t - 1e-6, loss["t_accepted"]) for t in sorted(changes)[:1]]
-        return first + [t for silence in sorted(silences, key=lambda s: s[0] - s[1])[:MOMENTS] for t in silence]
-    losses, first = [loss for loss in losses if gave_up(loss, keys[0][0]["slot"])], None
-    choices = itertools.product(*(enumerate(moments(loss)) for loss in losses))
-    for choice in sorted(choices, key=lambda c: sum(rank for rank, _ in c))[:MOMENTS ** 2]:
-        timed = [loss | {"moment": moment} for loss, (_, moment) in zip(losses, choice)]
-        if first is None:
-            verdicts = [check_through_losses(ops, timed) for ops in keys]
-            first, keys = sum(verdicts, []), [ops for _, ops in sorted(zip(verdicts, keys), key=lambda e: not e[0])]
-        elif not any(check_through_losses(ops, timed) for ops in keys):
-            return []
-        if not first:
-            break
-    return first
-
-
 def check_through_losses(ops, losses):
-    """check_key, where each loss takes the key back, at its moment, to one earlier value or to none. A request that spans the moment is on either side of it."""
+    """check_key, where `accept-loss` (at t_accept, for lost_slots) takes a key back to one earlier value or to none: once, and for all readers.
+
+    It may not take a write that was acknowledged after the servers had failed (t_sure), nor issue a version again.
+    """
     if not losses:
         return check_key(ops)
-    moment, first = losses[0]["moment"], None
-    spanning = sorted((o for o in ops if o["out"] in ANSWERED and o["t0"] <= moment < o["t1"]), key=lambda o: o["t1"])
-    last = max((o for o in ops if o["out"] == "ok" and o["t1"] <= moment), key=lambda o: o["t1"], default={})
-    unchanged = [o for o in spanning if o["f"] in READS and feed.value_of(o) == feed.value_of(last)]
-    spanning = spanning[:MOMENTS]
-    for sooner in [spanning[:n] for n in range(len(spanning) + 1)] + [unchanged] + [[o] for o in spanning[1:]]:
-        if not (found := check_through_loss(ops, losses[0], losses[1:], set(map(id, sooner)))):
-            return []
-        first = first or found
-    return first
-
-
-def check_through_loss(ops, loss, rest, sooner):
-    """No version is issued again. A write that was acknowledged after the servers had stopped (t_stopped) is kept, unless the salvage file has the key's last value."""
-    dead, key, slot = loss["t_sure"], ops[0]["k"], ops[0]["slot"]
-    over = lambda o: o["t1"] <= loss["moment"] or id(o) in sooner
-    begun = lambda o: o["t0"] < dead or o["out"] == "unknown" and o["t0"] <= loss["moment"]
-    older = {o["once"] for o in ops if "once" in o and o["out"] != "fail" and o["t0"] <= loss["t_stopped"]}
-    early = [o if over(o) else forget(o) for o in ops if over(o) or begun(o)]
-    if any(changed(o) and o["t0"] > loss["t_stopped"] and o.get("once") not in older for o in early):
-        if key not in loss["salvage"]:
-            return check_through_losses(ops, rest)
-        last = max(o["t1"] for o in ops if over(o)) + 1e-6
-        early.append({"f": "get", "k": key, "slot": slot, "role": "salvage", "t0": last, "t1": last, **loss["salvage"][key]})
+    loss, rest = losses[0], losses[1:]
+    dead, asked = loss["t_sure"], loss["t_accept"]
+    if not any(a <= ops[0]["slot"] <= b for a, b in loss["lost_slots"]) or any(
+            changed(o) and "repeat" not in o and dead < o["t0"] and o["t1"] < asked for o in ops):
+        return check_through_losses(ops, rest)
+    early = [o if o["t1"] < asked else forget(o) for o in ops if o["t0"] < dead or o["t1"] < asked]
     tried = {o["once"] for o in early if "once" in o and o["out"] != "fail"}
     nameless = lambda o: {k: v for k, v in forget(o).items() if k not in ("once", "cond")}  # its outcome may have been lost
-    late = [nameless(o) if o.get("once") in tried else o for o in ops if not over(o) and not begun(o)]
+    late = [nameless(o) if o.get("once") in tried else o for o in ops if o["t0"] >= dead and o["t1"] >= asked]
     found = check_key(list(early)) if early else []
     top = max((o for o in early if o.get("ver")), key=lambda o: o["ver"], default={"ver": 0})
     found += [("version", f"{show(top)}  |  {show(o)}") for o in late if changed(o) and o.get("ver", INF) <= top["ver"]]
     if any("count" in o or o["f"] == "incr" for o in ops):
-        return found + check_through_losses([nameless(o) for o in early if o.get("role") != "salvage"] + late, rest) if late else found
+        return found + check_through_losses([nameless(o) for o in early] + late, rest) if late else found
     late += [nameless(o) for o in early if o["out"] == "unknown" and o["t1"] > dead - 1]  # these may still be on their way
     old = {o["v"] for o in early if "v" in o and o["out"] in ("ok", "unknown")}
     starts = [*dict.fromkeys(o["got"] for o in sorted(late, key=lambda o: o["t1"]) if o.get("got") in old)] + [None] + ["survivor/1"] * bool(old)
     verdicts = []
     for v in starts if late else ():
-        seed = [{"f": "set", "k": key, "slot": slot, "v": v, "out": "ok", "t0": dead - 9, "t1": dead - 9, "role": "survivor"}] * bool(v)
+        seed = [{"f": "set", "k": ops[0]["k"], "slot": ops[0]["slot"], "v": v, "out": "ok", "t0": dead - 9, "t1": dead - 9, "role": "survivor"}] * bool(v)
         verdicts.append(check_through_losses(seed + late, rest))
         if not verdicts[-1]:
             return found
@@ -434,7 +386,7 @@ def check_answers(ops, faults, meta):
         if o["srv"] == "p1" and err in ("TRYAGAIN", "UNCERTAIN") and not during(o, "beyond", "strain"):
             if not (meta.get("filled") and during(o, None, "blip") and err == "UNCERTAIN" and "OOM" in o.get("text", "")):  # how it reports a retry that met OOM
                 yield "proxy-gave-up", show(o)
-        if err == "BAD" or err == "READONLY" and meta.get("gimbal") and o["t1"] < meta.get("switched_at", INF):
+        if err == "BAD":
             yield "protocol", show(o)
         if err == "CLUSTERDOWN" and meta.get("gimbal") and not lost(o) and not (during(o, "beyond") and "lost" not in meta):
             yield "clusterdown", show(o)
@@ -485,24 +437,6 @@ def check_enough(ops, by_key, moves, scans, meta):
             yield "unread", f"no final read of {key[:40]}"
 
 
-def check_standby(standby, by_key):
-    """It shows only values that the source had taken by then, and does not go back. Its versions are above the source's."""
-    shown = {}
-    for o in standby["reads"]:
-        value, before = feed.value_of(o), shown.get(o["k"])
-        writes = [w for w in by_key[o["k"]] if w["out"] in ("ok", "unknown") and w["t0"] < o["t1"] and w["f"] not in READS] if value != (before and feed.value_of(before)) else None
-        if value is None or writes is None:
-            pass
-        elif value > len(writes) if "count" in o else not any(w.get("v") == value for w in writes):
-            yield "standby", f"no such write: {show(o)}"
-        elif before and (value < before["count"] if "count" in o else "ver" in o and o["ver"] <= before["ver"]):
-            yield "standby", f"it went back: {show(before)}  |  {show(o)}"
-        shown[o["k"]] = before if value is None and "count" not in o else o
-    for o in standby["last"]:
-        if o.get("ver") and o["ver"] <= (top := max(w.get("ver", 0) for w in by_key[o["k"]])):
-            yield "standby", f"the source had version {top}: {show(o)}"
-
-
 def outages(ops, faults, meta, probes="probes", kinds=(False, True)):
     """For each fault, {slot range: longest time without a successful read, or write, by that range's probe}.
 
@@ -546,12 +480,7 @@ WORK, SHARES = [], 32  # the workers inherit the history, and are told only whic
 
 
 def check_share(share):
-    if not WORK[2]:
-        return [v for ops in WORK[0][share::SHARES] for v in check_through_cuts(ops, WORK[1])]
-    slots = collections.defaultdict(list)
-    for ops in WORK[0]:
-        slots[ops[0]["slot"]].append(ops)
-    return [v for slot, keys in slots.items() if slot % SHARES == share for v in check_slot_through_losses(keys, WORK[2])]
+    return [v for ops in WORK[0][share::SHARES] for v in (check_through_losses(ops, WORK[2]) if WORK[2] else check_through_cuts(ops, WORK[1]))]
 
 
 def check(history):
@@ -568,14 +497,7 @@ def check(history):
     found += [("recover", f"accept-loss gave up {len(sound)} slots that had a live copy, from {min(sound)}") for f in WORK[2]
               if (sound := slots_in(f["lost_slots"]) - slots_in(f["may_lose"]))]
     nodes = collections.Counter(n["what"] for n in other["node"])
-    for standby in other["standby"]:
-        found += check_standby(standby, by_key)
-        nodes["standby reads"] = sum(feed.value_of(o) is not None for o in standby["reads"])
     found += [("too-few", f"{nodes[what]} whole '{what}' at the nodes") for what in meta.get("node_need", ()) if nodes[what] < 10]
-    found += [("too-few", f"{meta['tally'].get(what, 0)} {what}") for what in meta.get("counted", ()) if meta["tally"].get(what, 0) < 2]
-    if other["feed"]:
-        found += feed.judge(other["feed"], {key: merge_repeats(some, lambda *_: None) for key, some in by_key.items()})
-        nodes.update({"feed lines": sum(len(life["lines"]) for life in other["feed"]), "feed readers": len(other["feed"])})
     steps = [s for f in faults for s in f.get("steps", ())]
     for o in ops if steps else ():
         "race" in o and o.update(steps=steps)

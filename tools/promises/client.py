@@ -3,7 +3,7 @@ import binascii, bisect, functools, gc, itertools, json, os, pathlib, random, re
 
 now = time.monotonic
 TIMEOUT_S, PROXY_TIMEOUT_S = 2.3, 3.5  # long enough to see a broken 2 s promise, and the proxy's 3 s
-REFUSAL = re.compile(r"MOVED \d+ \S+:\d+$|TRYAGAIN \d+ \S|(OOM|ERR|CROSSSLOT|NOAUTH|CLUSTERDOWN|READONLY)\b")
+REFUSAL = re.compile(r"MOVED \d+ \S+:\d+$|TRYAGAIN \d+ \S|(OOM|ERR|CROSSSLOT|NOAUTH|CLUSTERDOWN)\b")
 REDIS_REFUSAL = re.compile(r"(LOADING|MASTERDOWN|READONLY|TRYAGAIN)\b")
 
 

@@ -1,5 +1,5 @@
 """Hosts in network namespaces, and the drivers that start a store on them."""
-import contextlib, random, struct, ctypes, http.client, json, os, pathlib, re, shutil, signal, socket, subprocess, time
+import random, struct, ctypes, http.client, json, os, pathlib, re, shutil, socket, subprocess, time
 from client import ask, now
 
 
@@ -103,19 +103,8 @@ class Net:
     def heal(self, table):
         tool("nft", "delete", "table", "bridge", table)
 
-    def children(self, name):
-        """A server's witness, and in a restart its donor."""
-        found = []
-        for path in pathlib.Path(f"/proc/{self.procs[name].pid}/task").glob("*/children") if self.procs[name].poll() is None else ():
-            with contextlib.suppress(OSError):
-                found += map(int, path.read_text().split())
-        return found
-
     def close(self):
-        for name, p in self.procs.items():
-            for child in self.children(name):
-                with contextlib.suppress(OSError):
-                    os.kill(child, signal.SIGKILL)
+        for p in self.procs.values():
             p.kill()
         for p in self.procs.values():
             p.wait()

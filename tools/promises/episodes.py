@@ -1,11 +1,8 @@
 """Faults and procedures that are more than one blow. Each takes (run, who, mover, words...) and leaves every process running."""
-import concurrent.futures, contextlib, itertools, os, pathlib, random, signal, threading, time
-import client, cluster, salvage
-from absences import PHASES, maintenance, relay, restart, restart_all
+import concurrent.futures, contextlib, itertools, os, random, signal, threading, time
+import client, cluster
 from client import now
 from cluster import Problem, until
-from standby import switch_over
-from switch import cut_over, go_back
 
 LIMP_S, REPLACED_S = 9, 7  # how long a server limps, and how "within about 5 s" is read
 
@@ -263,17 +260,6 @@ def recover(run, f, **fields):
     f["t1"] = now()
 
 
-def cut_in_restart(run, who, mover, phase):
-    """A power cut in that phase of `gimbal restart`."""
-    name, logged = who["source"], len((log := run.out / f"{who['source']}.log").read_text())
-    f, command = run.fault(f"restart source {name}", [name], mover, ends_at_next=True), run.store.admin("restart", name)
-    until(lambda: PHASES[phase] in log.read_text()[logged:], now() + 60, f"{name} to be {phase}", 0.002)
-    command.kill()
-    command.wait()
-    power_cut(run, who, None)
-    f["t1"] = now()
-
-
 def headless(run, who, mover):
     """Every coordinator and all of etcd die. The servers must go on serving, and status must fail in time."""
     f = run.fault("kill every coordinator and etcd", run.store.control, mover)
@@ -460,7 +446,6 @@ def accept_amid(run, who, mover, how, *faults):
     for name in names:
         net.procs[name].send_signal(signal.SIGSTOP)
     run.kill(*set(names) - set(paused))
-    f["t_stopped"] = now()
     time.sleep(0.3)
     f["t_sure"] = now()
     run.order(forget=[(0, now() + 8)])
@@ -474,18 +459,15 @@ def accept_amid(run, who, mover, how, *faults):
     until(lambda: (s := store.status()) and all(t["state"] in ("ok", "unavailable") for t in s["tablets"]), now() + 60, "the other tablets' repair", 0.3)
     run.order(forget=[(0, now() + 3)])
     f |= {"t_accept": now(), "lost_slots": []}
-    if (result := store.finish(command := store.admin("accept-loss", "0-16383", "--salvage", run.scratch / f"salvage{len(run.events)}"), 30)) is None:
+    if (result := store.finish(command := store.admin("accept-loss", "0-16383"), 30)) is None:
         raise Problem("recover", "gimbal accept-loss failed; see admin.log")
-    f |= {"t_accepted": now(), "lost_slots": result["slots"], "intact": result["intact"], "salvage": {}}
-    files = [pathlib.Path(saved["file"]) for saved in result["salvaged"]]
+    f["lost_slots"] = result["slots"]
     run.say(f"accepted the loss of {result['slots']}")
     run.tally["losses accepted"] += bool(result["slots"])
     if how in ("late", "wake"):
         time.sleep(run.rng.choice((0, run.rng.uniform(0, 0.3))))
         bring_back()
     nested = harass(run, who, command, faults)
-    f["salvage"] = salvage.reads(files)
-    run.tally["keys salvaged"] += len(f["salvage"])
     again_until_whole(run, "recover", "accept-loss", "0-16383")
     for e in [f, *nested]:
         e["t1"] = now()

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Run one scenario (scenarios.py) against a store and judge it. Needs root. Exit 0 only if every promise checked held."""
 import argparse, collections, contextlib, datetime, gc, gzip, itertools, json, os, pathlib, random, re, shutil, signal, subprocess, sys, tempfile, time
-import check, client, cluster, edits, episodes, feed, standby, switch
+import check, client, cluster, episodes
 from client import now
 from cluster import Problem, until
 from scenarios import MODES, SCENARIOS, WAYS
@@ -41,17 +41,12 @@ class Run:
         self.clients += ["janitor0"] * (args.fill > 0) + ["scanner0"] * args.sweeps + ["flood0"] * args.flood + ["heavy0"] * args.heavy
         self.clients += ["nodescan0", "nodecount0"] * args.node_sweeps
         self.idle, self.clients = (self.clients, ["flusher0"]) if args.flushes else ([], self.clients)  # FLUSHALL would delete their keys
-        if args.follow:  # and so would the import
-            self.idle, self.clients = self.clients, ["watch0"]
-            self.idle.remove("watch0")
-        self.idle += ["feed", "feed-later"] * args.feed + ["source", "follower"] * args.follow + ["back"] * (args.follow or args.export)
-        self.idle += standby.HOSTS * args.standby
-        self.steps, self.readers, self.export, self.editors, self.standby = [], [], None, None, None
+        self.steps = []
         self.tally, self.operators = collections.Counter(), []
         self.meta = {"e": "meta", "name": f"{args.driver} {args.scenario} seed {args.seed}", "gimbal": self.store.gimbal,
                      "min_ok": args.min_ok // (5 if self.lose_all else 1),  # it is short, and mostly refused
                      "full": args.oom_serves, "filled": args.fill > 0, "max_outage": args.max_outage, "max_p99_ratio": args.max_p99_ratio,
-                     "only_moved": args.only_moved and self.store.gimbal, "scans": args.sweeps, "counted": args.counted, "tally": self.tally, "began": self.began}
+                     "only_moved": args.only_moved and self.store.gimbal, "scans": args.sweeps, "tally": self.tally, "began": self.began}
 
     def say(self, text):
         print(f"{now() - self.began:5.1f} s  {text}", flush=True)
@@ -75,10 +70,11 @@ class Run:
     def kill_witnesses(self, names):
         """A witness that outlives its server spares the cluster every timeout, so only --spare-witness leaves it."""
         for n in () if self.args.spare_witness else set(names) & set(self.store.servers):
-            for child in self.net.children(n):
+            for path in pathlib.Path(f"/proc/{self.net.procs[n].pid}/task").glob("*/children") if self.net.procs[n].poll() is None else ():
                 with contextlib.suppress(OSError):
-                    os.kill(child, signal.SIGKILL)
-                    self.tally["witnesses killed"] += 1
+                    for child in path.read_text().split():
+                        os.kill(int(child), signal.SIGKILL)
+                        self.tally["witnesses killed"] += 1
 
     def kill(self, *names, signalled=False):
         signalled or self.kill_witnesses(names)
@@ -146,10 +142,6 @@ class Run:
         self.settle()
         for s in store.servers:
             shutil.copytree(net.data(s), self.scratch / f"{s}.older")
-        if args.feed:
-            self.readers = [feed.Reader(self, "feed"), feed.Reader(self, "feed-later", "--snapshot")]
-            self.readers[0].live("--once")  # so that its cursor is before the first write
-            self.readers[0].start()
         tablets = sorted((*t["slots"], t["owner"]) for t in self.status["tablets"])
         self.focus = rng.sample(tablets, min(3, len(tablets)))
         tags = {client.slot(str(n)): n for n in range(110_000)}  # between them, these hit every slot
@@ -196,8 +188,8 @@ class Run:
         self.meta |= {"t0": now(), **{k: plan[k] for k in ("probes", "readers", "writers")}, "need": ["get", "set", "del"] + ["readonly"] * plan["readonly"]
                       + ["getv", "setv", "delv", "nx", "ifversion", "conflict", "repeat", "multi", "to", "wrap", "since", "pipe", "mget", "proxied incr"] * store.gimbal
                       + ["race"] * args.expiry + ["OOM"] * args.oom_serves + ["stored"] * (args.fill > 0) + ["flood refused"] * args.flood}
-        self.meta |= {"node_need": ["scan", "count"] * args.node_sweeps + ["flush", "kept"] * args.flushes + ["standby reads"] * args.standby}
-        if args.flushes or args.follow:
+        self.meta |= {"node_need": ["scan", "count"] * args.node_sweeps + ["flush", "kept"] * args.flushes}
+        if args.flushes:
             self.meta |= {"probes": {}, "readers": {}, "writers": {}, "need": [], "min_ok": 0}
             self.keys, self.expiring, self.host.history = [], {}, []
         self.say(f"{len(self.status['tablets'])} tablets, {len(self.keys)} keys; clients started")
@@ -205,11 +197,6 @@ class Run:
         time.sleep(10.5 if args.clocks else 1.5)  # keys that are judged by the clock expire first
         if args.sweeps:
             self.backup = {"t0": now(), "process": self.transfer("backup", self.scratch / "backup", "--max-rate", "600K")}
-        self.export = args.export and switch.begin_export(self, "600K")
-        self.follower = args.follow and switch.Follower(self)
-        self.standby = args.standby and standby.Standby(self)
-        self.editors = args.edits and edits.Editors(self)
-        args.feed and self.readers[1].start()
 
     def transfer(self, *words, **streams):
         return self.net.spawn("admin", [self.store.program, *words, "--servers", ",".join(self.store.servers.values()), "--json"],
@@ -422,7 +409,6 @@ class Run:
         for fault, role, node in faults:
             pairs |= {"mute": {(node, n) for n in nodes}, "deaf": {(n, node) for n in nodes},
                       "power": both([node], self.net.ip), "orphan": both([node], store.control), "split": both([node], store.servers),
-                      "sever": both([node], [who.get("heir")]),
                       "unlink": both([node], [who.get("target" if role == "source" else "source")])}.get(fault, set())
         alone = sorted(side & set(store.servers))
         return sorted([a, b] for a, b in pairs if a != b), alone if len({self.net.ip[s] for s in alone}) < 3 or self.args.per_machine == 1 else []
@@ -618,7 +604,6 @@ class Run:
     def finish(self, whole):
         """Stop the clients, read every key, and return the whole history."""
         self.order(stop=True)
-        self.editors and self.editors.stop()
         self.meta["t1"], history, self.after_loss, store = now(), [], [], self.store
         if hasattr(self, "cpu"):
             self.meta["cpu_busy"] = "{:.0%}".format(((t := cpu_times())[0] - self.cpu[0]) / (t[1] - self.cpu[1]))
@@ -644,13 +629,6 @@ class Run:
             final.bulk(list(self.expiring), lambda k: {"f": "setv", "k": k, "v": final.value(40)}, now() + 1, ("CLUSTERDOWN",))
             if self.lose_all and not any(o.get("err") == "CLUSTERDOWN" for o in self.host.history):
                 self.problem("clusterdown", "every copy of a tablet was lost, yet no final read got -CLUSTERDOWN")
-            for reader in reversed(self.readers) if whole else ():  # keys go on expiring, so the one that has every write ends last
-                history += (lives := reader.finish())
-                self.editors and self.editors.judge(lives)
-            if whole and self.standby:
-                history += self.standby.finish()
-            if whole and self.export:
-                history += switch.exported_reads(self, self.export)
             if whole and store.gimbal:
                 self.accept_loss() if self.lose_all else self.compare_copies()
                 self.backup and self.check_backup(read)
@@ -693,12 +671,6 @@ def parse():
     p.add_argument("--final-read", type=float, default=5)
     p.add_argument("--node-sweeps", action="store_true", help="also SCAN and DBSIZE at each primary, as a stock client does")
     p.add_argument("--flushes", action="store_true", help="in place of the usual clients: write, FLUSHALL every primary, and read")
-    p.add_argument("--feed", action="store_true", help="also two readers of the change feed, which are killed and paused at random")
-    p.add_argument("--standby", action="store_true", help="also a second cluster that follows this one, for @switch_over")
-    p.add_argument("--edits", action="store_true", help="with --feed: also edit large collections")
-    p.add_argument("--export", action="store_true", help="also export through the faults, and start a Redis from the file")
-    p.add_argument("--follow", action="store_true", help="in place of the usual clients: an import that follows a busy Redis")
-    p.add_argument("--counted", nargs="*", default=[], help="what the report's tally must have twice, or the run has proved too little")
     p.add_argument("--upgrade", action="store_true", help="begin with the older program")
     p.add_argument("--older", default=os.environ.get("GIMBAL_OLDER"), help="a program of the format before ($GIMBAL_OLDER)")
     p.add_argument("--spare-witness", action="store_true", help="kill only a server's own process, and not its gimbal-witness")

@@ -9,7 +9,6 @@ A round is one move, with the faults that strike together during it, as "fault:r
   mute     what it sends to other nodes is lost      deaf    what other nodes send to it is lost
   orphan   cut from coordinators and etcd only       split   cut from the other servers only
   unlink   cut from the move's other end only
-  sever    cut from the heir of @relay only
   cancel:before, cancel:after, steer:before, steer:after     `gimbal cancel` or `steer`, just before or after those faults
 "A / B" strikes B while A is being repaired, and "A // B" once status says that it has been. B's roles are read from status
 then: owner, member, filler, donor. "A !" kills two members at the moment that the move, or its cancelling, reports success.
@@ -133,33 +132,5 @@ SCENARIOS = {
     "merges-faults": (["still| @merges kill:source pause:backup cut:source kill:coordinator kill:source+kill:backup power:backup+pause:source bounce:source"], LIGHT | {"think": 0.012}),
     "merges-stutter": (["still| @merges stutter"], LIGHT | {"think": 0.012, "expiry": True, "rates": 0.02}),
     "witness": (["kill:source", "kill:backup pause:source", "bounce:source bounce:target", "kill:source cut:backup"], LIGHT | {"spare_witness": True}),
-    "planned-restart": (["still| @restart source early", *(f"still| @restart {role} {phase} kill:{other} kill:backup2" for role, other, phase in (
-                            ("source", "backup", "early"), ("backup", "source", "saving"), ("source", "backup", "held"), ("backup", "source", "donor")))],
-                        LIGHT | {"counted": ["restarts struck"]}),
-    "planned-restart-faults": (["still| @restart source held power:backup power:backup2", "still| @restart source donor kill:source kill:backup",
-                                "still| @restart backup held cut:source kill:coordinator", "@restart backup donor kill:source kill:target",
-                                "@restart source held kill:backup pause:target"], LIGHT | {"counted": ["restarts struck"]}),
-    "planned-restart-donor": (["still| @restart source donor kill:donor kill:backup", "still| @restart backup donor pause:donor kill:source",
-                               *["still| @restart source donor kill:successor kill:backup"] * 3], LIGHT | {"counted": ["donors struck"]}),
-    "planned-restart-no-disk": (["still| @restart source early", "still| @restart source early kill:backup kill:backup2", "still| @restart backup early power:source power:backup2",
-                                 "@restart backup early kill:source kill:target"], LIGHT | SLOW | {"no_disk": True, "counted": ["restarts struck"]}),
-    "planned-roll": (["still| @restart_all"], LIGHT | {"servers": 5, "bench": 3000, "gentle": True, "feed": True}),
-    "planned-restart-cut": (["still| @cut_in_restart saving", "still| @cut_in_restart donor"], LIGHT),
-    "maintenance": (["still| @maintenance source term kill:backup", "still| @maintenance backup kill power:source", "still| @maintenance source end cut:backup",
-                     "@maintenance backup term kill:target"], LIGHT | {"counted": ["maintenances"]}),
-    "maintenance-no-disk": (["still| @maintenance source term kill:backup", "still| @maintenance backup term pause:source", "@maintenance source kill kill:target"],
-                            LIGHT | {"no_disk": True, "counted": ["maintenances"]}),
-    "relay": (["still| @relay target sever:source sever:backup", "still| @relay target sever:backup sever:backup2", "still| @relay backup sever:source",
-               "still| @relay target sever:source sever:backup orphan:source"] * 2, LIGHT | {"think": 0.008, "counted": ["handovers across broken links"]}),
-    "feed": (["", "new-backups|", "kill:source kill:target", "cut:source", "kill:backup kill:backup2", "cancel:before pause:target"], LIGHT | {"feed": True}),
-    "feed-faults": (["power:source power:backup", "deaf:source", "still| @restart source donor", "@blips source target", "new-backups| kill:target kill:coordinator"],
-                    LIGHT | {"feed": True, "expiry": True}),
-    "feed-edits": (["ownership-first|", "kill:source", "new-backups+ownership-first|", "cut:source", "kill:source kill:backup", "default| pause:target"],
-                   LIGHT | {"feed": True, "edits": True, "think": 0.04, "counted": ["edits read"]}),
-    "export": (["", "kill:source kill:target", "pause:target", "kill:target kill:backup"], {"export": True, "think": 0.012}),
-    "follow": (["kill:source kill:target", "cut:source", "pause:target kill:backup", "@cut_over kill:source kill:backup", "still| @go_back kill:source kill:backup"],
-               {"follow": True, "keys": 100, "max_rate": "100K"}),
-    "standby": (["kill:source kill:target", "cut:source", "default| pause:target kill:backup", "still| @switch_over kill:source kill:coordinator"],
-                LIGHT | {"standby": True, "counted": ["followers killed"]}),
     "upgrade": (["still| @swap new kill:source+kill:target", "still| @swap old pause:source"], LIGHT | {"upgrade": True, "servers": 5}),
 }

@@ -3,7 +3,7 @@
 import unittest
 import check
 
-LOSS = {"t_stopped": 19.7, "t_sure": 20, "t_accept": 30, "t_accepted": 30.9, "lost_slots": [[0, 9]], "intact": [], "salvage": {}}
+LOSS = {"t_sure": 20, "t_accept": 30, "lost_slots": [[0, 9]]}
 op = lambda f, t, **fields: {"f": f, "k": "k", "slot": 5, "out": "ok", "t0": t, "t1": t + 0.1, **fields}
 put, get = lambda t, v, **fields: op("set", t, v=v, **fields), lambda t, v, **fields: op("get", t, got=v, **fields)
 BEFORE = [put(1, "a", ver=1), put(2, "b", ver=2)]
@@ -11,8 +11,7 @@ BEFORE = [put(1, "a", ver=1), put(2, "b", ver=2)]
 
 class Tests(unittest.TestCase):
     def judge(self, *ops, loss=LOSS):
-        keys = [[o for o in [*BEFORE, *ops] if o["k"] == k] for k in ("k", "j")]
-        return {kind for kind, _ in check.check_slot_through_losses([*filter(None, keys)], [loss])}
+        return {kind for kind, _ in check.check_through_losses([*BEFORE, *ops], [loss])}
 
     def test_a_key_goes_back_once(self):
         for v in ("a", "b", None):
@@ -29,50 +28,11 @@ class Tests(unittest.TestCase):
         self.assertTrue(self.judge(get(31, "a"), loss=LOSS | {"lost_slots": [[6, 9]]}))
         self.assertTrue(self.judge(put(25, "c"), get(31, None)))
 
-    def test_it_goes_back_while_the_command_runs(self):
-        self.assertFalse(self.judge(get(30.2, "b"), get(30.6, None)))
-        self.assertFalse(self.judge(get(30.2, "b", t1=30.8), get(30.4, None), get(31, None)))
-        self.assertFalse(self.judge(get(30, "b"), get(30.2, "b", t1=31.5), get(30.3, "b", t1=32), get(30.4, None), get(31, None)))
-        self.assertTrue(self.judge(get(30, "b"), get(30.6, "b", t1=31.5), get(30.4, None), get(31, None)))
-        self.assertTrue(self.judge(get(29, None), get(31, None)))
-        self.assertTrue(self.judge(get(31, "b"), get(32, None)))
-        self.assertTrue(self.judge(get(30.1, "b"), get(30.3, None), get(30.5, "b")))
-
-    def test_the_moment_need_not_be_in_a_long_silence(self):
-        reads = lambda values: [get(t, v, t1=t + 0.001) for t, v in zip([30 + n / 10 for n in range(8)] + [30.705, 30.71, 31], values)]
-        self.assertFalse(self.judge(*reads(["b"] * 9 + [None] * 2)))
-        self.assertTrue(self.judge(*reads(["b"] * 8 + [None, "b", None])))
-
-    def test_a_slot_goes_back_at_one_moment(self):
-        other = lambda t: [put(1, "x", k="j"), get(t, "x", k="j"), get(31, None, k="j")]
-        self.assertFalse(self.judge(get(30.1, "b"), get(30.4, None), *other(30.2)))
-        self.assertTrue(self.judge(get(30.1, "b"), get(30.4, None), *other(30.6)))
-
-    def test_a_slot_that_is_called_intact_loses_nothing(self):
-        self.assertTrue(self.judge(get(31, "a"), loss=LOSS | {"intact": [[5, 5]]}))
-
-    def test_a_later_write_is_lost_only_to_the_salvage_file(self):
-        saved = lambda **read: LOSS | {"salvage": {"k": {"out": "ok", **read}}}
-        for t in (25, 30.2):
-            ops = put(24, "c", ver=3), put(t, "d", ver=4), get(31, None)
-            self.assertFalse(self.judge(*ops, loss=saved(got="d", ver=4)))
-            for loss in (LOSS, saved(got="c", ver=3), saved(got="d", ver=3), saved(got=None), saved(got="nobody's")):
-                self.assertTrue(self.judge(*ops, loss=loss))
-        self.assertTrue(self.judge(put(30.2, "c", t1=30.7), get(30.4, "b"), get(31, None), loss=saved(got="b")))
-        self.assertTrue(self.judge(put(25, "c"), put(31, "d"), get(32, None), loss=saved(got="c")))
-        self.assertTrue(self.judge(put(25, "c", once="7 1", repeat="last"), get(31, None)))
-        self.assertFalse(self.judge(op("del", 25, n=1), get(31, "b"), loss=saved(got=None)))
-        self.assertTrue(self.judge(op("del", 25, n=1), get(31, "b"), loss=saved(got="b")))
-        count = lambda loss: check.check_slot_through_losses([[op("incr", 1, count=1), op("incr", 25, count=2), op("get", 31, count=0)]], [loss])
-        self.assertFalse(count(saved(count=2)))
-        self.assertTrue(count(saved(count=1)))
-        self.assertTrue(count(LOSS))
-
     def test_versions_rise(self):
         self.assertEqual(self.judge(get(31, None), put(32, "c", ver=2)), {"version"})
 
     def test_a_counter_falls_only_once(self):
-        count = lambda *later: check.check_slot_through_losses([[op("incr", 1, count=1), op("incr", 2, count=2), *later]], [LOSS])
+        count = lambda *later: check.check_through_losses([op("incr", 1, count=1), op("incr", 2, count=2), *later], [LOSS])
         self.assertFalse(count(op("get", 31, count=0), op("incr", 32, count=1)))
         self.assertTrue(count(op("get", 31, count=2), op("get", 32, count=0)))
 

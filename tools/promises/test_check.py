@@ -250,7 +250,7 @@ class Tests(unittest.TestCase):
     def test_the_survivor_of_a_loss_may_be_read_last(self):
         """Two writes that were tried in the outage are applied after it, and read back before a slow read returns the survivor."""
         def judged(slow_read_began):
-            loss = {"t_stopped": 10, "t_sure": 10, "moment": 15, "salvage": {}}
+            loss = {"t_sure": 10, "t_accept": 15, "lost_slots": [[0, 9]]}
             ops = [put("kept", 8, 8.5), put("x", 11, 12, U), put("y", 12, 13, U), put("new", 17, 17.1),
                    get("x", 18, 18.1), get("y", 18.5, 18.6), get("kept", slow_read_began, 19)]
             return check.check_through_losses(ops, [loss])

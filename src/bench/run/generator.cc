@@ -4,7 +4,6 @@
 
 #include <array>
 #include <cmath>
-#include <set>
 #include <span>
 #include <string>
 #include <thread>
@@ -66,8 +65,6 @@ Generator::Generator(const Plan& plan, size_t thread, AnswerChecker& checker)
     : plan_(plan),
       checker_(checker),
       concurrency_(plan.ShareOf(plan.concurrency, thread)),
-      connections_to_each_(
-          std::max(plan.ShareOf(plan.connections, thread), plan.ShareOf(plan.maps, thread))),
       lone_write_chance_(LoneWriteChance(plan.workload)),
       random_(Random::Mix(Random::Mix(plan.seed) + thread)),
       picker_(plan.workload) {
@@ -76,10 +73,11 @@ Generator::Generator(const Plan& plan, size_t thread, AnswerChecker& checker)
   }
 
   const size_t callers = plan.ShareOf(plan.maps, thread);
+  const size_t connections = plan.ShareOf(plan.connections, thread);
   client::Options options = plan.client;
   options.requests_max = kUnfinishedPerThreadMax / callers;
   for (size_t i = 0; i < callers; ++i) {
-    options.connections = (connections_to_each_ + i) / callers;
+    options.connections = (connections + i) / callers;
     callers_.emplace_back(reactor_, options);
   }
 }
@@ -96,16 +94,6 @@ absl::Status Generator::Connect() {
     }
   }
   return absl::OkStatus();
-}
-
-size_t Generator::CountConnections() const {
-  std::set<const client::Remote*> servers;
-  for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    for (const auto& member : callers_.front().router.routes().Of(slot)) {
-      servers.insert(member.remote);
-    }
-  }
-  return servers.size() * connections_to_each_;
 }
 
 void Generator::Run(Instant start, const std::atomic<double>& rate, const std::stop_token& stop) {

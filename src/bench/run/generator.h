@@ -23,8 +23,6 @@ class Generator {
   Generator(const Plan& plan, size_t thread, AnswerChecker& checker);
 
   absl::Status Connect();
-  // After that: how many connections its clients keep to the servers of their map.
-  size_t CountConnections() const;
   // `start` is second 0 of the workload. Returns once all that it sent has finished.
   void Run(Instant start, const std::atomic<double>& rate, const std::stop_token& stop);
 
@@ -67,7 +65,6 @@ class Generator {
   const Plan& plan_;
   AnswerChecker& checker_;
   const size_t concurrency_;
-  const size_t connections_to_each_;
   const double lone_write_chance_;
   double group_gap_seconds_ = 0;
   std::bitset<kSlotCount> moving_;

@@ -1,7 +1,5 @@
 #include "bench/run/run.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <iterator>
 #include <thread>
@@ -10,29 +8,14 @@
 #include "bench/run/schedule.h"
 #include "bench/run/sweep.h"
 #include "bench/run/threads.h"
-#include "io/net/socket.h"
 #include "io/system_clock.h"
 
 namespace gimbal::bench {
 namespace {
 
 constexpr Duration kCollectInterval = 5ms;
-constexpr size_t kOtherDescriptorsOfAThread = 8;
 
 using Generators = std::vector<std::unique_ptr<Generator>>;
-
-// Otherwise some clients would never connect, and their failures would pass for the servers'.
-absl::Status CheckDescriptors(const Generators& generators) {
-  size_t connections = 0;
-  for (const auto& generator : generators) connections += generator->CountConnections();
-  if (connections + kOtherDescriptorsOfAThread * generators.size() <= DescriptorLimit()) {
-    return absl::OkStatus();
-  }
-  return absl::ResourceExhaustedError(
-      fmt::format("the run needs {} connections, but a process may open only {} files: lower "
-                  "--connections and --maps, or raise `ulimit -Hn`",
-                  connections, DescriptorLimit()));
-}
 
 // Until it is stopped, and once more then.
 void Collect(const std::stop_token& stop, const Generators& generators, Recorder& recorder) {
@@ -72,7 +55,6 @@ absl::StatusOr<Recording> Run(const Plan& plan) {
     return generators[thread]->Connect();
   }));
   if (!connected.ok()) return connected;
-  if (const absl::Status fits = CheckDescriptors(generators); !fits.ok()) return fits;
 
   const WallMs wall_now = SystemClock().WallNow();
   const WallMs start_at = plan.schedule.start_at;

@@ -193,9 +193,6 @@ std::string Describe(const Json& status) {
   text += ShowLoneCoordinator(status["servers"]);
   text += ShowDisks(status) + ShowWrongClocks(status) + ShowSharedMachines(status) +
           ShowMemoryForRepairs(status) + ShowZones(status);
-  if (status.value("standby", false)) {
-    text += "This cluster is a standby: it refuses writes until `gimbal promote`.\n";
-  }
   return text + fmt::format("{}. Coordinator {} is active; the balancer is {}.", Verdict(status),
                             status["coordinator"].get<std::string>(),
                             status["balancer"] ? "on" : "off");

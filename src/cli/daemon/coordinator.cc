@@ -65,8 +65,7 @@ Action Define(CLI::App& app) {
   // the coordinator now waits longer by itself while the network is unsteady
   // (journal/sitting-out-silences.md). Turn it on if servers are still declared down falsely.
   app.add_option("--grace-ms", flags->grace_ms,
-                 "Extra time to wait before a silent server is declared down. On an unsteady "
-                 "network it is at least 400 anyway")
+                 "Extra silence to sit out always; 400 is, anyway, while the network is unsteady")
       ->check(CLI::Range(0, 60'000))
       ->capture_default_str();
   // The cluster then serves again within seconds of its disks having loaded, with nobody awake. It

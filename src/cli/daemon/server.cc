@@ -6,7 +6,6 @@
 #include "cli/credential_flags.h"
 #include "cli/daemon/daemon.h"
 #include "cli/daemon/invocation.h"
-#include "cli/daemon/restart_donor.h"
 #include "cli/flags.h"
 #include "cli/subcommand.h"
 #include "node/server/cpus.h"
@@ -23,16 +22,13 @@ uint16_t DefaultThreads() { return std::clamp<size_t>(CountCores() / 2, 1, 16); 
 // Returns whether the process must start itself again.
 absl::StatusOr<bool> Serve(const ServerOptions& options) {
   BeginDaemon(options.identity.name);
-  auto started = Server::Start(options);
+  const auto started = Server::Start(options);
   if (!started.ok()) return started.status();
   Server& server = **started;
-  const bool starts_again =
-      HandleSignals({.reload = [&] { return server.ReloadCredentials(); },
-                     .leave = [&](bool to_restart) { server.Leave(to_restart); },
-                     .has_left = [&] { return server.HasLeft(); },
-                     .is_told_to_restart = [&] { return server.IsToldToRestart(); }});
-  if (server.MustStayADonor()) LeaveADonorBehind(*std::move(started), options.identity.name);
-  return starts_again;
+  return HandleSignals({.reload = [&] { return server.ReloadCredentials(); },
+                        .leave = [&](bool to_restart) { server.Leave(to_restart); },
+                        .has_left = [&] { return server.HasLeft(); },
+                        .is_told_to_restart = [&] { return server.IsToldToRestart(); }});
 }
 
 absl::Status Run(ServerOptions options) {

@@ -37,9 +37,8 @@ void AddFlagsForALoss(CLI::App& app, Flags& flags) {
 
 Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
-  app.add_option(
-         "file", flags->order.files,
-         "A file or folder from `gimbal backup`, of any cluster; or several, with --keep-newer")
+  app.add_option("file", flags->order.files,
+                 "From `gimbal backup`, of a cluster of any size; or several, with --keep-newer")
       ->required();
   flags->AddKeepExisting(app);
   AddFlagsForALoss(app, *flags);

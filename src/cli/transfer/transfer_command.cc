@@ -56,12 +56,6 @@ void TransferFlags::AddKeepExisting(CLI::App& app) {
       "Leave keys that the cluster has already, however old");
 }
 
-transfer::CourierOptions TransferFlags::Cluster() const {
-  transfer::CourierOptions cluster = options.cluster;
-  if (cluster.seeds.empty()) cluster.seeds = {{"127.0.0.1", 7000}};
-  return cluster;
-}
-
 absl::Status TransferFlags::Run(
     std::string_view verb,
     const std::function<absl::StatusOr<transfer::Tally>(const transfer::Options&)>& work) const {
@@ -69,7 +63,7 @@ absl::Status TransferFlags::Run(
   const auto tally = [&] {
     ProgressLine progress;
     transfer::Options shown = options;
-    shown.cluster = Cluster();
+    if (shown.cluster.seeds.empty()) shown.cluster.seeds = {{"127.0.0.1", 7000}};
     shown.on_progress = [&](double done, const transfer::Tally& so_far) {
       progress.Show(done, Show(so_far));
     };

@@ -18,9 +18,6 @@ struct TransferFlags {
   void AddMaxRate(CLI::App& app);
   void AddKeepExisting(CLI::App& app);
 
-  // With the default server, if none was given.
-  transfer::CourierOptions Cluster() const;
-
   // With progress on standard error, and then the result, as in "Restored 12 records".
   absl::Status Run(
       std::string_view verb,

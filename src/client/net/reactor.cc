@@ -17,6 +17,8 @@ namespace gimbal::client {
 namespace {
 
 constexpr size_t kReadBufferBytes = 64 * 1024;
+// Keeps a turn short, so that the caller is soon back to its own work.
+constexpr int kEventsPerTurn = 64;
 
 // It is never destroyed, since a client may be a static object.
 const Clock& RealClock() {
@@ -51,7 +53,6 @@ uint64_t Reactor::Entropy() {
 uint64_t Reactor::forks() const { return CountForks(); }
 
 std::unique_ptr<Stream> Reactor::NewStream(Stream::Listener& listener) {
-  ++streams_;
   return std::make_unique<SocketStream>(*this, listener);
 }
 
@@ -72,12 +73,10 @@ void Reactor::Poll(Duration wait) {
   Flush();
   if (wait > 0ns) Sleep(std::min(wait, NextTimeout()));
   BeginInput();
-  // Every socket that has input is read before an alarm rings. A thread that has fallen behind
-  // would otherwise take its own backlog for the servers' silence, and add to it with repeats.
-  events_.resize(std::max<size_t>(streams_, 1));
-  const int count = epoll_wait(epoll_, events_.data(), static_cast<int>(events_.size()), 0);
-  for (const epoll_event& event : std::span(events_).first(std::max(count, 0))) {
-    static_cast<SocketStream*>(event.data.ptr)->OnReady(event.events);
+  epoll_event events[kEventsPerTurn];
+  const int count = epoll_wait(epoll_, events, kEventsPerTurn, 0);
+  for (int i = 0; i < count; ++i) {
+    static_cast<SocketStream*>(events[i].data.ptr)->OnReady(events[i].events);
   }
   RingAlarms();
   Flush();

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <sys/epoll.h>
-
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -54,8 +52,6 @@ class Reactor final : public Environment {
   Resolver resolver_;
   std::map<std::string, TlsContext> tls_;
   std::vector<char> read_buffer_;
-  size_t streams_ = 0;
-  std::vector<epoll_event> events_;
 };
 
 }  // namespace gimbal::client

@@ -7,6 +7,12 @@
 namespace gimbal::collection {
 namespace {
 
+// Two of these fill a page.
+constexpr size_t kChunkBytes = 240;
+
+// The name of a chunk is its number. The element with this name holds the string's size.
+constexpr std::string_view kSizeName = "";
+
 template <typename Number>
 std::string Encoded(size_t number) {
   std::string bytes;
@@ -32,18 +38,6 @@ void VisitChunksOf(std::string_view string, ElementVisitor visit) {
     if (chunk.find_first_not_of('\0') == std::string_view::npos) continue;
     visit({NameOfChunk(offset / kChunkBytes), chunk});
   }
-}
-
-std::string JoinChunks(std::span<const Element> chunks) {
-  const auto found = std::ranges::find(chunks, kSizeName, &Element::name);
-  std::string_view size = found == chunks.end() ? "" : found->value;
-  std::string string(std::min<size_t>(TakeFixed<uint32_t>(size), kValueBytesMax), 0);
-  for (Element chunk : chunks) {
-    if (chunk.name.size() != sizeof(uint16_t)) continue;
-    const size_t at = TakeFixed<uint16_t>(chunk.name) * kChunkBytes;
-    CopyOverlap(chunk.value.substr(0, kChunkBytes), at, string, 0);
-  }
-  return string;
 }
 
 Bitmap::Bitmap(const Key& key, const std::optional<Record>& record, Transaction& transaction)
@@ -99,12 +93,6 @@ void Bitmap::PrepareToChange(size_t size) {
     chunks_->Put({chunks_->Keep(std::string(one.name)),
                   one.name == kSizeName ? chunks_->Keep(std::string(one.value)) : one.value});
   });
-}
-
-void Bitmap::SetDeadline(WallMs deadline) {
-  PrepareToChange(size_);
-  deadline_ = deadline;
-  if (chunks_) chunks_->SetDeadline(deadline);
 }
 
 void Bitmap::GrowTo(size_t size) {

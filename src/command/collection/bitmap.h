@@ -10,12 +10,6 @@
 
 namespace gimbal::collection {
 
-// Two of these fill a page.
-inline constexpr size_t kChunkBytes = 240;
-
-// The name of a chunk is its number. The element with this name holds the string's size.
-inline constexpr std::string_view kSizeName = "";
-
 // A string, opened for one command that reads or changes a part of it. A long string that is
 // changed in this way becomes a collection of Kind::kChunks, so that setting a bit rewrites only
 // its chunk. Chunks that hold only zeros need not be stored. To clients it stays a string, and any
@@ -34,7 +28,6 @@ class Bitmap {
   // Bytes past the end are zeros. The view lasts until the next call of any method.
   std::string_view Read(size_t offset, size_t count);
 
-  void SetDeadline(WallMs deadline);
   // Adds zeros until it has at least this size, which must be within kValueBytesMax.
   void GrowTo(size_t size);
   // The bytes must lie within size().
@@ -59,9 +52,6 @@ class Bitmap {
 
 // The elements that a plain string has as a Kind::kChunks. The chunks are views of the string.
 void VisitChunksOf(std::string_view string, ElementVisitor visit);
-
-// The reverse.
-std::string JoinChunks(std::span<const Element> chunks);
 
 // Opens the key for UseAndSave().
 inline void WithBitmap(std::string_view key, Transaction& transaction, Reply& reply,

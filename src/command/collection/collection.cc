@@ -65,9 +65,7 @@ std::string_view Collection::error() const {
 }
 
 // An earlier owner's clock may have been ahead of this one.
-WallMs Collection::Now() const {
-  return std::max({transaction_.Now(), ExpiredThrough(), least_now_});
-}
+WallMs Collection::Now() const { return std::max(transaction_.Now(), ExpiredThrough()); }
 
 bool Collection::IsHidden(uint64_t order) const {
   return MayHaveExpired() && order != 0 && std::cmp_less_equal(order, ExpiredThrough());

@@ -65,12 +65,6 @@ class Collection {
     changed_ = true;
   }
 
-  // Makes absent the fields that expire by then, whatever the time is.
-  void ExpireThrough(WallMs time) {
-    least_now_ = time;
-    Expire();
-  }
-
   size_t Size();
   std::optional<Element> Find(std::string_view name);
   // Returns whether the element is new. Its bytes must last until Save(), as those of arguments and
@@ -126,7 +120,6 @@ class Collection {
   std::variant<FlatElements, PagedElements> elements_;
   std::forward_list<std::string> kept_;
   std::string_view error_;
-  WallMs least_now_ = 0;
   bool existed_ = false;
   bool changed_ = false;
   bool met_expired_fields_ = false;

@@ -39,32 +39,6 @@ bool IsValidIn(Kind kind, const Element& element) {
   return std::cmp_less_equal(element.order, kFieldDeadlineMax);
 }
 
-bool IsLoadableCollection(const Record& record, WorkMeter& meter) {
-  const Head head = *HeadOf(record);
-  if (head.kind > Kind::kList || head.paging || head.deadline < 0) return false;
-  for (std::string_view rest = head.elements; !rest.empty();) {
-    meter.Charge(20ns);
-    if (!IsValidIn(head.kind, TakeElement(head.layout(), rest))) return false;
-  }
-  return true;
-}
-
-// It is stored as it is, so its names must differ: the two trees of a collection disagree if a name
-// is repeated.
-bool IsLoadableHash(const Record& record, WorkMeter& meter) {
-  absl::InlinedVector<std::string_view, 32> names;
-  std::string encoded;
-  for (std::string_view rest = record.value; !rest.empty();) {
-    meter.Charge(100ns);
-    const Pair pair = TakePair(rest);
-    names.push_back(pair.key);
-    AppendPair(pair, encoded);
-  }
-  if (encoded != record.value) return false;
-  std::ranges::sort(names);
-  return !names.empty() && std::ranges::adjacent_find(names) == names.end();
-}
-
 void PutElements(const Head& head, Collection& collection) {
   for (std::string_view rest = head.elements; !rest.empty();) {
     const Element element = TakeElement(head.layout(), rest);
@@ -180,16 +154,31 @@ bool IsLastPartOrWhole(const Record& record) {
   return record.type != ValueType::kCollection || !HeadOf(record)->part.has_later;
 }
 
-bool IsLoadable(const Record& record, Slot slot, WorkMeter& meter) {
-  return record.key.space == KeySpace::kUser && SlotOfKey(record.key.bytes) == slot &&
-         (record.type != ValueType::kHash || IsLoadableHash(record, meter)) &&
-         (record.type != ValueType::kCollection || IsLoadableCollection(record, meter));
+bool IsLoadable(const Record& record, WorkMeter& meter) {
+  const Head head = *HeadOf(record);
+  if (head.kind > Kind::kList || head.paging || head.deadline < 0) return false;
+  for (std::string_view rest = head.elements; !rest.empty();) {
+    meter.Charge(20ns);
+    if (!IsValidIn(head.kind, TakeElement(head.layout(), rest))) return false;
+  }
+  return true;
+}
+
+bool IsLoadableHash(const Record& record, WorkMeter& meter) {
+  absl::InlinedVector<std::string_view, 32> names;
+  std::string encoded;
+  for (std::string_view rest = record.value; !rest.empty();) {
+    meter.Charge(100ns);
+    const Pair pair = TakePair(rest);
+    names.push_back(pair.key);
+    AppendPair(pair, encoded);
+  }
+  if (encoded != record.value) return false;
+  std::ranges::sort(names);
+  return !names.empty() && std::ranges::adjacent_find(names) == names.end();
 }
 
 void LoadWhole(const Record& record, Transaction& transaction) {
-  if (record.type != ValueType::kCollection) {
-    return transaction.Put(record.key, record.type, record.value, record.expires_at);
-  }
   const Head head = *HeadOf(record);
   Collection collection(record.key, head.kind, std::nullopt, transaction);
   collection.SetDeadline(head.deadline);

@@ -71,10 +71,12 @@ bool CutIntoParts(const Record& head, PageFinder find_page, PartWriter::Output o
 bool IsPart(const Record& record);
 bool IsLastPartOrWhole(const Record& record);
 
-// For a record of any type that a client has sent for that slot. The others may be called only if
-// this holds.
-bool IsLoadable(const Record& record, Slot slot, WorkMeter& meter);
-// Not for a tombstone.
+// For a ValueType::kHash that a client has sent. It is stored as it is, so its names must differ:
+// the two trees of a collection disagree if a name is repeated.
+bool IsLoadableHash(const Record& record, WorkMeter& meter);
+
+// For a ValueType::kCollection that a client has sent. The others may be called only if this holds.
+bool IsLoadable(const Record& record, WorkMeter& meter);
 void LoadWhole(const Record& record, Transaction& transaction);
 // The latest part of a load may be repeated, the last one too. With `discards` the load ends, and
 // leaves the key as it is whatever its later parts say. Returns the error, if any.

@@ -26,9 +26,6 @@ SlotHandler Incr, Decr, IncrBy, DecrBy, IncrByFloat;
 // keys.cc
 SlotHandler Del, Exists, Type, Rename, RenameNx, Copy, MemoryUsage, ObjectFreq;
 
-// dumps.cc
-SlotHandler Dump, Restore;
-
 // expiry.cc
 SlotHandler Expire, PExpire, ExpireAt, PExpireAt, Persist, Ttl, PTtl, ExpireTime, PExpireTime;
 
@@ -66,9 +63,6 @@ SlotHandler HScan, SScan, ZScan, HRandField, SRandMember, ZRandMember, SPop;
 
 // slots.cc
 SlotHandler SlotDump, SlotSnapshot, SlotLoad, SlotFlush, SlotCount, SlotSync;
-
-// standby/standby_commands.cc
-SlotHandler SlotRole, SlotFollow;
 
 // versions.cc
 SlotHandler GetV, SetV, DelV, Once;

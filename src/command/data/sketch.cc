@@ -111,19 +111,13 @@ double Tau(double x) {
 // How many registers have each value.
 using Histogram = std::array<int, kRegisterMask + 1>;
 
-constexpr auto kCount = static_cast<double>(kRegisters);
-
-// `sum` is that of 2^-value over the registers that are not zero.
-uint64_t EstimateFrom(double sum, int zeros) {
-  constexpr double kAlpha = 0.721347520444481703680;  // 1 / (2 ln 2)
-  sum += kCount * Sigma(zeros / kCount);
-  return std::llround(std::min(kAlpha * kCount * kCount / sum, 0x1p62));
-}
-
 uint64_t EstimateFrom(const Histogram& histogram) {
+  constexpr double kAlpha = 0.721347520444481703680;  // 1 / (2 ln 2)
+  constexpr auto kCount = static_cast<double>(kRegisters);
   double sum = kCount * Tau((kCount - histogram[kValueBits + 1]) / kCount);
   for (int value = kValueBits; value >= 1; --value) sum = (sum + histogram[value]) / 2;
-  return EstimateFrom(sum, histogram[0]);
+  sum += kCount * Sigma(histogram[0] / kCount);
+  return std::llround(std::min(kAlpha * kCount * kCount / sum, 0x1p62));
 }
 
 // Neighbours often have one value. In a single histogram each would wait for the last one's store.
@@ -143,44 +137,6 @@ Histogram HistogramOfDense(std::string_view body) {
   for (const Histogram& part : parts)
     std::ranges::transform(whole, part, whole.begin(), std::plus());
   return whole;
-}
-
-// What two packed registers add to the sum, in fixed point, and above that to the count of zeros.
-// The top bit is set if either is too large for that.
-constexpr int kFractionBits = 32;
-constexpr int kZerosAt = kFractionBits + kIndexBits;
-constexpr uint64_t kTooLarge = uint64_t{1} << 63;
-constexpr auto kTermsOfPairs = [] {
-  std::array<uint64_t, 1 << 2 * kRegisterBits> terms{};
-  for (unsigned pair = 0; pair < terms.size(); ++pair) {
-    for (const unsigned value : {pair & kRegisterMask, pair >> kRegisterBits}) {
-      if (value > kFractionBits) {
-        terms[pair] |= kTooLarge;
-      } else {
-        terms[pair] += uint64_t{1} << (value == 0 ? kZerosAt : kFractionBits - value);
-      }
-    }
-  }
-  return terms;
-}();
-
-// The sum is exact, so the result is the histogram's.
-uint64_t EstimateOfDense(std::string_view body) {
-  uint64_t total = 0;
-  uint64_t any = 0;
-  for (size_t at = 0; at < body.size(); at += 3) {
-    uint16_t low = 0;
-    uint16_t high = 0;
-    std::memcpy(&low, &body[at], sizeof low);
-    std::memcpy(&high, &body[at + 1], sizeof high);
-    const uint64_t first = kTermsOfPairs[low % kTermsOfPairs.size()];
-    const uint64_t second = kTermsOfPairs[high >> 4];
-    total += first + second;
-    any |= first | second;
-  }
-  if ((any & kTooLarge) != 0) return EstimateFrom(HistogramOfDense(body));
-  const auto sum = static_cast<double>(total % (uint64_t{1} << kZerosAt));
-  return EstimateFrom(std::ldexp(sum, -kFractionBits), static_cast<int>(total >> kZerosAt));
 }
 
 }  // namespace
@@ -254,7 +210,7 @@ std::optional<uint64_t> EstimateOf(std::string_view encoded) {
   const Form form = FormOf(encoded, encoded.size());
   if (form == Form::kNone) return std::nullopt;
   const std::string_view body = encoded.substr(kHeaderBytes);
-  if (form == Form::kDense) return EstimateOfDense(body);
+  if (form == Form::kDense) return EstimateFrom(HistogramOfDense(body));
   Histogram histogram{};
   const bool is_sound = VisitRuns(body, [&](size_t first, size_t end, uint8_t value) {
     histogram[value] += static_cast<int>(end - first);

@@ -34,9 +34,17 @@ std::string_view CheckRecords(Slot slot, std::string_view run, Transaction& tran
   constexpr std::string_view kMalformed = "ERR the records are malformed, or not all of that slot";
   const size_t run_bytes = run.size();
   while (const std::optional<Record> record = TakeRecord(run)) {
+    if (record->key.space != KeySpace::kUser || record->IsTombstone() ||
+        (record->type == ValueType::kHash &&
+         !collection::IsLoadableHash(*record, transaction.meter())) ||
+        SlotOfKey(record->key.bytes) != slot) {
+      return kMalformed;
+    }
+    if (record->type != ValueType::kCollection) continue;
     // Loading a part can fail, and must then leave nothing written.
-    if (record->IsTombstone() || !collection::IsLoadable(*record, slot, transaction.meter()) ||
-        (collection::IsPart(*record) && EncodedSize(*record) != run_bytes)) {
+    const bool is_alone = EncodedSize(*record) == run_bytes;
+    if (!collection::IsLoadable(*record, transaction.meter()) ||
+        (collection::IsPart(*record) && !is_alone)) {
       return kMalformed;
     }
   }
@@ -119,7 +127,11 @@ void SlotLoad(Args args, Transaction& transaction, Reply& reply) {
       if (transaction.Peek(record->key)) transaction.Delete(record->key);
       continue;
     }
-    collection::LoadWhole(*record, transaction);
+    if (record->type == ValueType::kCollection) {
+      collection::LoadWhole(*record, transaction);
+    } else {
+      transaction.Put(record->key, record->type, record->value, record->expires_at);
+    }
     ++stored;
   }
   reply.Integer(stored);

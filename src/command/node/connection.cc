@@ -45,7 +45,10 @@ bool Authenticate(std::string_view name, std::string_view password, NodeCall& ca
     if (name != user.name) continue;
     is_listed = true;
     if (!SecretsMatch(password, user.password)) continue;
-    call.commands.LogIn(user, call.client);
+    call.client.rights = user.rights;
+    call.client.user = std::make_unique<const User>(user);
+    call.client.rate_limit =
+        user.rate_max == 0 ? nullptr : &call.commands.shared().rate_limits.Of(user.name);
     return true;
   }
   // So that the time taken does not tell which names exist.

@@ -46,7 +46,6 @@ class CountKeys final : public Procedure {
   }
 
   size_t MemoryBytes() const override { return 0; }
-  bool CountsTablets() const override { return true; }
 
  private:
   const NodeView& node_;

@@ -47,10 +47,6 @@ void WriteLiveServers(const ClusterMap& map, bool with_zones, Reply& reply) {
 
 }  // namespace
 
-int64_t TagOfCluster(uint64_t cluster) {
-  return static_cast<int64_t>(HashWith(StretchSecret(cluster), "tag") >> 11 | 1);
-}
-
 void WriteGimbalMap(const ClusterMap& map, int64_t tag, std::optional<MapVersion> since,
                     Reply& reply) {
   reply.Array(since ? 5 : 4);
@@ -75,7 +71,7 @@ int64_t GimbalMapReplies::ClusterTag() {
     const uint64_t own = map.former_cluster() != 0 && !Planted("rebuild.keeps_the_tag")
                              ? map.former_cluster()
                              : map.cluster();
-    tag_ = TagOfCluster(own);
+    tag_ = static_cast<int64_t>(HashWith(StretchSecret(own), "tag") >> 11 | 1);
   }
   return tag_;
 }

@@ -10,9 +10,6 @@
 
 namespace gimbal {
 
-// Stands for the cluster's number, which no client may learn. It is never 0.
-int64_t TagOfCluster(uint64_t cluster);
-
 // A reply to GIMBAL MAP. With `since` it is in the form of CLIENT CAPA MAP-CHANGES, and has only
 // what has changed after that version; 0 gives everything.
 void WriteGimbalMap(const ClusterMap& map, int64_t tag, std::optional<MapVersion> since,

@@ -27,9 +27,6 @@ NodeHandler ClusterCountKeysInSlot, ClusterGetKeysInSlot;
 NodeHandler ClusterSlots, ClusterShards, ClusterNodes, ClusterInfo, ClusterMyId, ClusterKeySlot;
 NodeHandler GimbalCluster, GimbalMap, GimbalDigest, GimbalSalvage;
 
-// command/feed/feed_commands.cc
-NodeHandler GimbalChanges, GimbalSlotState, GimbalStandby;
-
 // server.cc
 NodeHandler Info, ConfigGet, ShowRole, Time;
 

@@ -39,8 +39,6 @@ struct SharedNodeState {
   SharedMaximum<MapVersion> swept_by_map{0};
   // When a client's FLUSHALL last began.
   SharedMaximum<Instant> flushed_at{Instant::min()};
-  // A standby has every write that its source acknowledged before this, as its follower last said.
-  std::atomic<Instant> standby_current_at = Instant::min();
 };
 
 }  // namespace gimbal

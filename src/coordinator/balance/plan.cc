@@ -21,10 +21,6 @@ constexpr int kFillingPerShardMax = 2;
 // Each filler paces itself, and takes whatever time its donors have to spare. Several would leave a
 // donor none for a burst of requests.
 constexpr int kCopyingPerShardMax = 2;
-// An auction meets most servers, so it is late if any of them is. While there are requests, goals
-// that can wait have one copy under way for so many shards, and a round begins no more steps. See
-// journal/few-copies-at-a-time.md.
-constexpr size_t kShardsPerGentleStep = 16;
 
 // Of one more range or tablet: in a map that has not grown, and in one that has used its allowance.
 constexpr double kCostOfGrowthMin = 0.004;
@@ -52,7 +48,6 @@ Plan::Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pa
   std::erase_if(willing_,
                 [&](const ServerInfo* server) { return context.detector.IsLimping(server->id); });
   for (const ServerInfo* server : willing_) shards_ += server->shards;
-  steps_max_ = std::clamp(shards_ / 4, kStepsPerRoundMin, kStepsPerRoundMax);
   if (!willing_.empty()) {
     const auto [ranges, tablets] = SizeOfFirstMap(willing_);
     const size_t allowed = std::max(willing_.size(), std::min(ranges, kRangesAllowed));
@@ -61,10 +56,7 @@ Plan::Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pa
   }
   for (const Tablet& tablet : context.map().tablets()) {
     if (tablet.slots.first > 0) CountBorder(FinalMembers(*(&tablet - 1)), FinalMembers(tablet), 1);
-    if (context.IsCopying(tablet) && !IsCapped(tablet)) {
-      ++copying_;
-      copying_to_balance_ += tablet.IsBalancing();
-    }
+    if (context.IsCopying(tablet) && !IsCapped(tablet)) ++copying_;
     if (!context.IsAtRest(tablet)) continue;
     const auto overlaps = [&](SlotRange slots) { return slots.Overlaps(tablet.slots); };
     stocks_.push_back({&tablet, tablet.slots, std::ranges::any_of(pinned, overlaps)});
@@ -121,43 +113,26 @@ bool Plan::MayTakeMore(ServerId server) const {
 
 void Plan::RenewSomeEffort() { effort_ = std::min(effort_, kEffortPerRoundMax * 3 / 4); }
 
-// A small cluster can still fill a new server with all its shards.
-void Plan::GoGently() {
-  if (pace_ != Pace::kLimited || !census().HasRequests()) return;
-  steps_max_ = std::clamp(shards_ / kShardsPerGentleStep, kStepsPerRoundMin, kStepsPerRoundMax);
-  gentle_copies_max_ = std::max(shards_ / kShardsPerGentleStep, kStepsPerRoundMin);
-  for (const ServerInfo* server : willing_) {
-    gentle_copies_max_ =
-        std::max(*gentle_copies_max_, size_t{kFillingPerShardMax} * server->shards);
-  }
-}
-
 bool Plan::MayStep() const {
   if (pace_ == Pace::kUnlimited) {
     return steps_counted_ < kStepsShownMax && effort_ < 2 * kEffortPerRoundMax;
   }
-  return steps_counted_ < steps_max_ && effort_ < kEffortPerRoundMax;
+  return steps_counted_ < std::clamp(shards_ / 4, kStepsPerRoundMin, kStepsPerRoundMax) &&
+         effort_ < kEffortPerRoundMax;
 }
 
 bool Plan::MayCopy(const Stock& stock, SlotRange slots, const Nodes& members, bool urgent) const {
-  return HasMemoryFor(stock, slots, members) && MayBeginACopy(stock, members, urgent);
-}
-
-bool Plan::HasMemoryFor(const Stock& stock, SlotRange slots, const Nodes& members) const {
   const auto lacks_room = [&](NodeId node) {
     return census().memory().RoomAfter(node.server, slots) < 0;
   };
-  return std::ranges::none_of(NotIn(stock.tablet->members, members), lacks_room);
+  return std::ranges::none_of(NotIn(stock.tablet->members, members), lacks_room) &&
+         MayBeginACopy(stock, members, urgent);
 }
 
 bool Plan::MayBeginACopy(const Stock& stock, const Nodes& members, bool urgent) const {
   const Nodes& old = stock.tablet->members;
   const Nodes newcomers = NotIn(old, members);
   if (newcomers.empty() || pace_ == Pace::kUnlimited) return true;
-  // Relief has room of its own, or it would wait for a whole zone to be filled.
-  if (gentle_copies_max_ && copying_to_balance_ >= *gentle_copies_max_ * (urgent ? 3 : 2) / 2) {
-    return false;
-  }
 
   const auto fills_enough = [&](NodeId node) {
     const Share& share = census().Of(node.server);
@@ -193,10 +168,7 @@ void Plan::Step(Stock& stock, SlotRange slots, const Nodes& members, std::string
   ++steps_counted_;
 
   const size_t newcomers = NotIn(old.members, members).size();
-  if (newcomers > 0) {
-    ++copying_;
-    ++copying_to_balance_;
-  }
+  if (newcomers > 0) ++copying_;
 
   Tablet rest{.slots = stock.slots, .members = old.members};
   placement_.census().Remove(rest);

@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <map>
-#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -74,8 +73,6 @@ class Plan {
   void Spend(size_t effort) { effort_ += effort; }
   // Leaves some for the next goal, however much was spent on servers that no step can help.
   void RenewSomeEffort();
-  // The remaining goals can wait. So among requests they get only a few steps at a time.
-  void GoGently();
   bool MayStep() const;
   // Also false if the map has too many tablets.
   bool MaySplit() const { return MayStep() && HasRoomForATablet(); }
@@ -86,8 +83,7 @@ class Plan {
   // Whether a step may give these slots those members. False if a newcomer would not have the
   // memory.
   bool MayCopy(const Stock& stock, SlotRange slots, const Nodes& members, bool urgent) const;
-  // Its two halves. The second is whether few enough copies are under way.
-  bool HasMemoryFor(const Stock& stock, SlotRange slots, const Nodes& members) const;
+  // The same without the memory: whether few enough copies are under way.
   bool MayBeginACopy(const Stock& stock, const Nodes& members, bool urgent) const;
 
   // `slots` are at one end of the stock. The step chooses its way as an operator's move does.
@@ -115,9 +111,6 @@ class Plan {
   Growth ranges_;
   Growth tablets_;
   size_t copying_ = 0;
-  size_t copying_to_balance_ = 0;
-  std::optional<size_t> gentle_copies_max_;
-  size_t steps_max_ = 0;
   size_t steps_counted_ = 0;
   size_t effort_ = 0;
 

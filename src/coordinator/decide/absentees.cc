@@ -117,8 +117,8 @@ void Absentees::ReviewAbsences() {
     if (present != id && context_.map().IsLive(present)) absence.successor = present;
     absence.is_excused = IsExcused(context_, id);
     // Its plan says how long it may be away, but not how long its disk may keep it from leaving.
-    const bool has_yet_to_restart = context_.Server(id).absence == PlannedAbsence::kRestart &&
-                                    context_.map().IsLive(id) && !IsBeingReloaded(context_, id);
+    const bool has_yet_to_restart =
+        context_.Server(id).absence == PlannedAbsence::kRestart && context_.map().IsLive(id);
     if (!absence.is_excused || has_yet_to_restart) continue;
     absence.awaited_since.reset();
     absence.is_given_up = false;

@@ -87,7 +87,6 @@ class Census {
   // In a cluster at half of its capacity, a shard with that much work is saturated.
   bool IsOverload(double work) const;
   bool IsOverloaded(NodeId id) const { return IsOverload(Of(id.server).shards[id.shard].work); }
-  bool HasRequests() const { return credence_ > 0; }
   // Weight for each byte of its budget, were it to take `more`.
   double Fullness(ServerId id, double more = 0) const;
   // What it would be for each willing server, if they held everything evenly.

@@ -47,8 +47,6 @@ void CheckSuccessor(const Context& context, const Change& change, const Tablet& 
                     const Tablet& next) {
   CheckFields(next);
   CheckPriority(change.cause, old, next);
-  CHECK(next.role == old.role || (change.sets_roles && next.epoch > old.epoch) ||
-        Planted("standby.role_ends_with_the_epoch"));
   const auto bars_copies = [&](const Void& one) { return one.slots.Overlaps(next.slots); };
   CHECK(!next.voids.empty() || std::ranges::none_of(old.voids, bars_copies) ||
         Planted("loss.voids_end_with_the_recovery"));

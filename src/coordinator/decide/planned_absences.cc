@@ -35,6 +35,17 @@ bool KeepsItsState(const Context& context, ServerId id) {
   return server == nullptr || std::ranges::all_of(server->shards, saves);
 }
 
+// Loading brings the copy back about as soon as a repair would. The limit is for a server that
+// keeps crashing as it loads.
+bool IsBeingReloaded(const Context& context, ServerId id) {
+  const Reports::Server* server = context.reports.Find(id);
+  if (server == nullptr || !server->reloading_since || context.map().IsLive(id)) return false;
+  const Instant now = context.clock.Now();
+  return now - server->reloading_at < kLoadNoticeLasts &&
+         ((now - *server->reloading_since) / 1ms < TimeToRestart(context, id) ||
+          Planted("absence.may_load_for_ever"));
+}
+
 std::vector<ServerInfo> ServersNamed(const Context& context, const std::string& name) {
   if (const ServerInfo* server = context.FindByName(name)) return {*server};
   std::vector<ServerInfo> in_zone;
@@ -150,48 +161,12 @@ void ReviewPlannedAbsences(const Context& context) {
   }
 }
 
-const Reports::Server* FindSuccessor(const Context& context, const ServerInfo& server) {
-  if (server.absence != PlannedAbsence::kRestart || server.state != ServerState::kDraining ||
-      !context.reports.HasHeardRival(server)) {
-    return nullptr;
-  }
-  for (const auto& [id, other] : context.reports.servers()) {
-    if (other.info.name == server.name && context.map().FindServer(id) == nullptr &&
-        context.reports.Hears(id) && !other.shards.front().report.leaving &&
-        !IsForeign(other, context.map())) {
-      return &other;
-    }
-  }
-  return nullptr;
-}
-
-bool IsHeirOf(const Reports::Server& server, ServerId earlier) {
-  return std::ranges::all_of(server.shards, [&](const Reports::Shard& shard) {
-    return std::ranges::count(shard.report.disk.heir_of, earlier) > 0;
-  });
-}
-
-// Loading brings the copy back about as soon as a repair would. The limit is for a server that
-// keeps crashing as it loads.
-bool IsBeingReloaded(const Context& context, ServerId id) {
-  const Reports::Server* server = context.reports.Find(id);
-  if (server == nullptr || !server->reloading_since) return false;
-  if (context.map().IsLive(id) && context.Server(id).absence != PlannedAbsence::kRestart)
-    return false;
-  const Instant now = context.clock.Now();
-  return now - server->reloading_at < kLoadNoticeLasts &&
-         ((now - *server->reloading_since) / 1ms < TimeToRestart(context, id) ||
-          Planted("absence.may_load_for_ever"));
-}
-
 bool IsExcused(const Context& context, ServerId id) {
   const ServerInfo& server = context.Server(id);
   const bool is_reloading = IsBeingReloaded(context, id);
   if (server.absence == PlannedAbsence::kNone && !is_reloading) return false;
   const ServerInfo& present = *context.FindByName(server.name);
   if (present.id != id && present.state != ServerState::kDown) return false;
-  // An heir would have been admitted.
-  if (FindSuccessor(context, server) != nullptr) return false;
   // A restart is none of the two crashes only if a disk will have the server's exact last state.
   return is_reloading || server.absence == PlannedAbsence::kMaintenance ||
          ((!server.has_died || Planted("absence.excuses_a_crash")) &&

@@ -61,7 +61,7 @@ Tablet CarryOn(const Tablet& old, SlotRange slots);
 // between them on as they were.
 std::vector<Tablet> WithRemainders(const Tablet& old, const std::vector<Tablet>& pieces);
 
-// The parts must be adjacent and settled, with the same members and role.
+// The parts must be adjacent and settled, with the same members.
 Tablet ProposeMerge(std::span<const Tablet> parts);
 
 }  // namespace gimbal::coordination

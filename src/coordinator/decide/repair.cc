@@ -30,14 +30,11 @@ constexpr std::string_view kCopiesWereLost = "too many copies were lost";
 
 // The next epoch of some of a tablet's slots, with a server that would accept them for `member`.
 // The tablet serves as it is, so that is never on fewer machines than `than`.
-// Any `others` are replaced with it.
 std::optional<Tablet> ProposeWithout(const Context& context, const Placement& placement,
                                      const Tablet& tablet, SlotRange slots, NodeId member,
-                                     const Nodes& than, const Nodes& others = {}) {
-  Tablet rest = tablet;
-  rest.members = NotIn(others, tablet.members);
+                                     const Nodes& than) {
   const std::optional<Nodes> members =
-      placement.Complete(tablet, slots, KeptWithout(context, placement.census(), rest, member),
+      placement.Complete(tablet, slots, KeptWithout(context, placement.census(), tablet, member),
                          Placement::Need::kRelief, tablet.members);
   if (!members) return std::nullopt;
   const Nodes apart = KeptApart(context, placement, tablet, *members);
@@ -186,8 +183,7 @@ Tablet ProposeFromCuts(const Tablet& frozen, const Nodes& members, std::span<con
               .settled = frozen.settled,
               .filling = members,
               .voids = frozen.voids,
-              .recovery = RecoveryStage::kAtCut,
-              .role = frozen.role};
+              .recovery = RecoveryStage::kAtCut};
   std::ranges::copy(VoidsOf(cuts, next.epoch), std::back_inserter(next.voids));
   for (const Cut& cut : cuts) {
     std::ranges::copy(NotIn(next.donors, cut.sources), std::back_inserter(next.donors));
@@ -227,7 +223,7 @@ void Repair::ReplaceStragglers(const std::set<ServerId>& forced) {
     return context_.map().CountCompleteCopies(straggler.tablet);
   });
   Placement placement(context_);
-  for (const auto& [tablet, member, cause, others] : stragglers) {
+  for (const auto& [tablet, member, cause] : stragglers) {
     if (!MayChange(context_, tablet, Urgency::kOrdinary)) continue;
     const std::string& name = context_.Server(member.server).name;
     if (cause == Straggler::Cause::kOutOfMemory) {
@@ -236,15 +232,8 @@ void Repair::ReplaceStragglers(const std::set<ServerId>& forced) {
       if (parts.empty()) continue;
       Mark("coordinator.replaced_a_full_member");
       Replace(placement, tablet, parts, name + " has run out of memory", Urgency::kOrdinary);
-      continue;
-    }
-    // Each change pauses the tablet, so all the unheard go in one if there are servers for that.
-    const auto replacing = [&, &old = tablet, first = member](const Nodes& also) {
-      return ProposeWithout(context_, placement, old, old.slots, first, old.members, also);
-    };
-    std::optional<Tablet> next = replacing(others);
-    if (!next && !others.empty()) next = replacing({});
-    if (next) {
+    } else if (const auto next = ProposeWithout(context_, placement, tablet, tablet.slots, member,
+                                                tablet.members)) {
       Mark("coordinator.replaced_an_unheard_member");
       Replace(placement, tablet, {*next}, name + " cannot be heard to say that it is complete",
               Urgency::kOrdinary);
@@ -268,9 +257,7 @@ void Repair::ReplaceLeavers() {
   if (cases.empty()) return;
   Placement placement(context_);
   Nodes unsteady;
-  size_t up = 0;
   for (const auto& [id, server] : context_.map().servers()) {
-    if (server.state == ServerState::kUp) ++up;
     if (!context_.IsWilling(id) || server.absence != PlannedAbsence::kNone)
       unsteady.push_back({id});
   }
@@ -278,15 +265,10 @@ void Repair::ReplaceLeavers() {
     const bool returns = IsExcused(context_, leaver.server) && !Includes(tablet.filling, leaver);
     const Nodes kept = KeptWithout(context_, placement.census(), tablet, leaver);
     // A stand-in needs no room for the tablet.
-    std::optional<Nodes> members =
+    const std::optional<Nodes> members =
         returns ? placement.Complete(tablet, tablet.slots, kept, Placement::Need::kVital, unsteady)
                 : placement.Complete(tablet, tablet.slots, kept, Placement::Need::kOptional,
                                      tablet.members);
-    // It waits for the servers that an operator is draining, if they make up three.
-    if (!members && up < kCopies) {
-      members = placement.Complete(tablet, tablet.slots, kept, Placement::Need::kVital,
-                                   placement.leavers());
-    }
     if (!members) continue;
     const Nodes apart = KeptApart(context_, placement, tablet, *members);
     Replace(placement, tablet,
@@ -324,18 +306,13 @@ void Repair::ReplaceLimpers() {
     const Nodes kept = KeptWithout(context_, placement.census(), tablet, limper);
     std::optional<Nodes> members =
         placement.Complete(tablet, tablet.slots, kept, Placement::Need::kOptional, tablet.members);
-    const bool stays = !limps(limper) || !members ||
-                       std::ranges::any_of(NotIn(kept, *members), limps) ||
-                       IsOnFewerMachines(context_, *members, tablet.members);
-    const NodeId heir = kept.front();
-    const bool has_heir =
-        limper == tablet.Owner() && !must_not_own(heir) && !Includes(tablet.filling, heir);
-    // An owner first changes places with a backup. A new owner that could not reach its recruit
-    // would hold every request, while one that stays serves until it has reached it.
-    if (has_heir && (stays || tablet.members.size() == kCopies)) {
+    if (!limps(limper) || !members || std::ranges::any_of(NotIn(kept, *members), limps) ||
+        IsOnFewerMachines(context_, *members, tablet.members)) {
+      const NodeId heir = kept.front();
+      if (limper != tablet.Owner() || must_not_own(heir) || Includes(tablet.filling, heir)) {
+        continue;
+      }
       members = OwnedBy(heir, tablet.members);
-    } else if (stays) {
-      continue;
     }
     const bool is_limping = context_.detector.IsLimping(limper.server);
     const bool may_return = is_limping || Includes(*members, limper);

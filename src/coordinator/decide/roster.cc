@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "base/marks.h"
-#include "coordinator/decide/planned_absences.h"
 #include "coordinator/decide/proposal.h"
 #include "coordinator/decide/refusal.h"
 
@@ -96,10 +95,8 @@ std::set<ServerId> Roster::NewcomersIn(const Notes& notes) { return IdsIn(notes,
 
 void Roster::Review() {
   AwaitTheStopped();
-  RecordTheSaved();
   RecordTheDead();
   EjectTheSilent();
-  AdmitTheHeirs();
   AdmitTheHeard();
   DrainTheLeaving();
   RemoveTheForgotten();
@@ -125,7 +122,6 @@ void Roster::SetDraining(ServerId id, bool draining) {
   if (!context_.map().IsLive(id) || context_.Server(id).state == ServerState::kStopping) return;
   ServerInfo server = context_.Server(id);
   server.state = draining ? ServerState::kDraining : ServerState::kUp;
-  server.drains_but_stays = draining && !context_.IsLeaving(id);
   context_.draft.PutServer(server);
 }
 
@@ -203,18 +199,6 @@ std::string_view Roster::WhyDown(const ServerInfo& server) const {
   return "it has stopped reporting, and no peer vouches for it";
 }
 
-// It reports that only as it exits, so a later coordinator would never hear of it.
-void Roster::RecordTheSaved() {
-  if (!awaits_stopped_) return;
-  std::vector<ServerInfo> saved;
-  for (const auto& [id, server] : context_.map().servers()) {
-    if (server.state == ServerState::kStopping && !server.has_saved && context_.HasSaved(id)) {
-      saved.emplace_back(server).has_saved = true;
-    }
-  }
-  for (const ServerInfo& server : saved) context_.draft.PutServer(server);
-}
-
 // One that was told to stop is waited for, as it would be if it had exited.
 void Roster::RecordTheDead() {
   for (const auto& [id, heard] : context_.reports.servers()) {
@@ -243,23 +227,6 @@ void Roster::Eject(ServerId id, std::string_view why) {
   context_.events.Add("server", "{} is down: {}", server.name, why);
 }
 
-// A restart leaves a donor behind. One change of the map puts its heir in its place, so its tablets
-// are never without both. Any other successor waits until the donor has handed its copies over.
-void Roster::AdmitTheHeirs() {
-  std::map<ServerId, const ServerInfo*> heirs;
-  for (const auto& [id, server] : context_.map().servers()) {
-    const Reports::Server* next = FindSuccessor(context_, server);
-    if (next != nullptr && (IsHeirOf(*next, id) || Planted("roster.any_successor_ends_a_donor"))) {
-      heirs.emplace(id, &next->info);
-    }
-  }
-  for (const auto& [id, heir] : heirs) {
-    Mark("coordinator.relieved_a_donor");
-    Eject(id, "it has been restarted");
-    Admit(*heir);
-  }
-}
-
 // Of two live processes with one name, the one that has it keeps it. The other is shut out, unless
 // it may have the only copy of some slots.
 void Roster::AdmitTheHeard() {
@@ -277,9 +244,6 @@ void Roster::AdmitTheHeard() {
     const ServerInfo* holder = context_.FindByName(server.info.name);
     if (holder == nullptr || holder->state == ServerState::kDown) {
       Admit(server.info);
-    } else if (const Reports::Server* heard = context_.reports.Find(holder->id);
-               heard != nullptr && IsHeirOf(*heard, id)) {
-      continue;  // It is about to exit.
     } else if (context_.reports.HeardAt(holder->id) <= server.steady_since + kUnheard) {
       continue;  // It may be the holder's next incarnation.
     } else if (context_.reports.HeardAt(id) <= server.steady_since + kUnheard &&
@@ -336,13 +300,6 @@ void Roster::DrainTheLeaving() {
     if (draining_.contains(id) || !context_.IsLeaving(id)) continue;
     SetDraining(id, true);
     context_.events.Add("server", "{} is leaving: it has been told to stop", server.info.name);
-  }
-  for (const ServerId id : draining_) {
-    if (!context_.map().IsLive(id) || !context_.reports.Hears(id)) continue;
-    if (context_.Server(id).drains_but_stays != context_.IsLeaving(id)) continue;
-    ServerInfo server = context_.Server(id);
-    server.drains_but_stays = !server.drains_but_stays;
-    context_.draft.PutServer(server);
   }
 }
 

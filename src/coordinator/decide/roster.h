@@ -51,11 +51,9 @@ class Roster {
   void AwaitTheStopped();
   // Empty if it is not, or not yet, to be declared so.
   std::string_view WhyDown(const ServerInfo& server) const;
-  void RecordTheSaved();
   void RecordTheDead();
   void EjectTheSilent();
   void Eject(ServerId id, std::string_view why);
-  void AdmitTheHeirs();
   void AdmitTheHeard();
   void Admit(const ServerInfo& server);
   // As NAME@HOST:PORT, and draining.

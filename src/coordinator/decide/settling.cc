@@ -102,8 +102,7 @@ Tablet Settled(const Context& context, const Tablet& tablet) {
                        .members = tablet.members,
                        .started = true,
                        .settled = tablet.epoch,
-                       .voids = may_shrink ? Shrunk(tablet.voids, tablet.slots) : tablet.voids,
-                       .role = tablet.role};
+                       .voids = may_shrink ? Shrunk(tablet.voids, tablet.slots) : tablet.voids};
   if (tablet.next_members.empty() || !HasEpochsLeft(tablet)) return settled;
   Tablet next = tablet.IsQueued() ? settled : Propose(settled, tablet.slots, tablet.next_members);
   next.operation = tablet.operation;

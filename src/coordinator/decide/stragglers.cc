@@ -26,9 +26,8 @@ std::vector<Straggler> Stragglers::Find() {
     if (!context_.IsSound(tablet)) continue;
     if (const std::optional<NodeId> full = FindOutOfMemory(tablet)) {
       found.push_back({tablet, *full, Straggler::Cause::kOutOfMemory});
-    } else if (const Nodes unheard = FindUnheard(tablet); !unheard.empty()) {
-      found.push_back(
-          {tablet, unheard.back(), Straggler::Cause::kUnheard, Without(unheard, unheard.back())});
+    } else if (const std::optional<NodeId> unheard = FindUnheard(tablet)) {
+      found.push_back({tablet, *unheard, Straggler::Cause::kUnheard});
     }
   }
   return found;
@@ -36,20 +35,20 @@ std::vector<Straggler> Stragglers::Find() {
 
 // Only when nothing else is awaited, and another member has been heard all along: the coordinator
 // may be the one that is just coming back.
-Nodes Stragglers::FindUnheard(const Tablet& tablet) const {
+std::optional<NodeId> Stragglers::FindUnheard(const Tablet& tablet) const {
   const Reports& reports = context_.reports;
-  Nodes unheard;
+  std::optional<NodeId> unheard;
   bool in_touch = false;
   for (const NodeId member : tablet.members) {
     if (reports.Unheard(member.server) >= kStuckFor) {
-      unheard.push_back(member);
+      unheard = member;
     } else if (!reports.Hears(member.server) || Includes(tablet.filling, member)) {
-      return {};
+      return std::nullopt;
     } else if (context_.clock.Now() - reports.Find(member.server)->steady_since >= kStuckFor) {
       in_touch = true;
     }
   }
-  return in_touch ? unheard : Nodes{};
+  return in_touch ? unheard : std::nullopt;
 }
 
 void Stragglers::WatchFillers() {

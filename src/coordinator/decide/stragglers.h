@@ -20,8 +20,6 @@ struct Straggler {
   Tablet tablet;
   NodeId member;
   Cause cause;
-  // Other members that are unheard too.
-  Nodes others;
 };
 
 class Stragglers {
@@ -32,7 +30,7 @@ class Stragglers {
   std::vector<Straggler> Find();
 
  private:
-  Nodes FindUnheard(const Tablet& tablet) const;
+  std::optional<NodeId> FindUnheard(const Tablet& tablet) const;
   std::optional<NodeId> FindOutOfMemory(const Tablet& tablet);
   void WatchFillers();
 

@@ -31,28 +31,6 @@ void RenewWornTablets(const Context& context) {
   context.operations->Write({std::move(renewed), Urgency::kPrompt});
 }
 
-void GrantWantedEpochs(const Context& context, const std::set<Slot>& firsts) {
-  std::vector<Tablet> renewed;
-  for (const Slot first : firsts) {
-    const Tablet* tablet = context.map().FindTablet(first);
-    if (tablet == nullptr || tablet->slots.first != first) continue;
-    const ReplicaStatus* status = context.reports.StatusOf(tablet->Owner(), *tablet);
-    if (status == nullptr || status->wanted_epoch == Epoch{} ||
-        !MayChange(context, *tablet, Urgency::kOptional)) {
-      continue;
-    }
-    Mark("coordinator.granted_an_epoch");
-    Tablet& next = renewed.emplace_back(CarryOn(*tablet, tablet->slots));
-    next.epoch = std::max(next.epoch, std::min(status->wanted_epoch, kSkippedEpochMax));
-    next.role = status->wanted_role;
-    if (first == 0 && next.role.IsStandby() != tablet->role.IsStandby()) {
-      context.events.Add("operator", "the cluster {}",
-                         next.role.IsStandby() ? "becomes a standby" : "is promoted");
-    }
-  }
-  context.operations->Write({.tablets = std::move(renewed), .sets_roles = true});
-}
-
 // A shard keeps two tablets, so that both of its backups can take over a part of its slots.
 size_t MergedSlotsMax(const Context& context) {
   const std::vector<const ServerInfo*> servers = context.Willing();
@@ -73,7 +51,6 @@ void MergeTablets(const Context& context) {
   for (size_t first = 0, end = 1; end < tablets.size(); first = end++) {
     while (end < tablets.size() && end - first < kTabletsPerMergeMax &&
            IsSameTeam(tablets[end].members, tablets[first].members) &&
-           tablets[end].role == tablets[first].role &&
            size_t{tablets[end].slots.last} - tablets[first].slots.first < slots_max &&
            may_merge(tablets[first]) && may_merge(tablets[end])) {
       ++end;

@@ -1,8 +1,6 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <algorithm>
-#include <random>
 
 #include "coordinator/decide/placement.h"
 #include "coordinator/decide/proposal.h"
@@ -309,29 +307,6 @@ TEST_F(Balance, ADryRunChangesNothingAndARealOneWorksWithTheBalancerOff) {
   EXPECT_THAT(rebalance(true), IsEmpty());
 }
 
-// Each server serves a share of its requests that changes every second, as on starved cores.
-// See journal/bugs/bug-recoveries-and-rebalancing-crawl-on-starved-cores.md.
-TEST_F(Balance, KnownIssueARebalanceEndsThoughServersAreStarvedInTurn) {
-  Form(5);
-  std::mt19937 random(1);
-  std::map<ServerId, uint32_t> served;
-  requests_ = [&](Slot slot) { return served[map().FindTablet(slot)->Owner().server]; };
-  // Returns how many rounds `gimbal rebalance` takes.
-  const auto rebalance = [&](uint32_t least, uint32_t most) {
-    const auto run_a_second = [&] {
-      for (const auto& [id, server] : servers_) served[id] = least + random() % (most - least + 1);
-      Run(1s);
-    };
-    const auto order = [&](auto reply) { admin().Rebalance(/*dry_run=*/false, reply); };
-    for (int i = 0; i < 20; ++i) run_a_second();
-    int rounds = 0;
-    for (; rounds < 100 && !Ask<std::vector<PlannedMove>>(order)->empty(); ++rounds) run_a_second();
-    return rounds;
-  };
-  EXPECT_LT(rebalance(6, 6), 5);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(rebalance(2, 10), 5), "");
-}
-
 TEST_F(Balance, YieldsToRepair) {
   Form(5);
   SwitchOn();
@@ -378,32 +353,6 @@ TEST_F(Balance, CopiesAreInThreeZonesAgainAfterOneReturns) {
   Run(30s);
   EXPECT_TRUE(ZonesAreApart());
   ExpectRest();
-}
-
-class ZoneReturn : public Balance, public testing::WithParamInterface<int> {};
-INSTANTIATE_TEST_SUITE_P(RequestsForASlot, ZoneReturn, testing::Values(0, 100));
-
-TEST_P(ZoneReturn, FillsFewServersAtATimeOnlyAmongRequests) {
-  zones_ = 3;
-  requests_ = [](Slot) { return GetParam(); };
-  Form(30);
-  SwitchOn();
-  for (auto& [id, server] : servers_) server.running = server.info.zone != "z0";
-  Run(10s);
-  ASSERT_TRUE(Healthy());
-  for (auto& [id, server] : servers_) {
-    server.fills = server.running;
-    server.running = true;
-  }
-  Run(10s);
-  const auto fills = [](const Tablet& tablet) { return !tablet.filling.empty(); };
-  const auto copies = std::ranges::count_if(map().tablets(), fills);
-  EXPECT_GE(copies, GetParam() == 0 ? 10 : 4);
-  EXPECT_LE(copies, GetParam() == 0 ? 30 : 6);
-
-  for (auto& [id, server] : servers_) server.fills = true;
-  Run(30s);
-  EXPECT_TRUE(ZonesAreApart());
 }
 
 }  // namespace

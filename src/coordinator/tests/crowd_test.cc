@@ -90,31 +90,6 @@ TEST_F(Crowd, TheLastToComeBackGetASecondMore) {
   ExpectReplacedWithin({"s11", "s12"}, 300ms);
 }
 
-TEST_F(Crowd, LinksThatAreCutAllOverAreWaitedForAndThenRepaired) {
-  Form(20);
-  for (const TabletStatus& tablet : admin().Status().tablets) Cut(tablet.owner, tablet.backups[0]);
-  ExpectWaitedFor({}, 29s);
-  EXPECT_TRUE(RunUntil([&] { return marks_.contains("coordinator.broken_link"); }, 2s));
-  EXPECT_TRUE(Heals());
-}
-
-TEST_F(Crowd, TheLinksBetweenTwoZonesAreNoCongestion) {
-  zones_ = 3;
-  Form(30);
-  for (const std::string& one : Range(1, 30, 3)) {
-    for (const std::string& other : Range(2, 30, 3)) Cut(one, other);
-  }
-  EXPECT_TRUE(RunUntil([&] { return marks_.contains("coordinator.broken_link"); }, 6s));
-}
-
-TEST_F(Crowd, NorAreThoseOfOneMachine) {
-  FormOnMachines(6, 10);
-  for (const std::string& one : Range(1, 10)) {
-    for (const std::string& other : Range(11, 60)) Cut(one, other);
-  }
-  EXPECT_TRUE(RunUntil([&] { return marks_.contains("coordinator.broken_link"); }, 6s));
-}
-
 class ScaleIn : public Crowd, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(ProcessesEnd, ScaleIn, testing::Bool());
 

@@ -19,13 +19,12 @@ class Scale : public Balance {
   // Longer than any wait of the balancer or of merging.
   static constexpr Duration kRest = 12s;
 
-  // By default each is like one of Kestrel's.
-  void FormLarge(size_t servers, uint16_t shards = 8, uint64_t times_the_data = 1) {
+  void FormLarge(size_t servers) {
     share_one_map_ = true;
-    shards_ = shards;
+    shards_ = 8;
     zones_ = 3;
-    bytes_per_slot_ = times_the_data * 11'000'000'000 * servers / kSlotCount;
-    memory_budget_ = times_the_data * 64'000'000'000;
+    bytes_per_slot_ = 11'000'000'000 * servers / kSlotCount;
+    memory_budget_ = 64'000'000'000;
     requests_ = [this](Slot slot) {
       return kReadsPerSlot + (hot_.Contains(slot) ? kReadsPerSlot * kSlotCount / hot_.Size() : 0);
     };
@@ -125,32 +124,6 @@ TEST_F(Scale, AThousandServersAllWorkAndLoseAZoneInShortTurns) {
   fmt::print("the longest turn: {} ms of CPU; {} look-ups\n", longest_turn_ / 1ms, most_look_ups_);
   // A walk over all servers for each tablet would make it a thousand.
   EXPECT_LT(most_look_ups_, 100 * map().tablets().size());
-}
-
-// 30 billion records on 200 servers. It prints the figures of docs/scale.md.
-TEST_F(Scale, DISABLED_TenTimesTheSize) {
-  FormLarge(200, /*shards=*/24, /*times_the_data=*/3);
-  const auto live_through = [&](std::string_view event, Duration duration) {
-    longest_turn_ = {};
-    Run(duration);
-    const Peaks peaks = PeakWork();
-    fmt::print(
-        "{}: {} ranges; {} tablets; busiest server {:.2f}, shard {:.2f}; {} idle shards; "
-        "fullest {:.2f}; {} peers; longest turn {} ms\n",
-        event, CountRanges(), map().tablets().size(), peaks.server, peaks.shard, peaks.idle_shards,
-        PeakMemory(), MostPeers(), longest_turn_ / 1ms);
-    EXPECT_TRUE(Heals());
-  };
-  live_through("at rest", kRest);
-  Kill("s1");
-  Kill("s2");
-  live_through("two crashes", 2s);
-  live_through("a minute later", 60s);
-  hot_ = {0, kSlotCount / 16 - 1};
-  live_through("a hot region, after a minute", 60s);
-  hot_ = kAllSlots;
-  for (auto& [id, server] : servers_) server.running &= server.info.zone != "z0";
-  live_through("a zone is lost", 4s);
 }
 
 }  // namespace

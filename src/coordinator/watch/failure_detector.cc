@@ -12,8 +12,6 @@ namespace {
 constexpr Duration kHeldUpMin = kUnheard / 2;
 constexpr Duration kHeldUpMax = kUnheard + kDisruptionGrace;
 constexpr Duration kLongSilence = 2 * kUnheard;
-// Of the mean of some round trips, each of which counts as kSuspicion at most.
-constexpr Duration kLateAnswer = kSuspicion / 2;
 
 // For how long each kind of evidence counts.
 constexpr Duration kHeldUpCountsFor = 10min;
@@ -71,16 +69,6 @@ void FailureDetector::Take(NodeId from, const Report& report) {
     }
   }
   if (!renewed.empty()) complaints_[from] = std::move(renewed);
-}
-
-void FailureDetector::Take(NodeId from, const LinkReport& report) {
-  link_quality_.Take(from.server, report);
-  for (const auto& [peer, counts] : report.links) {
-    if (counts.pings > 0 &&
-        std::chrono::microseconds(counts.ping_us / counts.pings) >= kLateAnswer) {
-      late_answer_at_[std::minmax(from.server, peer)] = clock_.Now();
-    }
-  }
 }
 
 void FailureDetector::NoteHeldUp(ServerId server, Duration held_up) {
@@ -241,22 +229,6 @@ size_t FailureDetector::CountLongSilences() {
   return long_silence_at_.size();
 }
 
-// Full links let a ping through now and then, so they are seldom all silent at once.
-bool FailureDetector::AreSilentLinksACrowd(const ClusterMap& map, const SilentLinks& links) {
-  const Instant now = clock_.Now();
-  for (const auto& [link, evidence] : links) {
-    if (evidence.silent >= kUnheard && !broken_.contains(link)) link_silent_at_[link] = now;
-  }
-  std::erase_if(link_silent_at_,
-                [&](const auto& entry) { return now - entry.second >= kLongSilenceCountsFor; });
-  std::vector<LinkEnds> silent;
-  for (const auto& [link, at] : link_silent_at_) {
-    const LinkEnds ends{map.FindServer(link.first), map.FindServer(link.second)};
-    if (ends.first != nullptr && ends.second != nullptr) silent.push_back(ends);
-  }
-  return IsCrowdOfLinks(silent);
-}
-
 // Servers that have just been declared down count here too. One that has long been unheard counts
 // only if it has copies and no peer vouches for it.
 bool FailureDetector::IsSilenceConfined(const ClusterMap& map, const SilentServers& servers) const {
@@ -292,8 +264,7 @@ void FailureDetector::ReviewNetwork(const ClusterMap& map, const SilentServers& 
       .long_silences = CountLongSilences(),
       .held_up_messages = held_up_at_ || stalled_again_at_ > now - kHeldUpCountsFor,
       .confined = IsSilenceConfined(map, servers),
-      .was_congested = was_congested,
-      .crowd_of_links = AreSilentLinksACrowd(map, links)};
+      .was_congested = was_congested};
   for (const auto& [id, server] : map.servers()) {
     if (server.state == ServerState::kDown) continue;
     ++evidence.servers;
@@ -320,8 +291,8 @@ void FailureDetector::ReviewNetwork(const ClusterMap& map, const SilentServers& 
   events_.Add("network", "{}",
               was_congested
                   ? "the network is no longer congested"
-                  : "the network is congested, so servers and links that are silent in a crowd are "
-                    "not replaced");
+                  : "the network is congested, so servers that are silent in a crowd are not "
+                    "replaced");
 }
 
 void FailureDetector::ReviewServers(SilentServers servers) {
@@ -338,8 +309,6 @@ void FailureDetector::ReviewLinks(const ClusterMap& map, SilentLinks links) {
   const Instant now = clock_.Now();
   std::erase_if(broken_at_,
                 [&](const auto& entry) { return now - entry.second > kBrokenLinkCountsFor; });
-  std::erase_if(late_answer_at_,
-                [&](const auto& entry) { return now - entry.second >= kCongestionGrace; });
   const std::set<Link> was_broken = std::exchange(broken_, {});
   const std::set<Link> was_in_disruption = std::exchange(links_in_disruption_, {});
   const std::set<ServerId> awaited = links.empty() ? std::set<ServerId>() : AwaitedByRepairs(map);
@@ -348,9 +317,6 @@ void FailureDetector::ReviewLinks(const ClusterMap& map, SilentLinks links) {
         network_.state >= NetworkState::kDisrupted || was_in_disruption.contains(link);
     evidence.was_broken = was_broken.contains(link);
     evidence.delays_a_repair = awaited.contains(link.first) || awaited.contains(link.second);
-    if (const auto late = late_answer_at_.find(link); late != late_answer_at_.end()) {
-      evidence.since_a_late_answer = now - late->second;
-    }
     if (evidence.in_disruption) links_in_disruption_.insert(link);
     if (!IsLinkBroken(evidence, network_)) continue;
     broken_.insert(link);

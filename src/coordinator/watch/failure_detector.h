@@ -28,7 +28,7 @@ class FailureDetector {
 
   // Call it with each report that Reports has taken.
   void Take(NodeId from, const Report& report);
-  void Take(NodeId from, const LinkReport& report);
+  void Take(NodeId from, const LinkReport& report) { link_quality_.Take(from.server, report); }
   void TakeDial(ServerId id, bool reached) { addresses_.TakeDial(id, reached); }
   void SetNewcomers(std::set<ServerId> recorded) { addresses_.SetNewcomers(std::move(recorded)); }
   void Review(const ClusterMap& map);
@@ -82,7 +82,6 @@ class FailureDetector {
   SilentLinks FindSilentLinks() const;
   size_t CountFaults(const SilentServers& servers, const SilentLinks& links) const;
   size_t CountLongSilences();
-  bool AreSilentLinksACrowd(const ClusterMap& map, const SilentLinks& links);
   bool IsSilenceConfined(const ClusterMap& map, const SilentServers& servers) const;
   void ReviewNetwork(const ClusterMap& map, const SilentServers& servers, const SilentLinks& links);
   void ReviewServers(SilentServers servers);
@@ -104,9 +103,6 @@ class FailureDetector {
   std::optional<Instant> stalled_again_at_;
   // When each server's latest long silence began or ended.
   std::map<ServerId, Instant> long_silence_at_;
-  // When each link was last in a long silence and not yet broken, and last carried a late answer.
-  std::map<Link, Instant> link_silent_at_;
-  std::map<Link, Instant> late_answer_at_;
   std::optional<Instant> hears_most_since_;
   std::optional<Instant> confined_since_;
   // Those that were silent at the last review.

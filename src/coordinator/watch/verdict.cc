@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kFaultsMax = kCopies - 1;
 // So many silent servers, unless they fail together, are a network that is full.
 constexpr size_t kCrowd = 10;
+constexpr Duration kCongestionGrace = 30s;
 
 // The timeout of a server that has no witness, and of every server while most are unheard.
 constexpr Duration kUnwitnessedTimeout = 1s;
@@ -64,20 +65,6 @@ size_t CountMachines(std::span<const ServerInfo* const> servers, std::string_vie
   return hosts.size();
 }
 
-// At least how many faulty machines it takes to explain the links, other than those that lead out
-// of the zone. A machine does not explain the links between its own servers.
-size_t CountLinkFaults(std::span<const LinkEnds> links, std::string_view zone = {}) {
-  std::set<std::string_view> blamed;
-  for (const auto& [one, other] : links) {
-    if (!zone.empty() && (one->zone == zone) != (other->zone == zone)) continue;
-    const auto place = one->host == other->host ? &ServerInfo::name : &ServerInfo::host;
-    if (!blamed.contains(one->*place) && !blamed.contains(other->*place)) {
-      blamed.insert({one->*place, other->*place});
-    }
-  }
-  return blamed.size() / 2;
-}
-
 Duration LinkGrace(const Network& network) {
   const size_t beyond = network.servers - std::min(network.servers, kServersWithoutLinkGrace);
   const Duration for_size = std::min<Duration>(kLinkGracePerServer * beyond, kLinkGraceMax);
@@ -107,16 +94,7 @@ bool IsConfined(std::span<const ServerInfo* const> silent,
   });
 }
 
-bool IsCrowdOfLinks(std::span<const LinkEnds> silent) {
-  if (2 * CountLinkFaults(silent) < kCrowd) return false;
-  std::set<std::string_view> zones;
-  for (const auto& [one, other] : silent) zones.insert({one->zone, other->zone});
-  return std::ranges::all_of(
-      zones, [&](std::string_view zone) { return CountLinkFaults(silent, zone) >= kFaultsMax; });
-}
-
 NetworkState JudgeNetwork(const NetworkEvidence& evidence) {
-  if (evidence.crowd_of_links) return NetworkState::kCongested;
   // If most servers are unheard, the rest could not take their place anyway.
   const size_t unheard = evidence.servers - evidence.heard;
   const bool crowd =
@@ -144,12 +122,8 @@ bool IsLinkBroken(const LinkEvidence& evidence, const Network& network) {
   // The time in which an end was unheard uses up some of the grace, and leaves some to redial.
   const Duration silent = evidence.silent + std::min(evidence.silent_before, grace / 2);
   if (evidence.was_broken) return silent >= kLinkTimeout;
-  // Among many that are full, a link that would replace this one is no better.
-  const Duration dead = std::min(silent, evidence.since_a_late_answer);
-  if (network.state == NetworkState::kCongested) return dead >= kCongestionGrace;
-  if (evidence.in_disruption) {
-    return silent >= grace && (dead >= kLinkTimeoutInDisruption || silent >= kCongestionGrace);
-  }
+  if (network.state == NetworkState::kCongested) return silent >= kCongestionGrace;
+  if (evidence.in_disruption) return silent >= std::max(kLinkTimeoutInDisruption, grace);
   // A repair has had its grace, and a second one would take it past 2 s.
   return silent >= kLinkTimeout + (evidence.delays_a_repair ? 0ms : grace);
 }

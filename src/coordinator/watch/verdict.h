@@ -11,7 +11,6 @@
 #include <cstdint>
 #include <optional>
 #include <span>
-#include <utility>
 
 #include "base/time.h"
 #include "wire/cluster_map.h"
@@ -23,8 +22,6 @@ namespace gimbal::coordination {
 inline constexpr Duration kUnsteadyGrace = 400ms;
 // Connections recover one by one, so servers that fell silent together get this long.
 inline constexpr Duration kDisruptionGrace = 1s;
-// Even in congestion, what gives no sign of life for this long is gone.
-inline constexpr Duration kCongestionGrace = 30s;
 
 // From best to worst.
 enum class NetworkState : uint8_t {
@@ -33,18 +30,13 @@ enum class NetworkState : uint8_t {
   kUnsteady,
   // More is silent than two faults could explain.
   kDisrupted,
-  // A crowd of servers, or of their links, is falling silent or coming back. Repairs would only add
-  // to the traffic.
+  // A crowd of servers is falling silent or coming back. Repairs would only add to the traffic.
   kCongested,
 };
 
 // Whether two faults explain that those servers are silent while these are heard.
 bool IsConfined(std::span<const ServerInfo* const> silent,
                 std::span<const ServerInfo* const> heard);
-
-// Whether so many of those links are silent, in so many places, that the network must be full.
-using LinkEnds = std::pair<const ServerInfo*, const ServerInfo*>;
-bool IsCrowdOfLinks(std::span<const LinkEnds> silent);
 
 struct NetworkEvidence {
   // The servers that should be heard, and how many of them the coordinator hears.
@@ -62,8 +54,6 @@ struct NetworkEvidence {
   // A silence that is confined does not begin a congestion, however many servers it takes.
   bool confined = false;
   bool was_congested = false;
-  // The links that have had a long silence in the last few seconds are a crowd.
-  bool crowd_of_links = false;
 };
 
 NetworkState JudgeNetwork(const NetworkEvidence& evidence);
@@ -116,8 +106,6 @@ struct LinkEvidence {
   bool was_broken = false;
   // A tablet that does not serve is waiting for one of the ends.
   bool delays_a_repair = false;
-  // Since it last carried an answer that was late, which a link that is full does and a cut cannot.
-  Duration since_a_late_answer = Duration::max();
 };
 
 bool IsLinkBroken(const LinkEvidence& evidence, const Network& network);

@@ -84,8 +84,6 @@ TEST(Verdict, OnALink) {
       {"disrupted", {.in_disruption = true}, In(kDisrupted), 5s},
       {"the last one back", {.in_disruption = true}, In(kSteady), 5s},
       {"congested", {.in_disruption = true}, In(kCongested), 30s},
-      {"full, among few", {.in_disruption = true, .since_a_late_answer = 4s}, In(kDisrupted), 30s},
-      {"full, and alone", {.since_a_late_answer = 0s}, In(kSteady), 180ms},
       {"broken stays broken", {.in_disruption = true, .was_broken = true}, In(kCongested), 180ms},
   };
   for (const auto& row : rows) {

@@ -120,20 +120,15 @@ void EventLoop::ServeUrgentOutOfTurn() {
   }
 }
 
-// The bell is not rung under the lock: a background thread often loses its CPU in a system call,
-// and the shard that it had just woken would then wait for it.
 void EventLoop::Post(std::function<void()> task) {
-  std::unique_lock lock(posted_mutex_);
-  const bool is_first = posted_.empty();
+  const std::lock_guard lock(posted_mutex_);
+  if (posted_.empty()) eventfd_write(doorbell_.get(), 1);
   posted_.push_back(std::move(task));
-  lock.unlock();
-  if (is_first) eventfd_write(doorbell_.get(), 1);
 }
 
 void EventLoop::OnReady(Readiness /*ready*/) {
   eventfd_t rings = 0;
-  // A task may end the loop, so none runs while its poster has yet to ring.
-  if (eventfd_read(doorbell_.get(), &rings) != 0) return;
+  eventfd_read(doorbell_.get(), &rings);
   std::vector<std::function<void()>> tasks;
   {
     const std::lock_guard lock(posted_mutex_);

@@ -2,13 +2,10 @@
 
 #include <gtest/gtest.h>
 #include <poll.h>
-#include <sched.h>
 #include <sys/eventfd.h>
-#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <array>
-#include <atomic>
 #include <list>
 #include <thread>
 
@@ -96,38 +93,6 @@ TEST(EventLoopTest, RunsTasksFromOtherThreads) {
   const std::jthread other([&] { loop.Post([&] { ran_on = std::this_thread::get_id(); }); });
   while (ran_on == std::thread::id()) loop.Poll(Instant::max());
   EXPECT_EQ(ran_on, std::this_thread::get_id());
-}
-
-long SleepsOfThisThread() {
-  rusage usage{};
-  getrusage(RUSAGE_THREAD, &usage);
-  return usage.ru_nvcsw;
-}
-
-// The two share a CPU, which the poster loses at the moment when it wakes the loop. A loop that
-// then needed anything of the poster's would sleep a second time.
-TEST(EventLoopTest, DoesNotWaitForAPosterThatHasLostItsCpu) {
-  constexpr int kTasks = 20;
-  std::thread([&] {
-    cpu_set_t one{};
-    CPU_SET(sched_getcpu(), &one);
-    ASSERT_EQ(sched_setaffinity(0, sizeof one, &one), 0);
-    EventLoop loop;
-    std::atomic<int> ran = 0;
-    const std::jthread poster([&] {
-      const sched_param no_priority{};
-      sched_setscheduler(0, SCHED_IDLE, &no_priority);
-      for (int task = 0; task <= kTasks; ++task) {
-        std::this_thread::sleep_for(100us);
-        loop.Post([&] { ++ran; });
-      }
-    });
-    while (ran == 0) loop.Poll(Instant::max());
-    const long before = SleepsOfThisThread();
-    int polls = 0;
-    for (; ran <= kTasks; ++polls) loop.Poll(Instant::max());
-    EXPECT_LT(SleepsOfThisThread() - before, polls + kTasks / 2);
-  }).join();
 }
 
 TEST(EventLoopTest, UnderOverloadUrgentWatchersRunEveryTurnAndOthersTakeTurns) {

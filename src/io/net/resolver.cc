@@ -90,10 +90,6 @@ std::optional<Duration> Resolver::LookingUpFor(const Endpoint& endpoint) const {
   return SystemClock().Now() - *host->second.asked_at;
 }
 
-std::unique_lock<std::mutex> Resolver::HoldLookUps() const {
-  return std::unique_lock(cache_->mutex);
-}
-
 void Resolver::Prefetch(const Endpoint& endpoint) {
   {
     const std::lock_guard lock(cache_->mutex);

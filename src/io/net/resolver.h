@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -33,10 +32,6 @@ class Resolver {
 
   // Looks a name up ahead of need, unless it has been asked for before.
   void Prefetch(const Endpoint& endpoint);
-
-  // Meanwhile no look-up ends or complains, so the process may fork. In the child, a name that was
-  // being looked up keeps its last known addresses.
-  std::unique_lock<std::mutex> HoldLookUps() const;
 
  private:
   struct Cache;

@@ -21,11 +21,6 @@ void Stream::PassTo(Watcher& watcher, size_t spare_bytes) {
   loop_.Watch(socket_.fd(), watcher, {.read = true, .write = true});
 }
 
-std::pair<Socket, std::unique_ptr<TlsSession>> Stream::Release() {
-  loop_.Forget(socket_.fd());
-  return {std::move(socket_), std::move(tls_)};
-}
-
 bool Stream::Read(Consumer consume, size_t bytes_max) {
   const std::span<char> scratch = loop_.Scratch();
   bytes_max = std::min(bytes_max, scratch.size());

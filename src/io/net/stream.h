@@ -9,7 +9,6 @@
 #include <span>
 #include <string>
 #include <string_view>
-#include <utility>
 
 #include "crypto/tls.h"
 #include "io/loop/event_loop.h"
@@ -39,10 +38,6 @@ class Stream {
 
   // For a new owner. Its watcher is soon told that it may write, and should then Reoffer().
   void PassTo(Watcher& watcher, size_t spare_bytes);
-
-  // Takes the connection off the loop, for another thread. Its buffers stay behind, and the stream
-  // may then only be destroyed.
-  std::pair<Socket, std::unique_ptr<TlsSession>> Release();
 
   // Reads once, at most `bytes_max` from the socket.
   [[nodiscard]] bool Read(Consumer consume, size_t bytes_max = SIZE_MAX);

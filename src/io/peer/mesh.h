@@ -43,7 +43,6 @@ class Mesh final : public Outbox, private PeerLink::Owner {
 
   // For a mesh without a listener of its own: takes a connection that a peer has dialled.
   void Adopt(Stream stream);
-  void StopListening() { acceptor_.reset(); }
 
   void Send(NodeId to, const Message& message) override;
 

@@ -49,13 +49,6 @@ void BulkRelay::StopThread() {
   thread_.join();
 }
 
-void BulkRelay::MakeWayForSuccessor() {
-  StopThread();
-  has_own_thread_ = false;
-  stopping_ = false;
-  mesh_.StopListening();
-}
-
 void BulkRelay::Run() {
   pthread_setname_np(pthread_self(), "bulk");
   // Waking does not take a core from a shard; unlike the idle class, it still gets its share of a

@@ -52,8 +52,6 @@ class BulkRelay final : private Mesh::Node {
 
   // Its thread then no longer touches any shard's memory.
   void StopThread();
-  // Gives up its thread and its port, and goes on by Step(). No shard may run meanwhile.
-  void MakeWayForSuccessor();
 
   Dock& DockOf(uint16_t shard) { return docks_[shard]; }
 

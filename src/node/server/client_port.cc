@@ -80,7 +80,6 @@ class ClientPort::Connection final : private Watcher,
         caller_(was_dealt_ ? Caller::kClient : Caller::kUnknown),
         session_(port.shard_.Connect(*this, offset)),
         account_(port.shard_.client_memory(), *this) {
-    if (stream_.tls() != nullptr) session_->LogInByCertificate(stream_.tls()->CertifiedName());
     // Only a peer may keep a reserved descriptor, so its holder must soon show that it is one.
     if (!session_->Authenticated() || port.TakesAReservedDescriptor(stream_.socket())) {
       stranger_ = port.strangers_.Add(*this, newcomer.accepted_at);
@@ -132,7 +131,7 @@ class ClientPort::Connection final : private Watcher,
     const bool finished =
         session_->Finished() || (input_.ended && !input_.stalled && session_->Idle());
     if (finished && stream_.Unsent() == 0) {
-      SayGoodbye();
+      stream_.EndTls();
       return false;
     }
 
@@ -172,12 +171,6 @@ class ClientPort::Connection final : private Watcher,
 
   std::string PeerAddress() override { return stream_.socket().PeerAddress(); }
   void Disconnect() override { TurnAway(); }
-
-  void SayGoodbye() {
-    if (stream_.tls() == nullptr || !input_.ended) return stream_.EndTls();
-    auto [socket, tls] = stream_.Release();
-    port_.handshaker_.SeeOff(std::move(socket), std::move(tls));
-  }
 
   void AskForFlush() {
     if (!std::exchange(woken_, true)) port_.woken_.push_back(this);
@@ -262,10 +255,7 @@ class ClientPort::Connection final : private Watcher,
   }
 
   void Read(Stream::Consumer consume, Duration waited, Instant now) {
-    // Others' short requests may be behind a pipeline on a multiplexed connection.
-    const bool is_rationed = port_.unread_.IsRationed(ClassOfWork(), now) &&
-                             (session_->IsBatch() || !session_->IsMultiplexed());
-    const size_t usual_max = is_rationed ? kBatchReadBytesMax : kReadBytesMax;
+    const size_t usual_max = session_->IsBatch() ? kBatchReadBytesMax : kReadBytesMax;
     const uint64_t before = stream_.BytesMoved();
     bursts_.BeginRead(waited, now);
     const auto consume_unless_deep = [&](std::string_view input) -> size_t {
@@ -410,14 +400,13 @@ class ClientPort::Connection final : private Watcher,
 ClientPort::ClientPort(EventLoop& loop, Listeners listeners, Handshaker& handshaker, Shard& shard,
                        std::function<void(Stream)> on_peer)
     : loop_(loop),
-      handshaker_(handshaker),
       shard_(shard),
       spread_(std::move(listeners.spread)),
       on_peer_(std::move(on_peer)),
-      primary_(std::in_place, loop, Listening(std::move(listeners.primary)),
+      primary_(loop, Listening(std::move(listeners.primary)),
                Greeting(handshaker,
                         std::bind_front(&ClientSpread::Deal, spread_.get(), shard.id().shard))),
-      backup_(std::in_place, loop, Listening(std::move(listeners.backup)),
+      backup_(loop, Listening(std::move(listeners.backup)),
               Greeting(handshaker, std::bind_front(&ClientPort::Take, this,
                                                    shard.server().shards + shard.id().shard))) {
   spread_->SetTaker(shard.id().shard, std::bind_front(&ClientPort::Take, this));
@@ -430,7 +419,6 @@ void ClientPort::Take(PortOffset offset, Newcomer newcomer) {
 }
 
 void ClientPort::Accept(PortOffset offset, Newcomer newcomer) {
-  if (!primary_) return;
   if (TakesAReservedDescriptor(newcomer.socket)) {
     Warn("few file descriptors are left: closing new clients' connections (raise `ulimit -n`)");
     while (Connection* stranger = strangers_.NextToMakeRoom()) stranger->TurnAway();
@@ -444,16 +432,8 @@ bool ClientPort::TakesAReservedDescriptor(const Socket& socket) const {
 
 ClientPort::~ClientPort() { spread_->SetTaker(shard_.id().shard, nullptr); }
 
-void ClientPort::Close() {
-  primary_.reset();
-  backup_.reset();
-  connections_.clear();
-  for (auto* list : {&woken_, &gathering_, &resumable_}) list->clear();
-}
-
 void ClientPort::Resume() {
   ResumeRead();
-  unread_.SetSharesItsCpu(shard_.scheduler().IsCpuContended());
   unread_.Serve(TurnBegan());
   if (unread_.ReadyAt() == Instant{}) shard_.meters().NoteUnreadInput(unread_.OldestInput());
 }

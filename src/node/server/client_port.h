@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <functional>
 #include <memory>
-#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -54,9 +53,6 @@ class ClientPort {
   // expects more replies soon keeps those that it has, briefly, so that one send carries them all.
   void Flush(bool gathers);
 
-  // Closes the listeners and every client's connection.
-  void Close();
-
   const InputQueue& input_queue() const { return unread_; }
 
  private:
@@ -74,7 +70,6 @@ class ClientPort {
   void Warn(std::string_view text);
 
   EventLoop& loop_;
-  Handshaker& handshaker_;
   Shard& shard_;
   const std::shared_ptr<ClientSpread> spread_;
   const std::function<void(Stream)> on_peer_;
@@ -91,8 +86,8 @@ class ClientPort {
   // Of the connections that have been refused to read ahead.
   Instant review_at_ = Instant::max();
   absl::flat_hash_set<std::unique_ptr<Connection>> connections_;
-  std::optional<Acceptor> primary_;
-  std::optional<Acceptor> backup_;
+  Acceptor primary_;
+  Acceptor backup_;
 };
 
 }  // namespace gimbal

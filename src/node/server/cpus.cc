@@ -4,8 +4,6 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sched.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -52,21 +50,6 @@ size_t CountCores(const Path& root) {
   int64_t cores = std::ssize(UsableCpus());
   for (const Path& group : ControlGroups(root)) cores = std::min(cores, QuotaOf(group));
   return std::max<int64_t>(cores, 1);
-}
-
-void AskForShortTimeSlices(bool wanted) {
-  // The kernel's sched_attr, which only the newest C libraries declare.
-  struct {
-    uint32_t size, policy;
-    uint64_t flags;
-    int32_t nice;
-    uint32_t priority;
-    uint64_t slice_ns, deadline_ns, period_ns;
-  } attributes{};
-  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
-  if (attributes.policy != SCHED_OTHER && attributes.policy != SCHED_BATCH) return;
-  attributes.slice_ns = wanted ? 100'000 : 0;
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 Duration ThreadCpuTime() {

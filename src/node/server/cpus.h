@@ -24,11 +24,6 @@ std::vector<int> UsableCpus();
 // `root` has /proc and /sys.
 size_t CountCores(const std::filesystem::path& root = "/");
 
-// For a thread that yields often, and those that it starts. Recent kernels charge a yield with the
-// rest of the thread's time slice, which is some milliseconds by default; beside a program that
-// never yields, it would then get a twentieth of its share. Does nothing before Linux 6.12.
-void AskForShortTimeSlices(bool wanted);
-
 // How long the calling thread has been on a CPU.
 Duration ThreadCpuTime();
 

@@ -15,8 +15,6 @@ class DiskThread {
   explicit DiskThread(std::filesystem::path folder);
 
   const ShardDisk::Setup* setup() const { return &setup_; }
-  // When it returns, the folder is no longer touched.
-  void Stop() { thread_ = {}; }
 
  private:
   void Run(const std::stop_token& stop);

@@ -56,13 +56,6 @@ class Handshaker::Thread {
         });
   }
 
-  void SeeOff(Newcomer leaver) {
-    loop_.Post([leaver = std::make_shared<Newcomer>(std::move(leaver))] {
-      Newcomer gone = std::move(*leaver);
-      gone.socket.Send(gone.tls->CloseNotify());
-    });
-  }
-
  private:
   class Handshake final : private Watcher, private ClientMemory::Holder {
    public:
@@ -226,16 +219,10 @@ Handshaker::Handshaker(const TlsContext& tls, size_t threads, MemoryPool& pool) 
 
 Handshaker::~Handshaker() = default;
 
-void Handshaker::Stop() { threads_.clear(); }
-
 void Handshaker::Add(Socket socket, Done done) {
   Newcomer newcomer{std::move(socket), nullptr, SystemClock().Now()};
   if (threads_.empty()) return done(std::move(newcomer));
   threads_[added_++ % threads_.size()]->Add(std::move(newcomer), std::move(done));
-}
-
-void Handshaker::SeeOff(Socket socket, std::unique_ptr<TlsSession> tls) {
-  threads_[added_++ % threads_.size()]->SeeOff({std::move(socket), std::move(tls)});
 }
 
 void Handshaker::AddMetrics(Metrics& out) const {

@@ -48,13 +48,6 @@ class Handshaker {
   // Thread-safe. `done` is called on any thread, and only if the handshake succeeds.
   void Add(Socket socket, Done done);
 
-  // Thread-safe. Says goodbye to a client that has hung up, and closes its connection. That costs
-  // as much as several requests, and a crowd that reconnects has first hung up together.
-  void SeeOff(Socket socket, std::unique_ptr<TlsSession> tls);
-
-  // Ends its threads, and closes the unfinished connections. None may be added afterwards.
-  void Stop();
-
   const Counts& counts() const { return counts_; }
   void AddMetrics(Metrics& out) const;
 

@@ -247,7 +247,6 @@ absl::Status Server::StartShards(std::vector<ShardThread::Setup> setups,
     };
     starting.push_back(std::async(std::launch::async, [&] {
       if (!cpus.empty()) MoveToCpu(cpus[setup.shard.index]);
-      AskForShortTimeSlices(true);
       return std::make_unique<ShardThread>(std::move(setup), pool_, resolver_, relay_, handshaker_);
     }));
   }
@@ -304,52 +303,10 @@ bool Server::HasLeft() {
     stopped_ = true;
     for (const auto& shard : shards_) shard->StopToLeave();
   }
-  return std::ranges::all_of(shards_, &ShardThread::IsDoneWithItsDisk) &&
-         (MayExit() || HasSpilled());
-}
-
-bool Server::MayExit() const { return std::ranges::all_of(shards_, &ShardThread::MayExit); }
-
-// Its successor needs the memory.
-bool Server::HasSpilled() {
-  for (const auto& shard : std::span(shards_).subspan(spillers_.size())) {
-    spillers_.emplace_back([this, &shard = *shard](const std::stop_token& stop) {
-      const absl::Status spilled = shard.Spill(data_dir_.shard_folders.front().parent_path(), stop);
-      if (spilled.ok()) {
-        ++shards_spilled_;
-      } else {
-        spdlog::error(
-            "leaving: it stays until other servers have its tablets, because its disk cannot take "
-            "its memory: {}",
-            std::string(spilled.message()));
-      }
-    });
-  }
-  return has_spilled_ = shards_spilled_ == shards_.size();
-}
-
-// Whatever may take long comes before the shards stop.
-void Server::MakeWayForSuccessor() {
-  spillers_.clear();
-  announcer_ = {};
-  http_.reset();
-  data_dir_ = {};
-  for (const auto& shard : shards_) shard->MakeWayForSuccessor();
-  handshaker_.Stop();
-  relay_.MakeWayForSuccessor();
-  pool_.StopPaging();
-}
-
-void Server::ResumeAsDonor() {
-  for (const auto& shard : shards_) shard->ResumeAsDonor();
-}
-
-bool Server::HasSavedEverything() const {
-  return std::ranges::all_of(shards_, &ShardThread::HasSaved);
+  return std::ranges::all_of(shards_, &ShardThread::MayExit);
 }
 
 Server::~Server() {
-  spillers_.clear();
   http_.reset();
   relay_.StopThread();
   for (const auto& shard : shards_) shard->Stop();

@@ -65,22 +65,10 @@ class Server {
   // By `gimbal restart`, or because it has announced a restart.
   bool IsToldToRestart() const;
 
-  // It has left for a restart, and must stay a donor until MayExit(). For that it gives up its
-  // ports, its folder and its threads, and then goes on, in this process or in a fork of it.
-  bool MustStayADonor() const { return has_spilled_ && !MayExit(); }
-  void MakeWayForSuccessor();
-  void ResumeAsDonor();
-  bool MayExit() const;
-  // Only between those two steps.
-  bool HasSavedEverything() const;
-  const Resolver& resolver() const { return resolver_; }
-
  private:
   absl::Status OpenDisks(const std::string& path, std::span<ShardThread::Setup> setups);
   // Fails if some shard could not load its folder.
   absl::Status StartShards(std::vector<ShardThread::Setup> setups, const std::vector<int>& cpus);
-  // The first call begins that. It stays false if it fails.
-  bool HasSpilled();
   absl::StatusOr<Checkup> CheckUp(const std::string& name) const;
 
   Credentials credentials_;
@@ -95,9 +83,6 @@ class Server {
   // From then on the HTTP threads may look at `shards_`.
   std::atomic<bool> loaded_ = false;
   bool stopped_ = false;
-  bool has_spilled_ = false;
-  std::atomic<size_t> shards_spilled_ = 0;
-  std::vector<std::jthread> spillers_;
   std::unique_ptr<HttpServer> http_;
   // It may still be looking a name up when the load has ended.
   std::jthread announcer_;

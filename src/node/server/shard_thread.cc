@@ -7,11 +7,9 @@
 
 #include <csignal>
 #include <mutex>
-#include <set>
 
 #include "base/cpu_pause.h"
 #include "node/server/cpus.h"
-#include "node/server/spill_file.h"
 #include "wire/timing.h"
 
 namespace gimbal {
@@ -53,14 +51,6 @@ void StopTheProcess(std::string_view why) {
   });
 }
 
-template <typename Task>
-auto RunAndWait(EventLoop& loop, Task task) {
-  const auto packaged = std::make_shared<std::packaged_task<decltype(task())()>>(std::move(task));
-  auto result = packaged->get_future();
-  loop.Post([packaged] { (*packaged)(); });
-  return result.get();
-}
-
 }  // namespace
 
 ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, BulkRelay& relay,
@@ -85,7 +75,7 @@ ShardThread::~ShardThread() { AwaitEnd(); }
 bool ShardThread::AwaitEnd() {
   Stop();
   if (thread_.joinable()) thread_.join();
-  return HasSaved();
+  return disk_ != nullptr && shard_.disk()->IsClosed();
 }
 
 void ShardThread::AskToLeave(bool to_restart) {
@@ -94,26 +84,6 @@ void ShardThread::AskToLeave(bool to_restart) {
 
 void ShardThread::StopToLeave() {
   loop_.Post([this] { shard_.StopToLeave(); });
-}
-
-absl::Status ShardThread::Spill(const std::filesystem::path& folder, const std::stop_token& stop) {
-  disk_->Stop();
-  auto file = SpillFile::Create(folder, RunAndWait(loop_, [&] { return shard_.store().Memory(); }));
-  while (file.ok() && !file->IsDone() && !stop.stop_requested()) {
-    if (absl::Status written = file->WritePiece(); !written.ok()) return written;
-    RunAndWait(loop_, [&] { file->MapPiece(); });
-  }
-  return file.status();
-}
-
-void ShardThread::MakeWayForSuccessor() {
-  loop_.Post([this] { stopping_ = resumes_ = true; });
-  thread_.join();
-}
-
-void ShardThread::ResumeAsDonor() {
-  stopping_ = false;
-  thread_ = std::thread(&ShardThread::RunAsDonor, this);
 }
 
 void ShardThread::FollowDeparture() {
@@ -128,7 +98,6 @@ void ShardThread::FollowDeparture() {
   }
   may_stop_ = departure.MayStop();
   may_exit_ = departure.MayExit();
-  is_done_with_its_disk_ = departure.stage() >= Departure::Stage::kAwaitsItsHeir;
   if (shard_.IsShuttingDown()) StopTheProcess("the cluster is shutting down");
 }
 
@@ -170,45 +139,10 @@ void ShardThread::Run(uint16_t index, const std::shared_ptr<Witness>& witness) {
     if (shard_.departure()) FollowDeparture();
     if (shard_.scheduler().WantsCpuWait()) NoteCpuWait(waits.Read());
   }
-  if (resumes_) {
-    clients_.Close();
-    earlier_threads_cpu_time_ = ThreadCpuTime();
-  } else {
-    shard_.inbox().Close();
-    shard_.Stop();
-    if (disk_ != nullptr) CloseDisk();
-  }
-  if (witness) witness->Leave(index);
-}
-
-void ShardThread::RunAsDonor() {
-  bulk_.FollowRelay(/*is_crowded=*/false);
-  shard_.SetChunkBytes(bulk_.ChunkBytes());
-  MapVersion dialled_by = 0;
-  for (Instant next_dial; !stopping_; Turn()) {
-    may_exit_ = shard_.departure() && shard_.departure()->MayExit();
-    if (clock_.Now() < next_dial && dialled_by == map_version_) continue;
-    next_dial = clock_.Now() + kPingInterval;
-    dialled_by = map_version_;
-    DialMembers();
-  }
   shard_.inbox().Close();
-}
-
-// The ports are its successor's, so it can be asked only over connections that it has made. These
-// messages mean nothing, but they make one on each lane, and show when it has broken.
-void ShardThread::DialMembers() {
-  std::set<NodeId> members;
-  for (const Tablet& tablet : shard_.map().tablets()) {
-    if (!Includes(tablet.donors, shard_.id())) continue;
-    members.insert(tablet.members.begin(), tablet.members.end());
-  }
-  for (const NodeId member : members) {
-    if (!shard_.map().IsLive(member.server)) continue;
-    Send(member, Ping{.sent_at = clock_.Now()});
-    Send(member, SlotChunk{});
-  }
-  SendAll();
+  shard_.Stop();
+  if (disk_ != nullptr) CloseDisk();
+  if (witness) witness->Leave(index);
 }
 
 void ShardThread::CloseDisk() {
@@ -239,14 +173,6 @@ void ShardThread::Turn() {
   mesh_.Tidy();
   if (shard_.map().version() != map_version_) FollowMap();
   if (map_version_ == 0) map_log_.NoteNoMap(loop_.Now());
-  // In an overload it is short requests that are left.
-  const bool can_wait =
-      (had_queued || clients_.CanResume()) && !clients_.input_queue().overloaded();
-  if (const bool wanted = shard_.scheduler().MayGiveWay(); wanted != has_short_time_slices_) {
-    AskForShortTimeSlices(wanted);
-    has_short_time_slices_ = wanted;
-  }
-  if (shard_.scheduler().GivesWay(can_wait)) std::this_thread::yield();
 }
 
 void ShardThread::NoteCpuWait(Duration total) {
@@ -280,7 +206,7 @@ void ShardThread::SendChunk(NodeId to, ListedChunk&& listed) {
   }
 }
 
-Duration ShardThread::CpuTime() { return earlier_threads_cpu_time_ + ThreadCpuTime(); }
+Duration ShardThread::CpuTime() { return ThreadCpuTime(); }
 
 void ShardThread::FollowMap() {
   const ClusterMap& map = shard_.map();

@@ -53,16 +53,6 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
   bool MayExit() const { return may_exit_; }
   bool IsToldToRestart() const { return is_told_to_restart_; }
 
-  // The steps by which it stays a donor through a restart, once every shard is done with its disk.
-  bool IsDoneWithItsDisk() const { return is_done_with_its_disk_; }
-  // Lets go of its folder, and of its memory by a SpillFile there. It waits for the disk.
-  absl::Status Spill(const std::filesystem::path& folder, const std::stop_token& stop);
-  // Ends its thread, and closes its ports. Its connections to peers stay.
-  void MakeWayForSuccessor();
-  void ResumeAsDonor();
-  // Only while it has no thread.
-  bool HasSaved() { return disk_ != nullptr && shard_.disk()->IsClosed(); }
-
   // Thread-safe.
   void SetUsers(Users users);
 
@@ -76,8 +66,6 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
 
  private:
   void Run(uint16_t index, const std::shared_ptr<Witness>& witness);
-  void RunAsDonor();
-  void DialMembers();
   void Turn();
   void NoteCpuWait(Duration total);
   void FollowDeparture();
@@ -108,16 +96,12 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
   ClientPort clients_;
   MapLog map_log_;
   MapVersion map_version_ = 0;
-  bool has_short_time_slices_ = true;
   std::optional<Departure::Stage> stage_logged_;
   bool warned_of_contention_ = false;
   std::atomic<bool> may_stop_ = false;
-  std::atomic<bool> is_done_with_its_disk_ = false;
   std::atomic<bool> may_exit_ = false;
   std::atomic<bool> is_told_to_restart_ = false;
   bool stopping_ = false;
-  bool resumes_ = false;
-  Duration earlier_threads_cpu_time_{};
   std::thread thread_;
 };
 

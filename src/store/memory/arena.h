@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
-#include <span>
 #include <utility>
 
 #include "store/memory/block.h"
@@ -60,8 +59,6 @@ class Arena {
 
   // Moves at most one block down, and returns its size.
   size_t Compact();
-
-  std::span<char> Memory() const { return {region_.Base(), region_.Top()}; }
 
  private:
   struct Deferred {

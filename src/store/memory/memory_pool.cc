@@ -71,15 +71,6 @@ MemoryPool::MemoryPool(size_t budget_bytes, Backing backing, PagerOptions pager)
 
 MemoryPool::~MemoryPool() = default;
 
-void MemoryPool::StopPaging() {
-  pager_.reset();
-  regions_.ForEach([](Region& region) {
-    region.SetReserve(0);
-    region.SetKept(0);
-    while (region.ReleaseStep()) continue;
-  });
-}
-
 void MemoryPool::MeasureOverhead() {
   if (budget_ < kOverheadBudgetMin) return;
   // In this order, so that a region that grows meanwhile is not taken for overhead.

@@ -80,9 +80,6 @@ class MemoryPool {
   // gives them back at once, which can take milliseconds. Otherwise it costs one system call.
   void TrimHeapIfOverBudget() const;
 
-  // Gives back the pages that no store uses, and ends the thread. No store may change meanwhile.
-  void StopPaging();
-
   // How much address space each shard's store maps.
   static size_t AddressesPerRegion(size_t budget);
 

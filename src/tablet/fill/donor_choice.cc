@@ -31,10 +31,8 @@ std::optional<NodeId> DonorChoice::Pick(const Tablet& tablet, const Nodes& refus
     // One that was away as well is complete, but cannot tell what has changed.
     const bool was_away_too =
         is_good && Includes(tablet.returned, context_.self) && Includes(tablet.donors, node);
-    // Stock clients send it all the tablet's requests, and a hot owner is why most tablets move.
-    const bool is_spared = tablet.IsMoving() && node == tablet.Owner();
     return std::tuple(std::max(known.shunned_until, now), Includes(passed_over, node), !is_good,
-                      was_away_too, is_spared, known.in_flight, known.last_asked);
+                      was_away_too, known.in_flight, known.last_asked);
   };
   std::optional<NodeId> best;
   const auto consider = [&](NodeId node) {

@@ -9,7 +9,7 @@
 namespace gimbal {
 
 // Picks whom to pull from: of a tablet's lineage and other members, the one that is likeliest to
-// answer and least busy with this puller's requests. A move spares the tablet's owner.
+// answer and least busy with this puller's requests.
 class DonorChoice {
  public:
   explicit DonorChoice(Context& context) : context_(context) {}

@@ -1,7 +1,6 @@
 #include "tablet/fill/link_window.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 #include "base/bytes.h"
@@ -33,19 +32,19 @@ constexpr Duration kPullWaitMax = kSuspicion / 2;
 constexpr size_t kGrowthDivisor = 8;
 constexpr double kWindowCut = 0.6;
 
+// The tail at rest is a quantile of the last few seconds' probes.
+constexpr size_t kProbesAtRestMin = 20;
+constexpr size_t kProbesAtRestMax = 128;
+constexpr double kTailQuantile = 0.95;
+// A burst of writes may have filled the link in those seconds, which is not rest. So the tail
+// counts only up to twice the slowest probe of their calmest spell, and a little more.
+constexpr ptrdiff_t kProbesPerSpell = 8;
+constexpr Duration kBeyondTheCalmestSpell = 40us;
 // Far less than the promise allows, since a write crosses a server's link two or three times.
 constexpr double kTailGrowthMax = 1.1;
 constexpr Duration kTailSlackMin = 20us;
-// Where noise makes many probes late, a move may make this many times as many. Such tails are long:
-// between machines, twice the share beyond some time is about 1.4 times the p99.
-constexpr double kLateProbesGrowthMax = 2;
-// So that a queue which delays every probe is always cut.
-constexpr double kLateRoundsMax = 0.8;
-// Delays within the p99 at rest are the network's own.
-constexpr double kShareOfStallsMin = 0.01;
 // In bytes a second. The tail may have grown for some other reason, and the move must end.
 constexpr double kRateMinForTheTail = 8e6;
-constexpr double kRepairRateMinForTheTail = 32e6;
 constexpr int kPullWaitsAveraged = 8;
 constexpr Duration kRequestsRememberedFor = 1s;
 
@@ -85,8 +84,11 @@ Instant LinkWindow::NextProbeAt() const { return probed_at_ + kProbeSpacing; }
 
 void LinkWindow::OnEchoAtRest(const RoundTrip& trip, Instant now) {
   if (trip.met_requests) met_requests_at_ = now;
-  at_rest_.Add(OnTheLinks(trip, now));
+  if (at_rest_.size() == kProbesAtRestMax) at_rest_.erase(at_rest_.begin());
+  at_rest_.push_back(OnTheLinks(trip, now));
 }
+
+bool LinkWindow::KnowsTheTailAtRest() const { return at_rest_.size() >= kProbesAtRestMin; }
 
 bool LinkWindow::IsAmongRequests(Instant now) const {
   return now < met_requests_at_ + kRequestsRememberedFor;
@@ -100,7 +102,6 @@ void LinkWindow::OnEcho(NodeId donor, const RoundTrip& trip, Instant now) {
   Round& round = path.current;
   round.quickest = std::min(round.quickest, now - trip.sent_at);
   round.slowest = std::max(round.slowest, now - trip.sent_at);
-  round.shortest_on_the_links = std::min(round.shortest_on_the_links, OnTheLinks(trip, now));
   round.longest_on_the_links = std::max(round.longest_on_the_links, OnTheLinks(trip, now));
   if (++round.echoes == kProbesPerRound) EndRound(path, now);
 }
@@ -115,16 +116,13 @@ void LinkWindow::EndRound(Path& path, Instant now) {
   }
   // Requests that wait for their shards anyway do not feel a queue of a fraction of that.
   target_ = usual + kQueueMin + lag_ / 4;
-  const bool has_queued = quickest > target_ + lag_;
-  if (has_queued && !MayBeAStall(latest)) {
+  if (quickest > target_ + lag_) {
     Cut(std::clamp(Seconds(target_ + lag_) / Seconds(quickest), kWindowCut / 2, kWindowCut), now);
     // A long delay that has outlasted every cut is not of any fill's making.
     if (starting_ && quickest > target_ + kNoiseMax) path.ended.clear();
-  } else if (has_queued) {
-    Cut(CutForTheTail(), now);
   } else if (LengthensTheTail(latest, now)) {
     starting_ = false;
-    const auto cut = static_cast<size_t>(static_cast<double>(bytes_) * CutForTheTail());
+    const auto cut = static_cast<size_t>(static_cast<double>(bytes_) * kWindowCut);
     Resize(std::max(cut, FloorOfTheTailsCuts()), now);
   } else if (quickest <= target_) {
     // By no more than has come, so that it cannot open on a link that it has not tried.
@@ -134,38 +132,28 @@ void LinkWindow::EndRound(Path& path, Instant now) {
   received_ = 0;
 }
 
-// A wait for the CPU is not in what a shard says that it has held a probe.
-Duration LinkWindow::LateAfter() {
-  return std::chrono::round<Duration>(at_rest_.CalmTail() * kTailGrowthMax) +
-         std::max(lag_ / 2, kTailSlackMin);
-}
-
-// The cut that just undoes the growth of the other rounds, when as many are late as may be.
-double LinkWindow::CutForTheTail() {
-  const double late_probes =
-      std::min(kLateProbesGrowthMax * at_rest_.ShareBeyond(LateAfter()), 1.0);
-  const double late_rounds =
-      std::min(1 - std::pow(1 - late_probes, kProbesPerRound), kLateRoundsMax);
-  if (late_rounds == 0) return kWindowCut;
-  return std::max(kWindowCut, std::pow(1 + 1.0 / kGrowthDivisor, 1 - 1 / late_rounds));
-}
-
-// A path that stands still delays a whole round, as a queue does. But only the queue is there again
-// in the next round, so gentle cuts tell them apart.
-bool LinkWindow::MayBeAStall(const Round& round) {
-  return at_rest_.IsKnown() && round.shortest_on_the_links > kProbeSpacing &&
-         at_rest_.ShareBeyond(round.shortest_on_the_links) >= kShareOfStallsMin;
+Duration LinkWindow::TailAtRest() const {
+  Duration calmest = Duration::max();
+  for (auto end = at_rest_.end(); end - at_rest_.begin() >= kProbesPerSpell;
+       end -= kProbesPerSpell) {
+    calmest = std::min(calmest, *std::max_element(end - kProbesPerSpell, end));
+  }
+  std::vector<Duration> trips = at_rest_;
+  const auto tail = trips.begin() + static_cast<ptrdiff_t>(kTailQuantile * trips.size());
+  std::ranges::nth_element(trips, tail);
+  return std::min(*tail, 2 * calmest + kBeyondTheCalmestSpell);
 }
 
 size_t LinkWindow::FloorOfTheTailsCuts() const {
-  const double rate = repairing_ ? kRepairRateMinForTheTail : kRateMinForTheTail;
-  return static_cast<size_t>(rate * Seconds(mean_pull_wait_));
+  return static_cast<size_t>(kRateMinForTheTail * Seconds(mean_pull_wait_));
 }
 
-bool LinkWindow::LengthensTheTail(const Round& round, Instant now) {
-  if (!IsAmongRequests(now) || !at_rest_.IsKnown() || bytes_ <= FloorOfTheTailsCuts()) return false;
-  return repairing_ ? round.shortest_on_the_links > LateAfter() + kQueueMin
-                    : round.longest_on_the_links > LateAfter();
+bool LinkWindow::LengthensTheTail(const Round& round, Instant now) const {
+  if (repairing_ || !IsAmongRequests(now) || !KnowsTheTailAtRest()) return false;
+  // A wait for the CPU is not in what a shard says that it has held a probe.
+  return bytes_ > FloorOfTheTailsCuts() &&
+         round.longest_on_the_links >
+             TailAtRest() * kTailGrowthMax + std::max(lag_ / 2, kTailSlackMin);
 }
 
 void LinkWindow::Cut(double factor, Instant now) {

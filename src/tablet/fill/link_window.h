@@ -4,10 +4,10 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/time.h"
-#include "tablet/fill/link_at_rest.h"
 
 namespace gimbal {
 
@@ -21,8 +21,8 @@ namespace gimbal {
 // See journal/pace-by-spare-time.md.
 //
 // That fills the link, and a full link delays some requests even with no standing queue. So among
-// requests a move's window also shrinks when more probes are late than the network makes late by
-// itself. A repair's shrinks only when all of a round are. See journal/noise-is-not-a-queue.md.
+// requests a move's window also shrinks whenever a round's slowest probe is well beyond the tail at
+// rest. A repair's does not. See journal/the-tail-sets-the-pace.md.
 class LinkWindow {
  public:
   // Of a probe. The last three are as in an Echo, for both shards together.
@@ -47,7 +47,7 @@ class LinkWindow {
   void OnEcho(NodeId donor, const RoundTrip& trip, Instant now);
   // From any peer, while no bulk data flows through this server.
   void OnEchoAtRest(const RoundTrip& trip, Instant now);
-  bool KnowsTheTailAtRest() const { return at_rest_.IsKnown(); }
+  bool KnowsTheTailAtRest() const;
   // This shard or a peer has lately had some.
   bool IsAmongRequests(Instant now) const;
   void SetRepairing(bool repairing) { repairing_ = repairing; }
@@ -65,7 +65,6 @@ class LinkWindow {
     int echoes = 0;
     Duration quickest = Duration::max();
     Duration slowest{};
-    Duration shortest_on_the_links = Duration::max();
     Duration longest_on_the_links{};
   };
   struct Path {
@@ -75,11 +74,9 @@ class LinkWindow {
   };
 
   void EndRound(Path& path, Instant now);
-  Duration LateAfter();
-  double CutForTheTail();
-  bool MayBeAStall(const Round& round);
+  Duration TailAtRest() const;
   size_t FloorOfTheTailsCuts() const;
-  bool LengthensTheTail(const Round& round, Instant now);
+  bool LengthensTheTail(const Round& round, Instant now) const;
   void Cut(double factor, Instant now);
   void Resize(size_t bytes, Instant now);
 
@@ -98,7 +95,8 @@ class LinkWindow {
   Duration lag_{};
   Duration target_{};
 
-  LinkAtRest at_rest_;
+  // What probes spent on the links, oldest first.
+  std::vector<Duration> at_rest_;
   Instant met_requests_at_ = Instant::min();
   bool repairing_ = false;
   Duration mean_pull_wait_{};

@@ -1,6 +1,5 @@
 #include "tablet/fill/link_window.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -150,17 +149,10 @@ class SharedLink {
   Duration mean_noise = 10us;
   // Of the shards' turns, which they own up to.
   Duration mean_held{};
-  // So often the path stands still, for a few milliseconds or for many, as between virtual
-  // machines.
-  Duration mean_time_between_stalls{};
-  // And this share of the probes is delayed as long, each by itself.
-  double share_delayed = 0;
   bool has_requests = true;
   bool repairs = false;
 
  private:
-  static constexpr Duration kMeanStall = 6ms;
-
   struct Exchange {
     LinkWindow::RoundTrip trip;
     Instant ends_at;
@@ -175,20 +167,7 @@ class SharedLink {
 
   Duration Draw(Duration mean) { return std::chrono::round<Duration>(mean * noise_(random_)); }
 
-  Duration Stall() {
-    if (mean_time_between_stalls == Duration{}) return {};
-    while (stall_ends_at_ <= now_) {
-      stall_begins_at_ = stall_ends_at_ + Draw(mean_time_between_stalls);
-      stall_ends_at_ = stall_begins_at_ + Draw(kMeanStall);
-    }
-    return now_ < stall_begins_at_ ? Duration{} : stall_ends_at_ - now_;
-  }
-
   Exchange Probe(Duration queue) {
-    queue += Stall();
-    if (share_delayed > 0 && std::bernoulli_distribution(share_delayed)(random_)) {
-      queue += Draw(kMeanStall);
-    }
     const Duration held = Draw(mean_held);
     return {{.sent_at = now_, .held = held, .met_requests = has_requests},
             now_ + round_trip + queue + Draw(mean_noise) + held};
@@ -211,7 +190,7 @@ class SharedLink {
     while (const size_t bytes = window.NextPullBytes(in_flight)) {
       link_free_at_ += std::chrono::round<Duration>(1s * (bytes / kBytesPerSecond));
       // The relays take some time too.
-      pulls.push_back({{now_}, link_free_at_ + round_trip + 300us + Stall(), bytes});
+      pulls.push_back({{now_}, link_free_at_ + round_trip + 300us, bytes});
       in_flight += bytes;
     }
     if (window.TakeProbe(kDonor, now_)) {
@@ -222,8 +201,6 @@ class SharedLink {
 
   Instant now_;
   Instant link_free_at_;
-  Instant stall_begins_at_;
-  Instant stall_ends_at_;
   std::array<Shard, 2> shards_;
   std::vector<Duration> queues_;
   std::mt19937 random_{1};
@@ -255,22 +232,6 @@ TEST(LinkWindow, UsesHalfOfAFarAndNoisyLink) {
   EXPECT_GT(result.bytes_per_second, SharedLink::kBytesPerSecond / 2);
 }
 
-TEST(LinkWindow, DoesNotTakeALongTailAtRestForItsOwnQueue) {
-  for (const auto& [between_stalls, share] :
-       {std::pair(20ms, 0.0), {40ms, 0.0}, {40ms, 0.02}, {100ms, 0.05}, {0ms, 0.1}}) {
-    SharedLink link;
-    link.round_trip = 1500us;
-    link.mean_noise = 300us;
-    link.mean_time_between_stalls = between_stalls;
-    link.share_delayed = share;
-    link.Rest(600);
-    const auto result = link.Pull(20s);
-    EXPECT_GT(result.bytes_per_second, SharedLink::kBytesPerSecond / 2) << share;
-    // A third of the p99 at rest.
-    EXPECT_LT(result.queue_p95, 5ms) << share;
-  }
-}
-
 TEST(LinkWindow, DoesNotBlameTheLinkForShardsThatHaveGotBusier) {
   SharedLink link;
   link.Rest();
@@ -293,26 +254,6 @@ TEST(LinkWindow, FillsTheLinkForARepairOrWithoutRequests) {
     link.Rest();
     EXPECT_GT(link.Pull(5s).bytes_per_second, 0.9 * SharedLink::kBytesPerSecond) << repairs;
   }
-}
-
-// See journal/the-tail-sets-the-pace.md.
-TEST(LinkWindow, KnownIssueARepairKeepsTheTailOfANearLinkShort) {
-  SharedLink link;
-  link.repairs = true;
-  link.Rest();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(link.Pull(10s).queue_p95, 150us), "");
-}
-
-// See journal/noise-is-not-a-queue.md.
-TEST(LinkWindow, KnownIssueUsesHalfOfALinkWhoseStallsBeganWithTheMove) {
-  SharedLink link;
-  link.round_trip = 1500us;
-  link.mean_noise = 300us;
-  link.Rest(600);
-  link.mean_time_between_stalls = 40ms;
-  link.share_delayed = 0.02;
-  const double rate = link.Pull(20s).bytes_per_second;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(rate, SharedLink::kBytesPerSecond / 2), "");
 }
 
 // A filler and a donor that are each kept off their CPU for part of every cycle, and a link between

@@ -5,7 +5,6 @@
 namespace gimbal {
 
 void Probes::EndTurn(Instant input_since, bool has_requests) {
-  if (!heard_.empty() && !heard_before_.empty()) ProbeAtRest(std::exchange(heard_before_, {}));
   if (probes_.empty() && echoes_.empty()) return;
   const Instant now = context_.clock.Now();
   const Duration held = std::clamp(now - input_since, Duration{}, Echo::kLagMax);
@@ -29,7 +28,8 @@ void Probes::EndTurn(Instant input_since, bool has_requests) {
 
 void Probes::Tick(Instant now, Instant was_due_at) {
   lag_ = std::clamp(now - was_due_at, lag_ * 3 / 4, Echo::kLagMax);
-  heard_before_ = std::exchange(heard_, {});
+  if (!heard_.empty() && IsAtRest()) ProbeAtRest(now);
+  heard_.clear();
 }
 
 // The server's shards share its link, and none may take another's queue for normal.
@@ -46,17 +46,13 @@ bool Probes::IsAtRest() {
   return is_at_rest_;
 }
 
-// In the turn of the first answer to a tick's pings. In the tick's own turn a probe would wait for
-// those pings to be sent, which a fill's probes do not, and the link would seem twice as slow.
-void Probes::ProbeAtRest(const std::set<NodeId>& peers) {
-  if (!IsAtRest()) return;
-  const Instant now = context_.clock.Now();
+void Probes::ProbeAtRest(Instant now) {
   rest_probed_at_ = now;
   // A new server may be given data at any moment.
-  size_t count = puller_.window().KnowsTheTailAtRest() ? 1 : peers.size();
+  size_t count = puller_.window().KnowsTheTailAtRest() ? 1 : heard_.size();
   for (; count > 0; --count) {
-    const auto next = peers.upper_bound(probed_at_rest_);
-    probed_at_rest_ = next == peers.end() ? *peers.begin() : *next;
+    const auto next = heard_.upper_bound(probed_at_rest_);
+    probed_at_rest_ = next == heard_.end() ? *heard_.begin() : *next;
     context_.outbox.Send(probed_at_rest_, Probe{now});
   }
 }

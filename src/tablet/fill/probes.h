@@ -28,7 +28,7 @@ class Probes {
 
  private:
   bool IsAtRest();
-  void ProbeAtRest(const std::set<NodeId>& peers);
+  void ProbeAtRest(Instant now);
 
   Context& context_;
   BulkPuller& puller_;
@@ -40,8 +40,6 @@ class Probes {
 
   // Since the last tick.
   std::set<NodeId> heard_;
-  // Between the two ticks before, until one of them has been probed.
-  std::set<NodeId> heard_before_;
   NodeId probed_at_rest_;
   Instant rest_probed_at_ = Instant::min();
   MapVersion rest_checked_in_ = 0;

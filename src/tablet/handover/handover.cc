@@ -1,7 +1,6 @@
 #include "tablet/handover/handover.h"
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "base/marks.h"
@@ -11,8 +10,6 @@ namespace gimbal {
 namespace {
 
 constexpr Duration kSealPatience = 10ms;
-// Reads wait for these, though writes would have to wait anyway.
-constexpr int kDetourAttemptsMax = 3;
 
 // A move's target faults its first pages in before the requests come: the burst in which it does
 // can hold up the whole process for milliseconds. A repair does not wait.
@@ -47,7 +44,6 @@ void Handover::OnSealed(NodeId from, const Sealed& sealed) {
   if (!Includes(earlier_, from)) return;
   CountDownPromises(context_.clock.Now());
   const bool is_first = answers_.emplace(from, sealed.tails).second;
-  if (answers_.size() == earlier_.size()) awaits_detours_until_ = {};
   if (is_first && !sealed.last_writes.empty() && !proposal_.filling.empty()) {
     last_writes_.emplace(from, sealed.last_writes);
   }
@@ -83,22 +79,10 @@ bool Handover::MaySeal() const {
           (proposal_.IsRecovering() && Planted("loss.covers_later_epochs")));
 }
 
-// An owner that stays has promises to read by until it seals itself, which takes no round trip.
-bool Handover::KeepsReading() const {
-  const auto was_owner = [&](const Membership& old) {
-    return old.members.front() == context_.self;
-  };
-  const auto is_awaited = [&](NodeId other) {
-    return other != context_.self && WorthWaitingFor(other);
-  };
-  return proposal_.IsMoving() && std::ranges::any_of(proposal_.history, was_owner) &&
-         std::ranges::any_of(earlier_, is_awaited);
-}
-
 // An answer can be megabytes. It is lost, and not just slow, if a later ping's has got through.
 void Handover::SendSeals(Instant now) {
   for (const NodeId member : earlier_) {
-    if (answers_.contains(member) || (member == context_.self && KeepsReading())) continue;
+    if (answers_.contains(member)) continue;
     const auto [sent, first] = seals_sent_at_.emplace(member, now);
     const Instant overdue = sent->second + kSealPatience;
     if (!first && (now < overdue || !peers_.HasAnswered(member, overdue))) continue;
@@ -117,31 +101,6 @@ bool Handover::WorthWaitingFor(NodeId earlier) const {
          peers_.HasAnswered(earlier, context_.clock.Now() - 2 * kPingInterval);
 }
 
-// With only one member sealed, its promises to the others must run out wholly. But if those are
-// recent it hears the others, and can pass a seal on. Returns whether it has been asked to.
-bool Handover::TryDetours(const std::vector<LogTail>& chosen, Instant now) {
-  if (detour_attempts_ == kDetourAttemptsMax || Planted("handover.takes_no_detour")) return false;
-  std::set<NodeId> holders;
-  for (const LogTail& tail : chosen) {
-    for (const OpenPromise& promise : tail.promises) {
-      if (promise.remaining > kPromise + kPromiseMargin && Includes(earlier_, promise.holder)) {
-        holders.insert(promise.holder);
-      }
-    }
-  }
-  for (const NodeId holder : holders) {
-    for (const auto& [sealed, tails] : answers_) {
-      if (sealed == context_.self) continue;
-      Mark("handover.took_a_detour");
-      context_.outbox.Send(sealed, Seal{ref(), Detour{context_.self, holder}});
-      awaits_detours_until_ = now + kPingInterval;
-    }
-  }
-  if (now >= awaits_detours_until_) return false;
-  ++detour_attempts_;
-  return true;
-}
-
 std::optional<Install> Handover::Advance(Instant now) {
   if (!sealing_began_) {
     warming_ = NeedsWarming(now);
@@ -151,18 +110,16 @@ std::optional<Install> Handover::Advance(Instant now) {
     sealed_at_ = context_.clock.WallNow();
   }
   SendSeals(now);
-  if (detour_attempts_ == 0 &&
-      std::ranges::any_of(earlier_, [&](NodeId member) { return WorthWaitingFor(member); })) {
+  if (std::ranges::any_of(earlier_, [&](NodeId member) { return WorthWaitingFor(member); })) {
     return std::nullopt;
   }
-  if (now < awaits_detours_until_) return std::nullopt;
   CountDownPromises(now);
   auto tails = ChooseLog(proposal_, answers_);
-  if (!tails || TryDetours(*tails, now)) return std::nullopt;
+  if (!tails) return std::nullopt;
   Mark("handover.chose_a_log");
   LastWrites last_writes = ChooseLastWrites(*tails, answers_, last_writes_);
   return Install{ref(),           proposal_.members, std::move(*tails), std::move(last_writes),
-                 proposal_.voids, sealed_at_,        proposal_.role};
+                 proposal_.voids, sealed_at_};
 }
 
 }  // namespace gimbal

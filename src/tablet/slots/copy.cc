@@ -24,9 +24,7 @@ void Copy::LimitTo(const Void& given_up, TabletEvents& events) {
   ceiling = lacks_the_cut ? Previous(cut) : cut;
   if (IsVoid()) Mark("copy.is_void");
   // A void that has shrunk does not say which entries were given up, so a salvage takes them all.
-  const bool drops_first_writes =
-      through == Version{} && !pending.empty() && Planted("salvage.omits_first_writes");
-  if (ceiling == Version{} && !drops_first_writes) return;
+  if (ceiling == Version{} && IsVoid()) return;
   pending.erase(std::ranges::upper_bound(pending, ceiling, {}, &Entry::version), pending.end());
   CatchUp(cut, events);
 }
@@ -63,7 +61,6 @@ void Copy::Store(const Entry& entry) {
 }
 
 void Copy::Apply(const Entry& entry, TabletEvents& events) {
-  events.OnApplying(*this, {&entry, 1}, entry.version);
   Store(entry);
   events.OnCommitted(entry.slot, entry.version);
 }
@@ -73,7 +70,6 @@ void Copy::ApplyInherited(std::span<const Entry> entries, Epoch epoch, TabletEve
   Entry all{.slot = slot, .version = StartOf(epoch)};
   if (Planted("copy.last_write_is_no_commit_point")) all.version = entries.back().version;
   for (const Entry& entry : entries) all.records += entry.records;
-  events.OnApplying(*this, entries, all.version);
   Store(all);
   for (const Entry& entry : entries) events.OnCommitted(slot, entry.version);
 }
@@ -83,13 +79,6 @@ bool Copy::CatchUp(Version commit, TabletEvents& events) {
   if (commit <= through) return true;
   if (commit > ceiling || (frozen && !Planted("loss.frozen_copies_go_on"))) return false;
   if (lacks_tail && commit > Reach() && !Planted("disk.passes_for_up_to_date")) return false;
-  // It began at the cut, so it has nothing of what that gave up. Only a void copy can name such a
-  // point, which it does while a map that was made anew lacks the voids.
-  // A point before every epoch stands for a slot that was never written.
-  const auto gave_it_up = [&](const Void& given_up) {
-    return EpochOf(commit) != Epoch{} && commit < StartOf(given_up.epoch);
-  };
-  if (std::ranges::any_of(voids, gave_it_up) && !Planted("loss.goes_on_into_a_void")) return false;
   // Every log installed in an epoch that served, or after it, agrees up to its commit points.
   if (installed < EpochOf(commit) && !Planted("copy.applies_abandoned_entries")) {
     Mark("copy.missed_an_epoch");

@@ -121,7 +121,6 @@ bool SlotTable::FoldIntoOlder(Slot slot, bool is_the_only_way) {
   Entry changes{.slot = slot, .version = commit};
   LogCursor cursor{};
   newer.records->Export(cursor, std::numeric_limits<size_t>::max(), {}, changes.records);
-  context_.events.OnCopyEnding(older);
   older.Store(changes);
   older.installed = newer.installed;
   older.voids = newer.voids;
@@ -275,9 +274,7 @@ void SlotTable::FreeSome() {
       }
       FreeIf(state.copy, [&](const Copy& copy) {
         const bool is_old = copy.installed < settled;
-        // A crash may leave a copy that was never installed. It is empty, and is in no report.
-        const bool awaits_release = copy.loaded && copy.installed != Epoch{};
-        return awaits_release ? in_the_way || (is_old && may_free_loaded) : is_old;
+        return copy.loaded ? in_the_way || (is_old && may_free_loaded) : is_old;
       });
     }
   }
@@ -320,7 +317,6 @@ void SlotTable::FreeIf(std::unique_ptr<Copy>& first,
     }
     Mark("donor.freed");
     const std::unique_ptr<Copy> copy = std::exchange(*link, std::move((*link)->older));
-    context_.events.OnCopyEnding(*copy);
     if (copy->loaded) --loaded_count_;
     if (watcher_ != nullptr) watcher_->OnDropped(*copy);
     SharedSlot& shared = slots_[copy->slot].shared;

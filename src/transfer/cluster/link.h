@@ -26,11 +26,6 @@ class Link {
   absl::StatusOr<const RespValue*> Receive();
   absl::StatusOr<const RespValue*> Call(std::initializer_list<std::string_view> command);
 
-  // For input that is no replies. It is no failure if nothing arrives in that time.
-  absl::Status AwaitInput(Duration patience);
-  std::string_view unread() { return std::string_view(stream_.input()).substr(consumed_); }
-  void Skip(size_t bytes) { consumed_ += bytes; }
-
   struct Holders {
     SlotRange slots;
     std::vector<Endpoint> nodes;  // The owner, then any replicas.

@@ -17,7 +17,7 @@ namespace {
 using collection::Kind;
 
 // The source is serving too, and runs each batch in one go.
-constexpr size_t kKeysPerBatch = 200;
+constexpr std::string_view kKeysPerScan = "200";
 constexpr size_t kElementsPerRound = 1024;
 // Redis gives a small collection whole, whatever it is asked for.
 constexpr size_t kElementsPerPageMin = 64;
@@ -78,21 +78,16 @@ absl::StatusOr<const RespValue*> SourceReader::Receive() {
 absl::StatusOr<std::optional<WallMs>> SourceReader::DeadlineOf(int64_t lives_for) {
   if (lives_for == kTtlOfWhatIsGone) return std::nullopt;
   if (lives_for < 0) return 0;
-  const absl::StatusOr<WallMs> then = target_clock_.At(asked_at_);
+  const absl::StatusOr<WallMs> then = target_time_(asked_at_);
   if (!then.ok()) return then.status();
   return *then + std::min(lives_for, INT64_MAX / 2);
 }
 
-absl::Status SourceReader::Copy(std::vector<std::string> keys, Sink& sink, OnAbsent on_absent) {
-  keys_ = std::move(keys);
-  sink_ = &sink;
-  on_absent_ = std::move(on_absent);
-  while (stored_.ok() && !(keys_.empty() && collections_.empty())) stored_.Update(CopySome());
-  return stored_;
-}
-
 absl::Status SourceReader::CopySome() {
-  if (collections_.empty()) return CopyKeys();
+  if (collections_.empty()) {
+    const absl::Status scanned = scan_has_ended_ ? absl::OkStatus() : ScanKeys();
+    return scanned.ok() ? CopyKeys() : scanned;
+  }
   absl::Status status = ReadPages();
   if (status.ok()) status = ReadFieldDeadlines();
   for (OpenCollection& open : collections_) {
@@ -102,22 +97,20 @@ absl::Status SourceReader::CopySome() {
   return status;
 }
 
-absl::Status SourceReader::Scan(std::string& cursor, std::vector<std::string>& keys) {
-  const auto scan = link_.Call({"SCAN", cursor, "COUNT", std::to_string(kKeysPerBatch)});
+absl::Status SourceReader::ScanKeys() {
+  const auto scan = link_.Call({"SCAN", cursor_, "COUNT", kKeysPerScan});
   if (!scan.ok()) return scan.status();
   if ((*scan)->elements.size() != 2) {
     return absl::AbortedError(fmt::format("the source cannot be scanned: {}", (*scan)->text));
   }
-  cursor = (*scan)->elements[0].text;
-  for (const RespValue& key : (*scan)->elements[1].elements) keys.emplace_back(key.text);
+  cursor_ = (*scan)->elements[0].text;
+  scan_has_ended_ = cursor_ == "0";
+  for (const RespValue& key : (*scan)->elements[1].elements) keys_.emplace_back(key.text);
   return absl::OkStatus();
 }
 
 absl::Status SourceReader::CopyKeys() {
-  std::vector<std::string> keys;
-  for (; !keys_.empty() && keys.size() < kKeysPerBatch; keys_.pop_back()) {
-    keys.push_back(std::move(keys_.back()));
-  }
+  std::vector<std::string> keys = std::exchange(keys_, {});
   // A scan may list a key twice, and the parts of two readings must not be mixed.
   std::ranges::sort(keys);
   keys.erase(std::ranges::unique(keys).begin(), keys.end());
@@ -141,19 +134,21 @@ absl::Status SourceReader::CopyKey(const std::string& key) {
   const std::string value((*reply)->text.substr(0, kValueBytesMax + 1));
   if (reply = Receive(); !reply.ok()) return reply.status();
   const absl::StatusOr<std::optional<WallMs>> deadline = DeadlineOf((*reply)->integer);
-  if (!deadline.ok()) return deadline.status();
-  if (!*deadline || (!is_string && !is_other)) return on_absent_(key, {});
-  if (key.size() > kKeyBytesMax) return on_absent_(key, "a key of over 64 KiB");
-  if (is_string && value.size() > kValueBytesMax) return on_absent_(key, "a string of over 1 MiB");
-  if (is_string) return sink_->Add({.key = {key}, .value = value, .expires_at = **deadline});
+  if (!deadline.ok() || !*deadline || (!is_string && !is_other)) return deadline.status();
 
-  if (const std::optional<Kind> kind = KindNamed(type)) {
+  if (key.size() > kKeyBytesMax) {
+    sink_.tally().LeaveOut(key, "a key of over 64 KiB");
+  } else if (is_string && value.size() > kValueBytesMax) {
+    sink_.tally().LeaveOut(key, "a string of over 1 MiB");
+  } else if (is_string) {
+    return sink_.Add({.key = {key}, .value = value, .expires_at = **deadline});
+  } else if (const std::optional<Kind> kind = KindNamed(type)) {
     OpenCollection& open = collections_.emplace_back(OpenCollection{key, *kind, **deadline});
     open.writer.emplace(Key{open.key}, *kind, Version{}, open.deadline, store_part_);
   } else if (type == "string" || type == "none") {
     keys_.push_back(key);
   } else {
-    return on_absent_(key, fmt::format("of the type {}, which Gimbal lacks", type));
+    sink_.tally().LeaveOut(key, fmt::format("of the type {}, which Gimbal lacks", type));
   }
   return absl::OkStatus();
 }
@@ -199,9 +194,7 @@ absl::Status SourceReader::ReadPages() {
     }
     if (reply = Receive(); !reply.ok()) return reply.status();
     // Its scan ends too if it is deleted, but what it gave until then is no whole collection.
-    if ((*reply)->integer == kTtlOfWhatIsGone && !std::exchange(open.has_ended, true)) {
-      stored_.Update(on_absent_(open.key, {}));
-    }
+    open.has_ended |= (*reply)->integer == kTtlOfWhatIsGone;
   }
   return absl::OkStatus();
 }
@@ -263,10 +256,11 @@ absl::Status SourceReader::StorePage(OpenCollection& open) {
     }
     const bool fits = collection::FitsInAPage(element);
     if (!fits || ++open.elements > collection::kElementsMax) {
+      sink_.tally().LeaveOut(open.key, fits ? "a collection of over 10,000,000 elements"
+                                            : "a collection with a name of over 64 KiB, or an "
+                                              "element of about 1 MiB or more");
       open.has_ended = true;
-      return on_absent_(open.key, fits ? "a collection of over 10,000,000 elements"
-                                       : "a collection with a name of over 64 KiB, or an "
-                                         "element of about 1 MiB or more");
+      return stored_;
     }
     open.unsent.Add(element);
   }

@@ -10,8 +10,7 @@
 
 #include "command/collection/parts.h"
 #include "transfer/cluster/link.h"
-#include "transfer/redis/target_clock.h"
-#include "transfer/sink.h"
+#include "transfer/cluster/record_sink.h"
 
 namespace gimbal::transfer {
 
@@ -19,22 +18,20 @@ namespace gimbal::transfer {
 // so the source is never held up for long.
 class SourceReader {
  public:
+  // What the target's wall clock said at that moment.
+  using TargetTime = std::function<absl::StatusOr<WallMs>(Instant)>;
+
   // With `has_expiring_fields`, it fails if the source will not tell when they expire.
-  SourceReader(Link link, TargetClock& target_clock, bool has_expiring_fields)
+  SourceReader(Link link, RecordSink& sink, TargetTime target_time, bool has_expiring_fields)
       : link_(std::move(link)),
-        target_clock_(target_clock),
+        sink_(sink),
+        target_time_(std::move(target_time)),
         needs_field_expiry_(has_expiring_fields) {}
 
-  Link& link() { return link_; }
-  bool lacks_field_expiry() const { return lacks_field_expiry_; }
   absl::StatusOr<int64_t> CountKeys();
-  // Appends the keys of one step of a scan. The cursor is "0" at both ends.
-  absl::Status Scan(std::string& cursor, std::vector<std::string>& keys);
-
-  // Gives each key either to the sink or to `on_absent`. The obstacle finishes "the key is ...",
-  // and is empty if the source does not have the key.
-  using OnAbsent = std::function<absl::Status(std::string_view key, std::string_view obstacle)>;
-  absl::Status Copy(std::vector<std::string> keys, Sink& sink, OnAbsent on_absent);
+  bool finished() const { return scan_has_ended_ && keys_.empty() && collections_.empty(); }
+  // A batch of keys, or a page of each collection that the last batch had.
+  absl::Status CopySome();
 
  private:
   struct OpenCollection {
@@ -59,8 +56,7 @@ class SourceReader {
   // For a reply to PTTL or HPTTL: 0 for never, and nothing if the key or field is gone.
   absl::StatusOr<std::optional<WallMs>> DeadlineOf(int64_t lives_for);
 
-  // A batch of keys, or a page of each collection that the last batch had.
-  absl::Status CopySome();
+  absl::Status ScanKeys();
   absl::Status CopyKeys();
   absl::Status CopyKey(const std::string& key);
   absl::Status ReadPages();
@@ -69,22 +65,22 @@ class SourceReader {
   absl::Status StorePage(OpenCollection& open);
 
   Link link_;
-  TargetClock& target_clock_;
+  RecordSink& sink_;
+  TargetTime target_time_;
   const bool needs_field_expiry_;
   bool lacks_field_expiry_ = false;
   // When the last commands were sent. The source answers at once, but storing one key can delay the
   // reading of the next for seconds, and no key may live longer for that.
   Instant asked_at_;
 
-  // Those of the present Copy().
-  Sink* sink_ = nullptr;
-  OnAbsent on_absent_;
+  std::string cursor_ = "0";
+  bool scan_has_ended_ = false;
   // Listed and not yet read, or to be read again because their type changed meanwhile.
   std::vector<std::string> keys_;
   std::list<OpenCollection> collections_;
   // The writers' output, and its first failure.
   std::function<void(const Record&)> store_part_ = [this](const Record& part) {
-    if (stored_.ok()) stored_ = sink_->Add(part);
+    if (stored_.ok()) stored_ = sink_.Add(part);
   };
   absl::Status stored_;
 };
