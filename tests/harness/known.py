@@ -22,6 +22,6 @@ def within(seconds, condition):
     return bool(holds)
 
 
-def known_issue(what):
-    """Marks a test that must break a `promise`. It fails if it passes, or fails in another way."""
-    return pytest.mark.xfail(strict=True, raises=BrokenPromise, reason=what)
+def known_issue(what, strict=True):
+    """Marks a test that breaks a `promise`. Any other failure counts, and if `strict` a pass."""
+    return pytest.mark.xfail(strict=strict, raises=BrokenPromise, reason=what)
