@@ -154,7 +154,7 @@ std::optional<Placement::Rank> Placement::RankOf(ServerId id, const Vacancy& sea
   const auto adds_no_machine = [&] {
     const size_t used = context_.map().CountMachines(seat.members);
     return used < machines_ && (draining || context_.map().CountMachines(joined) == used ||
-                                (overflow > 0 && !would_accept()));
+                                (overflow > 0 && seat.need != Need::kStandIn && !would_accept()));
   };
   Rank rank{.unheard = !context_.reports.Hears(id) || context_.detector.IsAccused(id) ||
                        context_.detector.IsUnreachable(id),
@@ -170,7 +170,7 @@ std::optional<Placement::Rank> Placement::RankOf(ServerId id, const Vacancy& sea
             .begins_a_range = !ContinuesARange(slots, joined, weight),
             .burden = BurdenWith(id, weight)};
   rank.fit = !rank.unheard && !draining && (need == Need::kRelief ? would_accept() : overflow == 0);
-  return rank.fit || need == Need::kVital ? std::optional(rank) : std::nullopt;
+  return rank.fit || need >= Need::kVital ? std::optional(rank) : std::nullopt;
 }
 
 // What it is already filling counts again, so that a repair is spread.
@@ -282,7 +282,7 @@ std::vector<Target> Placement::Deal(SlotRange slots, const Nodes& servers, bool 
 }
 
 Nodes Placement::HandOver(const Tablet& old, NodeId owner) const {
-  const Nodes serving = ServingMembers(old);
+  const Nodes serving = BestThree(context_.map(), old.members);
   if (Includes(serving, owner)) return OwnedBy(owner, serving);
   const auto replacing = [&](NodeId leaver) { return OwnedBy(owner, Without(serving, leaver)); };
   return replacing(*std::ranges::min_element(

@@ -49,6 +49,8 @@ class Placement {
     kRelief,
     // Without it the tablet cannot serve, so any live server that reaches the others is taken.
     kVital,
+    // The same, for a member that will copy nothing, and so adds its machine even without room.
+    kStandIn,
   };
 
   // Adds servers to `members`, none of `avoid`, until there are kCopies, for some of `old`'s slots.

@@ -34,6 +34,18 @@ Nodes OwnedBy(NodeId owner, const Nodes& nodes) {
   return result;
 }
 
+Nodes BestThree(const ClusterMap& map, const Nodes& members) {
+  if (members.size() <= kCopies) return members;
+  Nodes best;
+  for (size_t third = 2; third < members.size(); ++third) {
+    for (size_t second = 1; second < third; ++second) {
+      const Nodes three = {members.front(), members[second], members[third]};
+      if (map.CountMachines(three) > map.CountMachines(best)) best = three;
+    }
+  }
+  return best;
+}
+
 SlotRange PartOf(SlotRange slots, size_t index, size_t count) {
   return {static_cast<Slot>(slots.first + slots.Size() * index / count),
           static_cast<Slot>(slots.first + slots.Size() * (index + 1) / count - 1)};

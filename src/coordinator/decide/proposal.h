@@ -22,10 +22,9 @@ Nodes NotIn(const Nodes& others, Nodes nodes);
 // Puts `owner` first, adding it if need be.
 Nodes OwnedBy(NodeId owner, const Nodes& nodes);
 
-// Without the extra members of a move that takes two steps. Complete ones come first.
-inline Nodes ServingMembers(const Tablet& tablet) {
-  return {tablet.members.begin(), tablet.members.begin() + kCopies};
-}
+// Without the extra members of a move that takes two steps: the first, and the earliest two that
+// put them on the most machines. A move lists its complete members first.
+Nodes BestThree(const ClusterMap& map, const Nodes& members);
 // Once a move has taken its last step.
 inline const Nodes& FinalMembers(const Tablet& tablet) {
   return tablet.next_members.empty() ? tablet.members : tablet.next_members;

@@ -123,7 +123,7 @@ std::vector<Tablet> SplitToFreeDonors(const Context& context, const MemoryAccoun
   std::vector<Tablet> pieces;
   pieces.reserve(ranges.size());
   for (const SlotRange range : ranges) {
-    pieces.push_back(Propose(tablet, range, ServingMembers(tablet)));
+    pieces.push_back(Propose(tablet, range, BestThree(context.map(), tablet.members)));
   }
   return pieces;
 }
@@ -171,7 +171,7 @@ std::vector<Tablet> RelieveOfMemory(const Context& context, Placement& placement
   if (filler != tablet.Owner() || Includes(tablet.filling, heir)) {
     return SplitToFreeDonors(context, census.memory(), tablet, filler);
   }
-  return {Propose(tablet, tablet.slots, OwnedBy(heir, ServingMembers(tablet)))};
+  return {Propose(tablet, tablet.slots, BestThree(context.map(), OwnedBy(heir, tablet.members)))};
 }
 
 // Nothing of the frozen tablet's past counts any more but the cuts, and those who have their
@@ -264,11 +264,11 @@ void Repair::ReplaceLeavers() {
   for (const auto& [tablet, leaver] : cases) {
     const bool returns = IsExcused(context_, leaver.server) && !Includes(tablet.filling, leaver);
     const Nodes kept = KeptWithout(context_, placement.census(), tablet, leaver);
-    // A stand-in needs no room for the tablet.
     const std::optional<Nodes> members =
-        returns ? placement.Complete(tablet, tablet.slots, kept, Placement::Need::kVital, unsteady)
-                : placement.Complete(tablet, tablet.slots, kept, Placement::Need::kOptional,
-                                     tablet.members);
+        returns
+            ? placement.Complete(tablet, tablet.slots, kept, Placement::Need::kStandIn, unsteady)
+            : placement.Complete(tablet, tablet.slots, kept, Placement::Need::kOptional,
+                                 tablet.members);
     if (!members) continue;
     const Nodes apart = KeptApart(context_, placement, tablet, *members);
     Replace(placement, tablet,
@@ -330,7 +330,7 @@ std::vector<TabletRef> Repair::Freeze(const std::vector<SlotRange>& tablets) {
   std::vector<Tablet> frozen;
   for (const SlotRange slots : tablets) {
     const Tablet& tablet = *context_.map().FindTablet(slots.first);
-    frozen.push_back(Propose(tablet, slots, ServingMembers(tablet)));
+    frozen.push_back(Propose(tablet, slots, BestThree(context_.map(), tablet.members)));
     frozen.back().frozen = true;
     refs.push_back({slots, frozen.back().epoch});
   }

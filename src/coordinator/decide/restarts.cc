@@ -156,7 +156,7 @@ void SeatHeirs(const Context& context) {
     const bool has_new_donor = Substitute(heirs, seated.donors, Twins::kAllowed);
     if (needs_epoch && HasEpochsLeft(tablet)) {
       Mark("coordinator.seated_an_heir");
-      changed.push_back(Propose(seated, tablet.slots, ServingMembers(seated)));
+      changed.push_back(Propose(seated, tablet.slots, BestThree(context.map(), seated.members)));
     } else if (has_new_donor && !needs_epoch) {
       changed.push_back(std::move(seated));
     }

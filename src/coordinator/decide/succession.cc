@@ -127,9 +127,13 @@ Nodes KeptApart(const Context& context, const Placement& placement, const Tablet
   const auto count_complete = [&](const Nodes& nodes) {
     return std::min(kCopies - 1, nodes.size() - NotIn(complete, nodes).size());
   };
-  for (size_t seat = kCopies - 1; seat > 0; --seat) {
+  for (size_t seat = kCopies; seat-- > 0;) {
     if (!IsOnFewerMachines(context, chosen, tablet.members)) break;
-    const Nodes others = Without(chosen, chosen[seat]);
+    Nodes others = Without(chosen, chosen[seat]);
+    if (seat == 0) {
+      if (Includes(complete, chosen.front())) break;
+      std::ranges::stable_partition(others, [&](NodeId node) { return Includes(complete, node); });
+    }
     const auto take_if_better = [&](const Nodes& nodes) {
       if (IsOnFewerMachines(context, chosen, nodes) && !context.detector.AnyBroken(nodes) &&
           count_complete(nodes) >= count_complete(chosen)) {

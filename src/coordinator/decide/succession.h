@@ -23,7 +23,7 @@ std::optional<Nodes> ChooseMembersAfterLoss(const Context& context, const Placem
 
 // A move's extra members may share machines with the others, so three that were chosen from them
 // may too. This exchanges such a one for another member or for a recruit, if that gains a machine.
-// The owner stays, and so do two complete copies.
+// Two complete copies stay, and so does the owner unless it is filling.
 Nodes KeptApart(const Context& context, const Placement& placement, const Tablet& tablet,
                 Nodes chosen);
 

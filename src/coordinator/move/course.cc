@@ -50,7 +50,7 @@ Nodes Destination(const Context& context, const Leg& leg, const Tablet& tablet) 
       }
     }
   }
-  return members.size() == kCopies ? members : ServingMembers(tablet);
+  return members.size() == kCopies ? members : BestThree(context.map(), tablet.members);
 }
 
 struct Seating {

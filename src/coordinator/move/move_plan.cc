@@ -101,7 +101,7 @@ class Planner {
       absl::StatusOr<Tablet> piece = PlanPiece(old, PartOf(slots, i, parts));
       if (!piece.ok()) return piece.status();
       placement_.census().Add(*piece);
-      legs_.push_back({piece->slots, ServingMembers(old), piece->members});
+      legs_.push_back({piece->slots, BestThree(context_.map(), old.members), piece->members});
     }
     return absl::OkStatus();
   }

@@ -343,6 +343,71 @@ TEST_F(Machines, AStopInACopyFirstMoveWithinOneKeepsCopiesApart) {
   EXPECT_THAT(TabletAt(0).backups, Not(Contains(old.backups[0])));
 }
 
+// The target owns the slots and fills, and its neighbour stays a backup until it is complete.
+class MoveBesideABackup : public Machines {
+ protected:
+  void SetUp() override {
+    FormOn("aabbccdd");
+    old_ = TabletAt(0);
+    AddBeside(old_.backups[0], "target");
+    AddServer("elsewhere").fills = false;
+    ASSERT_TRUE(StartMove({.slots = old_.slots, .to = "target"}).ok());
+    Run(100ms);
+    ASSERT_EQ(TabletAt(0).backups.size(), 3);
+  }
+
+  TabletStatus old_;
+};
+
+TEST_F(MoveBesideABackup, KeepsThreeMachinesIfTheOtherBackupStops) {
+  server(old_.backups[1]).leaving = true;
+  EXPECT_FALSE(EverSharesWithin(3s));
+  EXPECT_TRUE(ServesWithout({old_.backups[1]}));
+}
+
+TEST_F(MoveBesideABackup, KeepsThreeMachinesIfTheOtherBackupCrashes) {
+  Kill(old_.backups[1]);
+  EXPECT_FALSE(EverSharesWithin(3s));
+  EXPECT_TRUE(ServesWithout({old_.backups[1]}));
+}
+
+TEST_F(MoveBesideABackup, KeepsThreeMachinesIfALaterMoveIsCancelled) {
+  const OperationId later = *StartMove({.slots = old_.slots, .to = "elsewhere"});
+  Run(100ms);
+  ASSERT_TRUE(Call([&](auto done) { admin().CancelMove(later, done); }).ok());
+  EXPECT_FALSE(EverSharesWithin(3s));
+}
+
+TEST_F(MoveBesideABackup, KeepsThreeMachinesThroughAShutdown) {
+  ASSERT_TRUE(Call([&](auto done) { admin().ShutDown(/*force=*/true, done); }).ok());
+  for (const auto& [id, stopped] : std::map(servers_)) {
+    Kill(stopped.info.name);
+    Server& heir = AddServer(stopped.info.name);
+    heir.heir_of = {id};
+    heir.fills = stopped.fills;
+  }
+  EXPECT_FALSE(EverSharesWithin(5s));
+  EXPECT_TRUE(marks_.contains("coordinator.seated_an_heir"));
+}
+
+TEST_F(MoveBesideABackup, CanBeGivenAgain) {
+  EXPECT_EQ(StartMove({.slots = old_.slots, .to = "target"}).status(), absl::OkStatus());
+  EXPECT_FALSE(EverSharesWithin(1s));
+}
+
+TEST_F(Machines, StandInsKeepTheirAbsenteesMachineThoughItHasNoRoomForTheirTablets) {
+  FillTo(0.6);
+  FormOn("aabbcc");
+  for (auto& [unused, server] : servers_) server.fills = false;
+  ASSERT_TRUE(Ask<std::vector<ServerInfo>>([&](auto reply) {
+                admin().PlanAbsence(
+                    {.name = "s6", .kind = PlannedAbsence::kMaintenance, .length = 1min}, reply);
+              }).ok());
+  server("s6").leaving = true;
+  EXPECT_FALSE(EverSharesWithin(5s));
+  EXPECT_TRUE(ServesWithout({"s6"}));
+}
+
 TEST_F(Machines, AnUnheardMemberKeepsItsSeatIfNoOtherIsOnItsMachine) {
   FormOn("aaabbbc");
   for (auto& [unused, server] : servers_) server.fills = false;

@@ -37,6 +37,7 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     bool freeing = false;
     bool worn = false;
     bool leaving = false;
+    std::vector<ServerId> heir_of;
     bool scanned = false;
     bool flushed = false;
     // Its pings take a hundred times as long as the others'. It takes `pings_` to show that.

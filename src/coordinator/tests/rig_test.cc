@@ -220,6 +220,7 @@ void Rig::SendReports(Server& server) {
   }
   for (uint16_t shard = 0; shard < server.info.shards; ++shard) {
     reports[shard].memory_used = memory;
+    reports[shard].disk.heir_of = server.heir_of;
     if (server.stalled_shard != shard) Deliver(server, shard, reports[shard]);
   }
   if (pings_) SendLinks(server);
