@@ -70,6 +70,8 @@ struct ClientState {
   // Whom it has logged in as, if anyone, and which list of users that was last checked against.
   uint32_t users_version = 0;
   std::unique_ptr<const User> user;
+  // Of matching keys against that user's patterns, until the caller has taken it for its turn.
+  Duration matching_work{};
   // Null unless that user has a `rate_max`.
   RateLimit* rate_limit = nullptr;
   // Close once the replies so far are sent.
@@ -201,6 +203,8 @@ struct Route {
   uint8_t key_at = 0;
   // Its user's, or 0.
   uint8_t cost_max_ms = 0;
+  // What it counts as against its user's rate: a transaction is as many as it carries.
+  uint32_t commands = 1;
   // A write must not run after this.
   Instant deadline = Instant::max();
   // A read must not rest on promises from before this.
@@ -250,6 +254,8 @@ class Commands {
   // they share a slot. Inside MULTI it queues the request. For EXEC, and for the EVALSHA of a known
   // script, it replaces `args` until the next call.
   Route Resolve(Args& args, ClientState& client, Reply& reply);
+  // The same for a read that another server has resolved, and has checked against its user.
+  Route ResolveRelayed(Args& args, Slot slot, Reply& reply);
 
   // Every command is run by one of the next three, under a WorkMeter. One that needs more than
   // kRequestWorkMax changes nothing, and its reply is an error.

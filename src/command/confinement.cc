@@ -6,6 +6,7 @@
 #include <iterator>
 
 #include "base/check.h"
+#include "command/command.h"
 #include "command/glob.h"
 #include "command/request_parser.h"
 
@@ -23,16 +24,15 @@ std::string_view TakeUntil(char delimiter, std::string_view& text) {
 
 }  // namespace
 
-bool MayUseKey(const User& user, std::string_view key) {
-  WorkMeter unlimited;
+bool MayUseKey(const User& user, std::string_view key, WorkMeter& meter) {
   return !user.IsConfined() ||
          std::ranges::any_of(user.key_patterns, [&](const std::string& pattern) {
-           return GlobMatches(pattern, key, unlimited);
+           return GlobMatches(pattern, key, meter);
          });
 }
 
-void HideForeignKeys(const User& user, Reply& reply) {
-  if (!reply.Written().starts_with("*2")) return;
+Duration HideForeignKeys(const User& user, Reply& reply) {
+  if (!reply.Written().starts_with("*2")) return {};
   const std::string whole(reply.Written());
   std::string_view keys = whole;
   // The array's header, and the two lines of the cursor.
@@ -41,12 +41,19 @@ void HideForeignKeys(const User& user, Reply& reply) {
   RequestParser parser;
   CHECK(parser.Parse(keys) == RequestParser::Status::kRequest);
   std::vector<std::string_view> own;
-  std::ranges::copy_if(parser.args(), std::back_inserter(own),
-                       [&](std::string_view key) { return MayUseKey(user, key); });
   reply.Discard();
+  WorkMeter meter(WorkBudget{});
+  try {
+    std::ranges::copy_if(parser.args(), std::back_inserter(own),
+                         [&](std::string_view key) { return MayUseKey(user, key, meter); });
+  } catch (const WorkMeter::Exhausted&) {
+    reply.Error(kTooMuchWork);
+    return meter.used();
+  }
   reply.Raw(start);
   reply.Array(own.size());
   for (const std::string_view key : own) reply.Bulk(key);
+  return meter.used();
 }
 
 std::string ConfineScript(const User& user, std::string_view script) {

@@ -14,11 +14,11 @@ namespace gimbal {
 inline constexpr std::string_view kForeignKey =
     "NOPERM this user has no permissions to access one of the keys used as arguments";
 
-bool MayUseKey(const User& user, std::string_view key);
+bool MayUseKey(const User& user, std::string_view key, WorkMeter& meter);
 
 // Takes the keys that the user may not see out of the reply to a scan, which is all that `reply`
-// has written.
-void HideForeignKeys(const User& user, Reply& reply);
+// has written. If that would take too long, the reply becomes an error. Returns the work done.
+Duration HideForeignKeys(const User& user, Reply& reply);
 
 // A confined user's script carries the patterns in a line before its source. So they hold wherever
 // the request runs: on another thread, or at a server to which the proxy has logged in as itself.

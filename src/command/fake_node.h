@@ -72,6 +72,8 @@ class FakeNode : public NodeView, private Transaction {
     return out;
   }
 
+  Commands& commands() { return commands_; }
+
   // An inline command.
   std::string operator()(std::string_view line) { return Receive(std::string(line) + "\n"); }
 

@@ -55,6 +55,7 @@ bool GlobMatches(std::string_view pattern, std::string_view text, WorkMeter& met
     if (pattern.starts_with('*')) {
       pattern.remove_prefix(1);
       meter.Charge(kWorkPerStep);
+      if (pattern.empty()) return true;
       star = {pattern, text};
       continue;
     }

@@ -407,7 +407,7 @@ constexpr Command kServer[] = {
                   "Lists the latest requests that waited 10 ms or more.",
                   "Measures waiting for commits, pulls and handovers, not running. Of the "
                   "arguments it gives the first key, and its slot.")),
-    Node("slowlog|len", 2, h::SlowLogLen, "Counts them, up to 128."),
+    Reaching(Reach::kEverything, Node("slowlog|len", 2, h::SlowLogLen, "Counts them, up to 128.")),
     Needing(Rights::kReadWrite, Node("slowlog|reset", 2, h::SlowLogReset, "Forgets them.")),
     Family("latency", "Shows latency spikes."),
     Node("latency|latest", 2, h::LatencyLatest, "Returns no events, as Redis does by default.",

@@ -145,7 +145,7 @@ Duration Session::Dispatch(Args args) {
   Reply reply(local_reply_, client_.protocol);
   const Route route = services_.commands.Resolve(args, client_, reply);
   route_ = route;
-  Duration work = std::ssize(args) * 30ns;
+  Duration work = std::ssize(args) * 30ns + std::exchange(client_.matching_work, {});
   if (route.command == nullptr) {
     Answer(local_reply_);
   } else if (route.must_be_split) {

@@ -17,16 +17,6 @@ constexpr size_t kSmallReadBytesMax = size_t{64} * 1024;
 // It names no slot, since the reply does not.
 Wait ForRelayedReply(uint64_t id) { return {.what = Wait::For::kRelay, .value = id}; }
 
-// An EXEC has its transaction for arguments, in a form that no client may send.
-Route RouteOfRelayed(const RelayedRead& read, Args& args, Commands& commands, Reply& reply) {
-  const Command* command = FindCommand(args[0]);
-  if (command != nullptr && command->in_multi == InMulti::kExecutes && args.size() == 3) {
-    return {.command = command, .slot = read.slot, .counted_as = command};
-  }
-  ClientState reader{.rights = Rights::kRead};
-  return commands.Resolve(args, reader, reply);
-}
-
 }  // namespace
 
 bool ReadRelay::IsReplicaOf(Slot slot, PortOffset port) const {
@@ -102,7 +92,7 @@ void ReadRelay::OnRead(NodeId from, const RelayedRead& read) {
   Args args = read.args;
   std::string error;
   Reply reply(error, read.is_resp3 ? Protocol::kResp3 : Protocol::kResp2);
-  Call call{.route = RouteOfRelayed(read, args, services_.commands, reply),
+  Call call{.route = services_.commands.ResolveRelayed(args, read.slot, reply),
             .protocol = reply.protocol(),
             .backups_may_read = true,
             .small_only = read.small_only,
@@ -127,7 +117,7 @@ void ReadRelay::OnRead(NodeId from, const RelayedRead& read) {
 
 void ReadRelay::OnReturned(std::unique_ptr<Request> request) {
   const Asker asker = askers_.extract(request->at_connection.number).mapped();
-  const bool is_large = request->call.small_only && request->reply.starts_with("-LARGE");
+  const bool is_large = request->call.small_only && request->reply.starts_with("-LARGE ");
   outbox_.Send(asker.node, RelayedReply{asker.id, request->reply, is_large});
 }
 

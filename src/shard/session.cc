@@ -189,15 +189,15 @@ void Session::Dispatch(Args args) {
   std::string& out = replies_.Begin(link_.Output());
   const size_t begin = out.size();
   Reply reply(out, client_.protocol);
-  const size_t queued = client_.multi.queued_count;
   Call call{.route = services_.commands.Resolve(args, client_, reply),
             .protocol = client_.protocol,
             .backups_may_read = client_.read_only,
             .skips_filling = client_.skips_filling,
             .small_only = client_.multiplexed && client_.keeps_large_apart,
             .keeps_order = !client_.multiplexed};
+  ChargeMatching();
   call.may_be_relayed = services_.read_relay.IsExpected(client_, call.route);
-  if (call.route.command == nullptr || IsRefusedForItsRate(call.route, queued, reply)) {
+  if (call.route.command == nullptr || IsRefusedForItsRate(call.route, reply)) {
     services_.run_queue.Charge({});
   } else if (call.route.slot) {
     has_named_a_key_ = true;
@@ -215,14 +215,13 @@ void Session::Dispatch(Args args) {
     ++services_.meters.answered_this_turn;
     return replies_.End();
   }
-  procedure_deadline_ = DeadlineAt(services_.clock.Now());
   AdvanceProcedure();
 }
 
 // Commands without keys are free, so that a client can always read the map and the clock.
-bool Session::IsRefusedForItsRate(const Route& route, size_t queued, Reply& reply) {
+bool Session::IsRefusedForItsRate(const Route& route, Reply& reply) {
   if (client_.rate_limit == nullptr || !route.slot ||
-      client_.rate_limit->Take(std::max<size_t>(queued, 1), client_.user->rate_max, received_at_)) {
+      client_.rate_limit->Take(route.commands, client_.user->rate_max, received_at_)) {
     return false;
   }
   ReplyTryAgain(reply, "this user has passed its max-rate");
@@ -253,6 +252,9 @@ void Session::NoteReply(const Call& call, std::string& out, size_t begin) {
   if (reply.starts_with('-') && route.command != nullptr && NameOf(*route.command) == "exec") {
     client_.multi.exec_failed = true;
   }
+  if (client_.rate_limit != nullptr && reply.starts_with("-LARGE ")) {
+    client_.rate_limit->GiveBack(route.commands, client_.user->rate_max);
+  }
   services_.commands.counts().NoteReply(route.counted_as, reply);
 }
 
@@ -267,6 +269,7 @@ bool Session::RunOnNode(const Call& call, Args args, std::string& out) {
                                                       services_.run_queue.RequestBudget());
   services_.run_queue.Charge(run.work);
   services_.commands.counts().NoteWork(call.route.counted_as, run.work);
+  if (client_.procedure) procedure_deadline_ = DeadlineAt(services_.clock.Now());
   return !run.stopped;
 }
 

@@ -130,7 +130,11 @@ class Session final : private Requester, private RunQueue::Task {
   void Dispatch(Args args);
   // These return whether the reply is in `out`. If not, the request has a place among the replies.
   bool StartOnNode(const Call& call, Args args, std::string& out);
-  bool IsRefusedForItsRate(const Route& route, size_t queued, Reply& reply);
+  bool IsRefusedForItsRate(const Route& route, Reply& reply);
+  void ChargeMatching() {
+    if (client_.matching_work == Duration{}) return;
+    services_.run_queue.Charge(std::exchange(client_.matching_work, {}));
+  }
   bool IsRefusedForLateness(const Call& call, std::string& out);
   bool StartOnSlot(Call& call, Args args, std::string& out);
   bool StartHere(const Call& call, Args args, std::string& out);

@@ -36,6 +36,7 @@ void Session::AdvanceProcedure() {
     round_.late = now >= procedure_deadline_ - kLastRoundTime;
     const std::vector<Slot> slots =
         Commands::NextRound(client_, std::exchange(round_, {}), link_.Output());
+    ChargeMatching();
     const auto wake = [this] { services_.run_queue.Enqueue(*this, Lane::kReady); };
     if (slots.empty() && client_.procedure && client_.procedure->Sleep(wake)) return;
     bytes_before_steps_ = client_.MemoryBytes();

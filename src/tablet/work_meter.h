@@ -32,7 +32,7 @@ struct WorkBudget {
 // depend on how busy the machine is. See journal/one-meter-one-budget.md.
 class WorkMeter {
  public:
-  // Thrown through the command's handler. Only Commands catches it, and discards the run.
+  // Thrown through the command's handler. Only the command layer catches it, and discards the run.
   struct Exhausted {
     bool reply_too_large = false;
   };

@@ -1,6 +1,7 @@
 """What the engineer on call asks a node."""
 
 import re
+import resource
 import subprocess
 import time
 
@@ -114,3 +115,14 @@ def test_redis_cli_finds_the_large_key_and_the_hot_one(cluster, door):
         r"hot key found with counter: \d+\s+keyname: (\S+)", redis_cli(door.port, "--hotkeys")
     )
     assert hot in hottest[1]
+
+
+def test_thousands_of_connections_are_listed_and_killed(new_cluster):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    cluster = new_cluster(servers=3, threads=2, memory="1G", disks=False)
+    ids = [cluster.connect("s1").call("CLIENT", "ID") for _ in range(5000)]
+    operator = cluster.connect("s1")
+    for killed, victim in enumerate(ids[:10]):
+        assert operator.call("CLIENT", "LIST").count("\n") == len(ids) + 1 - killed
+        assert operator.call("CLIENT", "KILL", "ID", victim) == 1
+        wait_until(lambda: operator.call("CLIENT", "LIST", "ID", victim) == "", "the victim to go")

@@ -1,5 +1,6 @@
 #include "command/multi/multi.h"
 
+#include <algorithm>
 #include <array>
 #include <utility>
 
@@ -121,7 +122,8 @@ Route PrepareExec(const Command& exec, MultiState& multi, std::vector<std::strin
             .slot = ended.slot,
             .writes = ended.writes || watches,
             .watches = watches,
-            .counted_as = &exec};
+            .counted_as = &exec,
+            .commands = std::max<uint32_t>(ended.queued_count, 1)};
   }
   return {};
 }

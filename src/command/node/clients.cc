@@ -108,6 +108,8 @@ struct ClientLines {
 };
 
 struct ClientsKilled {
+  static constexpr bool kHasEffects = true;
+
   std::shared_ptr<const ClientFilter> filter;
   bool is_old_form = false;
   int64_t count = 0;

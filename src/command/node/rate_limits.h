@@ -16,7 +16,8 @@ class RateLimit {
  public:
   // A transaction may take more than is left, which later requests then pay for.
   bool Take(uint64_t requests, uint32_t per_second, Instant now) {
-    const Duration price = Duration(1s) * static_cast<int64_t>(requests) / per_second;
+    if (per_second_.load(std::memory_order_relaxed) != per_second) Reprice(per_second, now);
+    const Duration price = PriceOf(requests, per_second);
     Instant paid_at = paid_at_.load(std::memory_order_relaxed);
     do {
       if (paid_at >= now + 1s) return false;
@@ -25,7 +26,30 @@ class RateLimit {
     return true;
   }
 
+  // For requests that were taken, and that their client must send again before they can run.
+  void GiveBack(uint64_t requests, uint32_t per_second) {
+    const Duration price = PriceOf(requests, per_second);
+    Instant paid_at = paid_at_.load();
+    while (paid_at != Instant::min() && !paid_at_.compare_exchange_weak(paid_at, paid_at - price)) {
+    }
+  }
+
  private:
+  static Duration PriceOf(uint64_t requests, uint32_t per_second) {
+    return Duration(1s) * static_cast<int64_t>(requests) / per_second;
+  }
+
+  // What is owed is a number of requests, so a higher limit pays it off sooner.
+  void Reprice(uint32_t per_second, Instant now) {
+    const double factor = static_cast<double>(per_second_.exchange(per_second)) / per_second;
+    Instant paid_at = paid_at_.load();
+    while (factor < 1 && paid_at > now &&
+           !paid_at_.compare_exchange_weak(
+               paid_at, now + std::chrono::duration_cast<Duration>((paid_at - now) * factor))) {
+    }
+  }
+
+  std::atomic<uint32_t> per_second_ = 0;
   std::atomic<Instant> paid_at_ = Instant::min();
 };
 

@@ -23,5 +23,14 @@ TEST(RateLimitsTest, AUserSavesUpOneSecondAndPaysForALargeTransactionAfterwards)
   EXPECT_EQ(TakeAll(limits.Of("a"), start + 22500ms), 50);
 }
 
+TEST(RateLimitsTest, AHigherLimitPaysADebtOffSooner) {
+  RateLimit limit;
+  const Instant start{1h};
+  EXPECT_TRUE(limit.Take(20'000, 100, start));
+  EXPECT_FALSE(limit.Take(1, 10'000, start));
+  EXPECT_FALSE(limit.Take(1, 10'000, start + 900ms));
+  EXPECT_TRUE(limit.Take(1, 10'000, start + 1100ms));
+}
+
 }  // namespace
 }  // namespace gimbal

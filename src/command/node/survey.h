@@ -52,7 +52,12 @@ class Survey final : public Procedure {
     } else if (tally_->awaited == 0) {
       tally_->total.Answer(reply);
     } else if (last.late && !HasItsOwnTimeout()) {
-      ReplyTryAgain(reply, "a thread of this server has not answered");
+      if constexpr (requires { Question::kHasEffects; }) {
+        reply.Error(
+            "UNCERTAIN a thread of this server has not answered, and the others have acted");
+      } else {
+        ReplyTryAgain(reply, "a thread of this server has not answered");
+      }
     }
     return {};
   }

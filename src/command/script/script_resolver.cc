@@ -39,14 +39,17 @@ std::string_view ScriptResolver::ResolvePart(const Command& command, Args part, 
   }
   if (command.carries != Carries::kScript) return {};
 
+  // Lines of patterns may stand before a SHA-1 too, since the next node may know its script.
+  const auto [limits, source] = ConfinedScript::Of(part[1]);
+  if (limits.size() > kScriptBytesMax) return kScriptTooLarge;
   ScriptCache::Source script;
-  if (command.on_slot == handlers::EvalSha) {
-    script = cache_.Find(part[1]);
-    if (script == nullptr) return {};
-  } else {
-    const auto [limits, source] = ConfinedScript::Of(part[1]);
-    if (source.size() > kScriptBytesMax || limits.size() > kScriptBytesMax) return kScriptTooLarge;
+  std::string_view name = part[0];
+  if (command.on_slot != handlers::EvalSha) {
+    if (source.size() > kScriptBytesMax) return kScriptTooLarge;
     cache_.Add(source, ScriptCache::Origin::kEval);
+  } else if (script = cache_.Find(source); script != nullptr) {
+    name = command.access == Access::kWrite ? "eval" : "eval_ro";
+    if (!limits.empty()) script = std::make_shared<std::string>(std::string(limits) + *script);
   }
   if (user_ != nullptr && user_->IsConfined()) {
     script = std::make_shared<std::string>(ConfineScript(*user_, script ? *script : part[1]));
@@ -56,7 +59,7 @@ std::string_view ScriptResolver::ResolvePart(const Command& command, Args part, 
   if (source_bytes_ > kRequestBytesMax) return kNoRoomForTransaction;
   if (args_.empty()) args_.assign(whole.begin(), whole.end());
   const size_t at = part.data() - whole.data();
-  args_[at] = command.access == Access::kWrite ? "eval" : "eval_ro";
+  args_[at] = name;
   args_[at + 1] = *script;
   sources_.push_back(std::move(script));
   return {};

@@ -16,7 +16,7 @@ struct Command;
 // Keeps the script of each EVAL, and turns the EVALSHA of a known script into an EVAL, as soon as
 // the request is read. So a request that is held, queued, forwarded or relayed by the proxy carries
 // its own script, and does not depend on what any cache holds when it runs. A confined user's
-// script is given that user's patterns.
+// script is given that user's patterns, and so is its SHA-1 if the script is not known here.
 class ScriptResolver {
  public:
   explicit ScriptResolver(ScriptCache& cache) : cache_(cache) {}

@@ -1,0 +1,212 @@
+"""Every guard holds at every door and in every wrapping of a request.
+
+Each case is first sent by a user whom the guard lets pass, so that no other error can pass for it.
+"""
+
+import itertools
+
+import pytest
+
+from harness import Connection, Error, key_in, wait_until
+from harness.cluster import members
+
+SLOW_PATTERNS = " ".join(f"~*:kind{i}" for i in range(20))
+USERS = f"""default read-write secret +@scripting
+reader read-only secret +@scripting
+team read-write secret +@scripting ~*own
+scriptless read-write secret
+matcher read-write secret +@scripting ~*own {SLOW_PATTERNS}
+"""
+# Only servers take these. Each is also the login of a proxy.
+LIMITED_USERS = """cheap read-write secret +@scripting max-cost-ms=1
+metered read-write secret +@scripting max-rate=1
+"""
+CALL = "return redis.call(unpack(ARGV))"
+numbers = itertools.count(1)
+
+
+def last_of(reply):
+    return reply[-1] if isinstance(reply, list) else reply
+
+
+def in_transact(key, requests):
+    return ("TRANSACT", key, 0, *(word for each in requests for word in (len(each), *each)))
+
+
+def direct(link, key, *requests):
+    return link.pipeline(requests)[-1]
+
+
+def queued(link, key, *requests):
+    replies = link.pipeline([("MULTI",), *requests, ("EXEC",)])
+    return next((reply for reply in replies if isinstance(reply, Error)), last_of(replies[-1]))
+
+
+def carried(link, key, *requests):
+    return last_of(link.call(*in_transact(key, requests)))
+
+
+def named(link, key, *requests):
+    return link.pipeline([("ONCE", 1, next(numbers), 0, *request) for request in requests])[-1]
+
+
+def named_and_carried(link, key, *requests):
+    return last_of(named(link, key, in_transact(key, requests)))
+
+
+class Door:
+    """The owner of a slot, a proxy, or a replica that lacks the slot and so relays its reads."""
+
+    def __init__(self, kind, new_cluster, folder, owner_flags=(), more_users=""):
+        self.kind, self.folder, self.links, self.proxies = kind, folder, [], {}
+        (folder / "users").write_text(USERS + LIMITED_USERS + more_users)
+        (folder / "proxys-users").write_text(USERS)
+        flags = ["--users-file", folder / "users"]
+        self.cluster = new_cluster(servers=7 if kind == "relay" else 3, threads=2, disks=False,
+                                   server_flags=flags)
+        self.owner = self.cluster.add_server(*flags, *owner_flags)
+        self.cluster.wait_healthy()
+        self.port = self.owner.port
+        self.cluster.admin("move", "0-9", "--to", self.owner.name)
+        self.slot = self._slot_that_a_replica_lacks() if kind == "relay" else 0
+        self.own, self.foreign = key_in(self.slot, "own"), key_in(self.slot, "foreign")
+        self.takes_writes = kind != "relay"
+        self.ways = [direct, queued, carried] + [named, named_and_carried] * self.takes_writes
+        link = self.at_owner()
+        wait_until(lambda: link.call("MSET", self.own, "ours", self.foreign, "theirs") == "OK",
+                   "the owner to serve")
+
+    def _slot_that_a_replica_lacks(self):
+        """The owner's replicas are the backups of most of its slots."""
+        replica = self.cluster[self.cluster.tablet(0)["backups"][0]]
+        slot = next(slot for slot in range(10, 16384, 500)
+                    if replica.name in members(self.cluster.tablet(slot)))
+        self.cluster.admin("move", slot, "--to", self.owner.name, "--new-backups")
+        assert replica.name not in members(self.cluster.tablet(slot))
+        link = self._connect(replica.port, "default")
+
+        def listed_ports():
+            return [port for first, last, primary, *replicas in link.call("CLUSTER", "SLOTS")
+                    if first <= slot <= last and primary[1] == self.owner.port
+                    for _, port, *_ in replicas if 0 < port - replica.port < 4]
+
+        self.port, = wait_until(listed_ports, "the replica to learn the map")
+        return slot
+
+    def _connect(self, port, user):
+        self.links.append(link := Connection(port))
+        if user:
+            assert link.call("AUTH", user, "secret") == "OK"
+        return link
+
+    def at_owner(self):
+        return self._connect(self.owner.port, "default")
+
+    def log_in(self, user):
+        if self.kind != "proxy":
+            link = self._connect(self.port, user)
+            if user and self.kind == "relay":
+                assert link.call("READONLY") == "OK"
+            return link
+        login = "default" if not user or f"{user} read" in USERS else user
+        if login not in self.proxies:
+            (self.folder / "password").write_text("secret\n")
+            self.proxies[login] = self.cluster.add_proxy(
+                "--users-file", self.folder / "proxys-users", "--timeout-ms", 30_000,
+                "--cluster-user", login, "--cluster-password-file", self.folder / "password")
+        return self._connect(self.proxies[login].port, user if login == "default" else "default")
+
+
+@pytest.fixture(params=["owner", "proxy", "relay"])
+def new_door(request, new_cluster, tmp_path):
+    doors = []
+
+    def start(**options):
+        doors.append(Door(request.param, new_cluster, tmp_path, **options))
+        return doors[-1]
+
+    yield start
+    for link in doors[0].links if doors else []:
+        link.close()
+
+
+def escapes(door, user, request, refusal):
+    """The ways in which the user's request does not get that refusal."""
+    found = []
+    for way in door.ways:
+        reply = way(door.log_in(user), door.own, request)
+        if not isinstance(reply, Error) or refusal not in reply:
+            found.append((user, way.__name__, request[0], str(reply)[:60]))
+    return found
+
+
+def assert_guarded(door, cases):
+    found = []
+    for user, request, refusal in cases:
+        for way in door.ways:
+            reply = way(door.log_in("default"), door.own, request)
+            assert not isinstance(reply, Error), (way.__name__, request[0])
+        found += escapes(door, user, request, refusal)
+    assert found == []
+
+
+def and_in_a_script(door, user, request, refusal, command="EVAL_RO"):
+    return [(user, request, refusal), (user, (command, CALL, 1, door.own, *request), refusal)]
+
+
+def test_logins_rights_and_patterns(new_door):
+    door = new_door()
+    cases = [*and_in_a_script(door, None, ("GET", door.own), "NOAUTH"),
+             *and_in_a_script(door, "team", ("GET", door.foreign), "NOPERM"),
+             *and_in_a_script(door, "team", ("EXISTS", door.own, door.foreign), "NOPERM"),
+             ("scriptless", ("EVAL_RO", "return 1", 1, door.own), "NOPERM")]
+    if door.takes_writes:
+        cases += [*and_in_a_script(door, "reader", ("SET", door.own, 1), "NOPERM", "EVAL"),
+                  *and_in_a_script(door, "team", ("SET", door.foreign, 1), "NOPERM", "EVAL")]
+    assert_guarded(door, cases)
+
+
+def test_patterns_hold_for_a_script_that_only_the_owner_knows(new_door):
+    door = new_door()
+    script = ("EVALSHA_RO", door.at_owner().call("SCRIPT", "LOAD", CALL), 1, door.own)
+    if door.kind == "proxy":
+        assert door.log_in("team").call(*script).code == "NOSCRIPT"
+        door.ways.remove(direct)
+    if door.kind == "relay":
+        assert queued(door.log_in("team"), door.own, script).code == "NOSCRIPT"
+        door.ways.remove(queued)
+    assert_guarded(door, [("team", (*script, "GET", door.foreign), "NOPERM")])
+    for way in door.ways:
+        assert way(door.log_in("team"), door.own, (*script, "GET", door.own)) == "ours"
+
+
+def test_matching_patterns_is_work_like_any_other(new_door):
+    door = new_door()
+    # Each key alone would pass.
+    keys = [key_in(door.slot, ":kind" * 12_000 + "19")] * 12
+    assert_guarded(door, and_in_a_script(door, "matcher", ("EXISTS", *keys), "would take too long"))
+    assert door.log_in("matcher").call("EXISTS", keys[0]) == 0
+
+
+def test_an_owner_without_scripts_runs_none(new_door):
+    door = new_door(owner_flags=["--no-scripts"])
+    assert escapes(door, "default", ("EVAL_RO", "return 1", 1, door.own), "--no-scripts") == []
+
+
+def test_a_transaction_counts_as_its_commands(new_door):
+    transactions = (queued, carried, named_and_carried)
+    door = new_door(more_users="".join(f"{way.__name__} read-write secret max-rate=1\n"
+                                       for way in transactions))
+    request = ("GET", door.own)
+    links = {way: door.log_in(way.__name__) for way in transactions if way in door.ways}
+    for way, link in links.items():
+        assert way(link, door.own, *[request] * 1000) == "ours"
+    # This user's one command is paid for after theirs would have been.
+    metered = door.log_in("metered")
+    for _ in range(3):
+        wait_until(lambda: metered.call(*request) == "ours", "a second to pass")
+    for way, link in links.items():
+        if door.kind == "proxy":  # It would wait for as long as its timeout.
+            link = door.at_owner()
+            assert link.call("AUTH", way.__name__, "secret") == "OK"
+        assert "max-rate" in link.call(*request), way.__name__
