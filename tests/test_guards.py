@@ -62,6 +62,8 @@ class Door:
         (folder / "users").write_text(USERS + LIMITED_USERS + more_users)
         (folder / "proxys-users").write_text(USERS)
         flags = ["--users-file", folder / "users"]
+        if kind == "proxy":  # It may send a read to any member.
+            flags, owner_flags = [*flags, *owner_flags], ()
         self.cluster = new_cluster(servers=7 if kind == "relay" else 3, threads=2, disks=False,
                                    server_flags=flags)
         self.owner = self.cluster.add_server(*flags, *owner_flags)
@@ -101,6 +103,10 @@ class Door:
 
     def at_owner(self):
         return self._connect(self.owner.port, "default")
+
+    def at_members(self):
+        return [self._connect(self.cluster[name].port, "default")
+                for name in members(self.cluster.tablet(self.slot))]
 
     def log_in(self, user):
         if self.kind != "proxy":
@@ -168,7 +174,8 @@ def test_logins_rights_and_patterns(new_door):
 
 def test_patterns_hold_for_a_script_that_only_the_owner_knows(new_door):
     door = new_door()
-    script = ("EVALSHA_RO", door.at_owner().call("SCRIPT", "LOAD", CALL), 1, door.own)
+    sha, = {link.call("SCRIPT", "LOAD", CALL) for link in door.at_members()}
+    script = ("EVALSHA_RO", sha, 1, door.own)
     if door.kind == "proxy":
         assert door.log_in("team").call(*script).code == "NOSCRIPT"
         door.ways.remove(direct)
@@ -197,7 +204,7 @@ def test_a_transaction_counts_as_its_commands(new_door):
     transactions = (queued, carried, named_and_carried)
     door = new_door(more_users="".join(f"{way.__name__} read-write secret max-rate=1\n"
                                        for way in transactions))
-    request = ("GET", door.own)
+    request = ("GETSET", door.own, "ours") if door.takes_writes else ("GET", door.own)
     links = {way: door.log_in(way.__name__) for way in transactions if way in door.ways}
     for way, link in links.items():
         assert way(link, door.own, *[request] * 1000) == "ours"
