@@ -20,13 +20,6 @@ void RestoreTheSalvage(Story& s) {
   }
 }
 
-Cut CutOfATrial(Story& s) {
-  const absl::StatusOr<RecoveryPlan> plan = s.TryRecovery({.accept_loss = true, .dry_run = true});
-  Expect(plan.ok() && !plan->is_recorded, "the dry run said {}", plan.status().ToString());
-  return *std::ranges::find_if(plan->cuts,
-                               [](const Cut& cut) { return cut.slots.Contains(Story::kSlot); });
-}
-
 // The old members' disks lack the write of b, and the new members are sent no records.
 void MoveAcrossAGap(Story& s) {
   LetTheDisksCatchUp(s);

@@ -9,7 +9,7 @@
 
 namespace gimbal {
 
-uint32_t OwnFormat() { return 6 + GIMBAL_FORMATS_AHEAD; }
+uint32_t OwnFormat() { return 7 + GIMBAL_FORMATS_AHEAD; }
 
 bool WorksWithFormat(uint32_t peers) {
   return peers >= kFirstTaggedFormat && peers >= OwnFormat() - 1 && peers <= OwnFormat() + 1;

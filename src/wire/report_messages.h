@@ -133,7 +133,9 @@ struct SlotLoad {
 struct CommitPoint {
   SlotRange slots;
   Version commit{};
-  GIMBAL_FIELDS(slots, commit)
+  // None of the slots was written after this and up to `commit`. 0 stands for `commit`.
+  Version last_write{};
+  GIMBAL_FIELDS(slots, commit, last_write)
 };
 
 // Owner to every coordinator, for some of its slots; it gets round them all each kLoadInterval.
@@ -146,7 +148,7 @@ struct LoadReport {
   // Of two for one slot, the first counts.
   std::vector<CommitPoint> commits;
   WallMs commits_at = 0;
-  // From a backup that has lost its owner. Nothing later has committed in that epoch.
+  // From a member that is sealed, or has lost its owner. Nothing later has committed in that epoch.
   std::vector<CommitPoint> log_ends;
   GIMBAL_FIELDS(period, slots, commits, commits_at, log_ends)
 };

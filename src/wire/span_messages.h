@@ -35,8 +35,10 @@ struct Span {
   // Those that it was installed under, and that the shard's map lacks, since etcd lost them. Their
   // own slots are left out.
   Voids unknown_voids;
+  // If the pending entries are of several epochs, the last of the first of those; otherwise 0.
+  Version first_epochs_end{};
   GIMBAL_FIELDS(slots, installed, since, through, reach, log_end, has_whole_log, is_void,
-                last_write, saved_at, unknown_voids)
+                last_write, saved_at, unknown_voids, first_epochs_end)
 
   bool Valid() const { return AreWithin(unknown_voids, kAllSlots, installed); }
   bool operator==(const Span&) const = default;

@@ -24,11 +24,21 @@ def only_etcd(new_cluster):
     return new_cluster(servers=0, coordinators=0, init=False, threads=THREADS)
 
 
+def names_only_own_ports(cluster, server):
+    with cluster.connect(server.name) as connection:
+        named = {owner[1] for _, _, owner, *_ in connection.call("CLUSTER", "SLOTS")}
+    return named and named <= {each.port for each in cluster.servers}
+
+
 def serve(cluster, crashed):
     if crashed:
         cluster.wait_admitted()
         cluster.wait_for(lambda status: len(servers_up(status)) == SERVERS, "the servers to join")
         cluster.admin("recover")
+    cluster.wait_settled()
+    # The stored map has the ports of the sample's servers, which another test may have now.
+    wait_until(lambda: all(names_only_own_ports(cluster, server) for server in cluster.servers),
+               "the servers to have a new map")
     cluster.wait_settled()
 
 
