@@ -1,8 +1,11 @@
 """`gimbal recover` measures what it loses, and refuses disks that are more than seconds behind."""
 
+import signal
 import time
 
-from harness import epochs, wait_until
+import pytest
+
+from harness import Connection, epochs, key_in, members, wait_until
 from test_disk import crash, keep, put_back, start, values, wait_on_disk, wait_unavailable, write
 
 ALL = [[0, 16383]]
@@ -85,3 +88,32 @@ def test_with_auto_recover_a_power_cut_needs_no_command(new_cluster):
     wait_until(lambda: cluster.events("--auto-recover has taken"))
     cluster.wait_settled()
     assert values(cluster) == before
+
+
+@pytest.mark.parametrize("etcd", ["kept", "emptied"])
+def test_a_write_that_only_a_lost_epoch_showed_is_taken_from_the_longest_log(new_cluster, etcd):
+    cluster, key = new_cluster(servers=3), key_in(0)
+    owner, early, late = [cluster[name] for name in members(cluster.tablet(0))]
+    assert cluster.client().call("SET", key, "old") == "OK"
+    crash(cluster.coordinators)
+    writer = Connection(owner.port)
+    assert early.kill(signal.SIGTERM) == 0
+    writer.send("SET", key, "inherited")
+    assert [server.kill(signal.SIGTERM) for server in (owner, late)] == [0, 0]
+    for server in cluster.servers:
+        keep(cluster, server.name, "stopped")
+    start([owner, late, early] + cluster.coordinators)
+    cluster.wait_admitted()
+    cluster.wait_settled()
+    assert cluster.client().call("GET", key) == "inherited"
+
+    control = cluster.coordinators + cluster.etcd
+    crash(cluster.servers + control)
+    for server in cluster.servers:
+        put_back(cluster, server.name, "stopped")
+    if etcd == "emptied":
+        put_back(cluster, "etcd1")
+    start(cluster.servers + control)
+    wait_until(lambda: cluster.gimbal("accept-loss", "0-16383").returncode == 0, "the recovery")
+    cluster.wait_settled()
+    assert cluster.client().call("GET", key) == "inherited"

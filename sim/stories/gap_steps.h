@@ -28,6 +28,13 @@ inline void SalvageAndGoOn(Story& s) {
   s.RunFor(kRecoveryBound);
 }
 
+inline Cut CutOfATrial(Story& s) {
+  const absl::StatusOr<RecoveryPlan> plan = s.TryRecovery({.accept_loss = true, .dry_run = true});
+  Expect(plan.ok() && !plan->is_recorded, "the dry run said {}", plan.status().ToString());
+  return *std::ranges::find_if(plan->cuts,
+                               [](const Cut& cut) { return cut.slots.Contains(Story::kSlot); });
+}
+
 inline void SeeState(Story& s, std::string_view a, std::string_view b, std::string_view c) {
   s.See("GET a", a);
   s.See("GET b", b);

@@ -57,6 +57,34 @@ void AnIslandStopsBeforeItIsGivenUp(Story& s) {
   s.See("GET k", "second");
 }
 
+// The order is for other slots, which were lost long ago. One shard is slow to say what it has.
+void AnIslandThatFormsDuringAnOrderStopsFirst(Story& s) {
+  const Nodes first = WriteToASlotApart(s);
+  const auto is_elsewhere = [&](const Tablet& tablet) {
+    return tablet.slots.first > kSlotCount / 2 && !Includes(first, tablet.Owner());
+  };
+  const Nodes lost = std::ranges::find_if(s.cluster.map().tablets(), is_elsewhere)->members;
+  for (const NodeId member : lost) s.Crash(member);
+  s.RunFor(kRecoveryBound);
+  s.faults.EndAll();
+  s.RunFor(2 * kMembershipLease);
+  const Nodes island = s.tablet().members;
+  auto spans = s.Lose<SpanReply>();
+  s.Order([](Admin& admin) { admin.Recover({.accept_loss = true}, [](const auto&) {}); });
+  s.RunFor(10ms);
+  CutFromCoordinators(s, island);
+  CutFromOtherServers(s, island);
+  s.Await("the island to be down", [&] {
+    return std::ranges::none_of(island,
+                                [&](NodeId one) { return s.cluster.map().IsLive(one.server); });
+  });
+  spans.Lift();
+  s.RunFor(200ms);
+  if (s.tablet().voids.empty()) s.AcceptLoss();
+  s.Await("a write", [&] { return s.Do("SET k second") == "+OK\r\n"; });
+  s.See(s.BeginAt(island.front(), "GET k"), "-TRYAGAIN");
+}
+
 // Its polls get through, and the other servers answer that it is down.
 void AnIslandIsNotVouchedForOnceItIsDown(Story& s) {
   const Nodes island = WriteToASlotApart(s);
@@ -102,6 +130,8 @@ void AnOwnerHasItsLeaseFromItsBackups(Story& s) {
 
 std::vector<Script> IslandStories() {
   return {{"an-island-stops-before-it-is-given-up", AnIslandStopsBeforeItIsGivenUp},
+          {"an-island-that-forms-during-an-order-stops-first",
+           AnIslandThatFormsDuringAnOrderStopsFirst},
           {"an-island-is-not-vouched-for-once-it-is-down", AnIslandIsNotVouchedForOnceItIsDown},
           {"leases-need-no-coordinator", LeasesNeedNoCoordinator},
           {"an-owner-has-its-lease-from-its-backups", AnOwnerHasItsLeaseFromItsBackups}};

@@ -87,8 +87,8 @@ void ARebuiltMapKeepsPendingEntries(Story& s) {
   s.See("GET k", "acknowledged");
 }
 
-// Were the backup that has the write to apply it, it would differ from the one that does not.
-void ARebuiltMapDropsWhatOnlyOneBackupHas(Story& s) {
+// No map says whether a later epoch has acknowledged the write. The backups must not differ.
+void ARebuiltMapSpreadsWhatOnlyOneBackupHas(Story& s) {
   s.See("SET k old", "+OK");
   LetTheDisksCatchUp(s);
   s.losses = Losses::kBeyondPromise;
@@ -99,7 +99,10 @@ void ARebuiltMapDropsWhatOnlyOneBackupHas(Story& s) {
   s.StopEveryServer();
   appends.Lift();
   Recover(s);
-  s.See("GET k", "old");
+  s.See("GET k", "unacknowledged");
+  for (const NodeId member : Nodes(s.tablet().members)) {
+    s.See(s.BeginAt(member, "GET k"), "unacknowledged");
+  }
 }
 
 // With another number the keys would have another order, so each slot would have to be copied, and
@@ -238,7 +241,7 @@ std::vector<Script> RebuildStories() {
       {"a-loss-is-accepted-without-a-map", ALossIsAcceptedWithoutAMap},
       {"a-server-without-the-rebuilt-map-is-named", AServerWithoutTheRebuiltMapIsNamed},
       {"a-rebuilt-map-keeps-pending-entries", ARebuiltMapKeepsPendingEntries},
-      {"a-rebuilt-map-drops-what-only-one-backup-has", ARebuiltMapDropsWhatOnlyOneBackupHas},
+      {"a-rebuilt-map-spreads-what-only-one-backup-has", ARebuiltMapSpreadsWhatOnlyOneBackupHas},
       {"a-rebuilt-map-has-a-tag-of-its-own", ARebuiltMapHasATagOfItsOwn},
       {"a-rebuilt-map-keeps-the-clusters-number", ARebuiltMapKeepsTheClustersNumber, kTight},
       {"an-old-etcd-is-noticed-however-far-it-has-counted",

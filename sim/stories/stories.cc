@@ -22,7 +22,9 @@ std::vector<Script> GapStories();
 std::vector<Script> VoidStories();
 std::vector<Script> LuaStories();
 std::vector<Script> CollectionStories();
+std::vector<Script> InheritanceStories();
 std::vector<Script> IslandStories();
+std::vector<Script> RefusalStories();
 std::vector<Script> SalvageStories();
 std::vector<Script> DeathStories();
 std::vector<Script> OverwriteStories();
@@ -49,7 +51,8 @@ std::vector<Case> Stories() {
         SweepStories(),   ThreadStories(),   DealingStories(),     SilenceStories()}) {
     for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
   }
-  for (const auto& scripts : {StandInStories(), PlannedAbsenceStories()}) {
+  for (const auto& scripts :
+       {StandInStories(), PlannedAbsenceStories(), RefusalStories(), InheritanceStories()}) {
     for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
   }
   for (const Script& script : ClientStories()) cases.push_back(CaseOf("story", script));

@@ -238,10 +238,7 @@ void Term::SetBalancer(bool on, Done done) {
 
 void Term::Recover(const RecoveryRequest& request, Reply<RecoveryPlan> reply) {
   if (request.accept_loss && !request.dry_run) {
-    absl::Status given_up = roster_.GiveUpTheMissing(request.slots);
-    for (const Tablet& tablet : context_.map().Overlapping(request.slots)) {
-      given_up.Update(roster_.fencing().Check(tablet));
-    }
+    const absl::Status given_up = roster_.GiveUpTheMissing(request.slots);
     if (!given_up.ok()) return reply(given_up);
   }
   recovery_.Start(request, std::move(reply));

@@ -93,7 +93,7 @@ class Term : public Admin {
   Absentees absentees_{context_};
   Repair repair_;
   RepairOutlook outlook_{context_};
-  Recovery recovery_{context_, survey_, commit_notes_, repair_};
+  Recovery recovery_{context_, survey_, commit_notes_, repair_, roster_.fencing()};
   Balancer balancer_;
   CoverageKeeper coverage_;
 

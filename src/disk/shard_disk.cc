@@ -126,6 +126,8 @@ ShardDisk::ShardDisk(Context& context, Tablets& tablets, const Setup& setup, Loa
 
 void ShardDisk::OnMapChanged() {
   const ClusterMap& map = context_.map;
+  // The same map may give this server copies, and a recovery would then miss its files.
+  if (stream_.position() == 0 && IsWriting()) stream_.SyncNow();
   if (!awaits_map_ || !load_status_.ok() || map.tablets().empty()) return;
   if (map.cluster() != status_.cluster && !Planted("disk.donates_foreign_files")) {
     DisownLoadedCopies();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/marks.h"
 #include "wire/codec.h"
 #include "wire/timing.h"
 
@@ -32,6 +33,28 @@ constexpr Duration kFreeingCheckInterval = 5ms;
 // A shard is overloaded if it both ran and had a backlog for this share of the time. One whose CPU
 // is taken away has only the backlog.
 constexpr double kOverloadedShare = 0.25;
+
+Version LastWriteOf(const Copy& copy) {
+  return Planted("loss.notes_no_write") ? Version{1} : std::max(copy.last_write, Version{1});
+}
+
+bool HasServedAsOwner(const Tablet& tablet, const Copy& copy, NodeId self) {
+  return EpochOf(copy.through) == copy.installed &&
+         std::ranges::any_of(tablet.history, [&](const Membership& earlier) {
+           return earlier.epoch == copy.installed && earlier.slots.Contains(copy.slot) &&
+                  earlier.members.front() == self;
+         });
+}
+
+// Joins it to the last one if it can.
+void AddPoint(const CommitPoint& next, std::vector<CommitPoint>& points) {
+  if (points.empty() || points.back().commit != next.commit ||
+      points.back().slots.last + 1 != next.slots.first) {
+    return points.push_back(next);
+  }
+  points.back().slots.last = next.slots.last;
+  points.back().last_write = std::max(points.back().last_write, next.last_write);
+}
 
 }  // namespace
 
@@ -161,12 +184,16 @@ void Reporter::AddCommits(const Replica& replica, SlotRange slots, LoadReport& l
              !Planted("loss.notes_a_stale_commit")) {
     return;
   }
-  if (replica.HasStarted()) {
-    load.commits.push_back({replica.ref().slots.Intersect(slots), replica.commit()});
+  if (!replica.HasStarted()) return;
+  CommitPoint& point = load.commits.emplace_back();
+  point = {replica.ref().slots.Intersect(slots), replica.commit()};
+  for (const Slot slot : point.slots.Each()) {
+    point.last_write = std::max(point.last_write, LastWriteOf(*tablets_.slots()[slot].copy));
   }
 }
 
-// A handover that cannot end leaves no member installed to speak for the log.
+// A handover that cannot end leaves no member installed to speak for the log. The owner knows what
+// it has acknowledged. For a backup that may be any entry, unless another member lacks it.
 void Reporter::AddSealedLogs(SlotRange slots, LoadReport& load) const {
   for (const Tablet& tablet : context_.map.Overlapping(slots)) {
     if (tablet.started) continue;
@@ -174,11 +201,11 @@ void Reporter::AddSealedLogs(SlotRange slots, LoadReport& load) const {
       const SlotState& state = tablets_.slots()[slot];
       if (state.replica != nullptr || state.copy == nullptr || state.copy->loaded) continue;
       const Copy& copy = *state.copy;
-      const Version end = copy.pending.empty() ? copy.through : copy.pending.back().version;
-      const bool goes_on = !load.commits.empty() && load.commits.back().commit == end &&
-                           load.commits.back().slots.last + 1 == slot && slot != tablet.slots.first;
-      if (!goes_on) load.commits.push_back({{slot, slot}, end});
-      load.commits.back().slots.last = slot;
+      const CommitPoint committed{{slot, slot}, copy.through, LastWriteOf(copy)};
+      const Version end = copy.pending.empty() ? Version{} : copy.pending.back().version;
+      const CommitPoint logged = end == Version{} ? committed : CommitPoint{{slot, slot}, end, end};
+      AddPoint(HasServedAsOwner(tablet, copy, context_.self) ? committed : logged, load.commits);
+      AddPoint(logged, load.log_ends);
     }
   }
 }

@@ -64,9 +64,9 @@ Action Define(CLI::App& app) {
   app.add_flag("--dry-run", flags->dry_run, "Say what would be recovered, and change nothing");
   app.footer(
       "After a power cut, start every server first. The writes of about the last second before\n"
-      "the cut may be gone, which is why this is never automatic. It refuses disks that are more\n"
-      "than a few seconds behind. It also makes a new map from the disks if etcd has lost its "
-      "own.\n\n"
+      "the cut may be gone, so this is automatic only if the coordinators have --auto-recover. It\n"
+      "refuses disks that are more than a few seconds behind. It also makes a new map from the\n"
+      "disks if etcd has lost its own.\n\n"
       "Example:\n  gimbal recover --at 127.0.0.1:7400");
   return [flags] { return Run(*flags); };
 }

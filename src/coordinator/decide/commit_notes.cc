@@ -36,13 +36,13 @@ CommitNotes::CommitNotes(const Context& context, const Notes& notes)
   if (note == notes.end() || Planted("loss.forgets_commit_notes")) return;
   const auto stored = FromStored<std::vector<StoredCommit>>(note->second);
   for (const StoredCommit& one : stored.value_or(std::vector<StoredCommit>())) {
-    for (const Slot slot : one.slots.Each()) slots_[slot] = {one.due, one.noted_at};
+    for (const Slot slot : one.slots.Each()) slots_[slot] = {one.due, one.due, one.noted_at};
   }
 }
 
 void CommitNotes::Take(NodeId from, const LoadReport& report) {
   const Instant now = context_.clock.Now();
-  for (const auto& [slots, commit] : report.commits) {
+  for (const auto& [slots, commit, last_write] : report.commits) {
     // A proposal may have split the tablet whose log this is.
     for (const Tablet& tablet : context_.map().Overlapping(slots)) {
       if (!IsOfALiveLog(tablet, commit)) continue;
@@ -51,15 +51,17 @@ void CommitNotes::Take(NodeId from, const LoadReport& report) {
       // epoch does not know whether the next has begun to write.
       const WallMs at = EpochOf(commit) == tablet.epoch ? report.commits_at / 1000 * 1000 : 0;
       for (const Slot slot : slots.Intersect(tablet.slots).Each()) {
-        Add({commit, at, now}, slots_[slot]);
+        Add({commit, last_write == Version{} ? commit : last_write, at, now}, slots_[slot]);
       }
     }
   }
-  // Another backup may have reported pending entries that this one never got.
-  for (const auto& [slots, end] : report.log_ends) {
-    for (const Slot slot : slots.Each()) {
+  // Another member may have reported pending entries that this one never got.
+  for (const CommitPoint& end : report.log_ends) {
+    for (const Slot slot : end.slots.Each()) {
       for (Sample& sample : slots_[slot].recent) {
-        if (EpochOf(sample.commit) == EpochOf(end)) sample.commit = std::min(sample.commit, end);
+        if (EpochOf(sample.commit) != EpochOf(end.commit)) continue;
+        sample.commit = std::min(sample.commit, end.commit);
+        sample.last_write = std::min(sample.last_write, end.commit);
       }
     }
   }
@@ -67,8 +69,11 @@ void CommitNotes::Take(NodeId from, const LoadReport& report) {
 
 void CommitNotes::Add(const Sample& latest, SlotNote& note) {
   for (const Sample& sample : note.recent) {
-    if (latest.heard_at - sample.heard_at < kDueAfter || sample.commit < note.due) continue;
-    note.due = sample.commit;
+    if (latest.heard_at - sample.heard_at < kDueAfter || sample.commit < note.commit) continue;
+    // A new member may know only that the last write was before it joined.
+    const bool is_unwritten_since = sample.last_write <= note.commit;
+    note.due = is_unwritten_since ? std::min(note.due, sample.last_write) : sample.last_write;
+    note.commit = sample.commit;
     if (sample.at != 0) note.noted_at = sample.at;
     has_news_ = true;
   }
@@ -102,6 +107,7 @@ void CommitNotes::LowerTo(std::span<const Cut> cuts) {
     for (const Slot slot : cut.slots.Each()) {
       SlotNote& note = slots_[slot];
       note.due = std::min(note.due, cut.version);
+      note.commit = note.due;
       note.recent = {};
     }
   }

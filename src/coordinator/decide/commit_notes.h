@@ -11,9 +11,10 @@
 
 namespace gimbal::coordination {
 
-// Keeps in etcd, for each slot, a commit point that any sound disk has: one that a member reported
-// and then outlived by about two seconds. A recovery whose cut is below that loses more than the
-// last moments before a crash. The point is 2 to 5 s behind the log, and stops when the log does.
+// Keeps in etcd, for each slot, a version that any sound disk has: the last write as of a commit
+// point that a member reported, and then outlived by about two seconds. A recovery whose cut is
+// below that loses more than the last moments before a crash. Neighbouring slots share one version.
+// It is 2 to 5 s behind the log, and stops when the writes do, whatever epochs follow.
 class CommitNotes {
  public:
   CommitNotes(const Context& context, const Notes& notes);
@@ -30,11 +31,14 @@ class CommitNotes {
  private:
   struct Sample {
     Version commit{};
+    Version last_write{};
     WallMs at = 0;
     Instant heard_at;
   };
   struct SlotNote {
     Version due{};
+    // The slot had no write between the two.
+    Version commit{};
     // When that was the commit point, rounded down.
     WallMs noted_at = 0;
     // Too recent to be due, oldest first.

@@ -1,6 +1,7 @@
 #include "coordinator/decide/cut.h"
 
 #include <algorithm>
+#include <iterator>
 #include <map>
 #include <optional>
 #include <ranges>
@@ -39,36 +40,87 @@ void Append(T next, std::vector<T>& list) {
   list.push_back(std::move(next));
 }
 
-// The pending entries of a chain that count. Those of an earlier epoch than its newest were
-// inherited by that, or abandoned. If every log is whole, and no later epoch may have served, the
-// shortest has all that was acknowledged, and most copies can reach it. Otherwise an epoch that is
-// on no disk may have inherited the longest.
-Version EndOfLog(const Spans& chain, Epoch newest, Epoch last_served) {
-  std::optional<Version> shortest;
-  Version longest{};
-  bool all_are_whole = true;
-  for (const HeldSpan* held : chain) {
-    const Span& span = held->span;
-    if (span.installed < newest && !Planted("loss.revives_abandoned_entries")) continue;
-    longest = std::max(longest, span.log_end);
-    if (span.has_whole_log) shortest = std::min(shortest.value_or(longest), span.log_end);
-    all_are_whole &= span.has_whole_log;
-  }
-  if (Planted("loss.trusts_any_whole_log")) return shortest.value_or(longest);
-  if (Planted("loss.drops_pending_entries")) return {};
-  return all_are_whole && last_served <= newest ? shortest.value_or(longest) : longest;
+// What the map knows of a tablet's epochs. One that was made anew from the disks begins with an
+// epoch that is later than any of theirs.
+struct Epochs {
+  // The last that is known to have served.
+  Epoch started{};
+  // The last that may have. One that was proposed only to freeze the tablet has not.
+  Epoch proposed{};
+};
+
+Epochs EpochsOf(const Tablet& tablet) {
+  if (tablet.history.empty()) return {tablet.started ? tablet.epoch : Epoch{}, tablet.epoch};
+  return {tablet.history.back().epoch, tablet.frozen ? tablet.history.front().epoch : tablet.epoch};
 }
 
-// The last that may have served. One that was proposed only to freeze the tablet has not.
-Epoch LastServed(const Tablet& tablet) {
-  if (tablet.history.empty()) return tablet.epoch;
-  // A map that was made anew knows of none. Its history begins with one member that never was.
-  if (tablet.history.back().members.size() == 1) return {};
-  return tablet.frozen ? tablet.history.front().epoch : tablet.epoch;
+// The logs of a chain from which a later epoch may have gone on, the longest first. An epoch that
+// served has inherited or abandoned the entries of those before it. One that did not may have been
+// passed over.
+struct Logs {
+  Spans spans;
+  Epoch served{};
+};
+
+Logs LogsThatCount(const Spans& chain, const Cut& cut, Epochs epochs) {
+  const bool may_be_passed_over = epochs.proposed > cut.installed &&
+                                  epochs.started != cut.installed &&
+                                  !Planted("loss.trusts_an_unserved_epoch");
+  Logs logs{.served = may_be_passed_over ? EpochOf(cut.version) : cut.installed};
+  std::ranges::copy_if(chain, std::back_inserter(logs.spans), [&](const HeldSpan* held) {
+    return held->span.installed >= logs.served || Planted("loss.revives_abandoned_entries");
+  });
+  std::ranges::stable_sort(logs.spans, std::greater(),
+                           [](const HeldSpan* held) { return held->span.log_end; });
+  return logs;
+}
+
+// Whether some log has entries after `commit` that the longest is not known to have.
+bool AreForked(const Logs& logs, Version commit) {
+  return std::ranges::any_of(logs.spans, [&](const HeldSpan* held) {
+    const Span& longest = logs.spans.front()->span;
+    const Version end = held->span.log_end;
+    const auto reaches = [&](Version own) { return EpochOf(own) == EpochOf(end) && own >= end; };
+    return end > commit && held->span.installed != longest.installed && !reaches(longest.log_end) &&
+           !reaches(longest.first_epochs_end);
+  });
+}
+
+// If no later epoch can have served, and every log is whole, the shortest has all that was
+// acknowledged, and most copies can reach it. Otherwise an epoch that is on no disk may have
+// inherited the longest.
+Version EndOfLog(const Spans& logs, bool may_lack_an_epoch) {
+  const auto is_whole = [](const HeldSpan* held) { return held->span.has_whole_log; };
+  if (logs.empty() || Planted("loss.drops_pending_entries")) return {};
+  if (Planted("loss.trusts_any_whole_log")) {
+    const auto shortest = std::find_if(logs.rbegin(), logs.rend(), is_whole);
+    if (shortest != logs.rend()) return (*shortest)->span.log_end;
+  }
+  const bool is_shortest_enough = !may_lack_an_epoch && std::ranges::all_of(logs, is_whole);
+  return (is_shortest_enough ? logs.back() : logs.front())->span.log_end;
 }
 
 void AddOnce(NodeId node, Nodes& nodes) {
   if (!Includes(nodes, node)) nodes.push_back(node);
+}
+
+// Takes the cut from the chain's last commit point over the pending entries that count. If the logs
+// have forked, any branch may have been acknowledged. The cut then keeps to the last epoch that
+// served, and the other branches are fragments.
+void AddPendingEntries(const Spans& chain, Epochs epochs, Cut& cut) {
+  Logs logs = LogsThatCount(chain, cut, epochs);
+  if (AreForked(logs, cut.version) && !Planted("loss.drops_a_branch")) {
+    Mark("coordinator.found_forked_logs");
+    std::erase_if(logs.spans, [&](const HeldSpan* held) {
+      if (EpochOf(held->span.log_end) <= logs.served) return false;
+      AddOnce(held->node, cut.fragments);
+      cut.last_write = std::max(cut.last_write, held->span.log_end);
+      return true;
+    });
+  }
+  const Version end = EndOfLog(logs.spans, epochs.proposed > cut.installed);
+  cut.is_pending = end > cut.version;
+  cut.version = std::max(cut.version, end);
 }
 
 // Names a log as one shard has it. A tablet's slots share their log, which has no holes; so an
@@ -88,7 +140,7 @@ std::optional<LogName> LogOf(const Tablet& tablet, const HeldSpan& held, Slot sl
 }
 
 // `spans` are those of one slot, in the order of their `since`.
-Cut ChooseCut(Slot slot, const Spans& spans, Epoch recovered, Epoch last_served) {
+Cut ChooseCut(Slot slot, const Spans& spans, Epoch recovered, Epochs epochs) {
   Cut cut{.slots = {slot, slot}};
   Spans chain;
   Spans rest;
@@ -105,9 +157,7 @@ Cut ChooseCut(Slot slot, const Spans& spans, Epoch recovered, Epoch last_served)
     cut.version = std::max(cut.version, span.through);
     cut.installed = std::max(cut.installed, span.installed);
   }
-  const Version end_of_log = EndOfLog(chain, cut.installed, last_served);
-  cut.is_pending = end_of_log > cut.version;
-  cut.version = std::max(cut.version, end_of_log);
+  AddPendingEntries(chain, epochs, cut);
   cut.has_copy = !chain.empty();
 
   std::ranges::stable_sort(chain, std::greater(), [](const HeldSpan* held) {
@@ -158,7 +208,7 @@ std::vector<Cut> ChooseCuts(const Tablet& tablet, std::span<const HeldSpan> span
   for (const Slot slot : tablet.slots.Each()) {
     Spans& own = by_slot[slot - first];
     std::ranges::stable_sort(own, {}, [](const HeldSpan* held) { return held->span.since; });
-    Cut cut = ChooseCut(slot, own, recovered[slot - first], LastServed(tablet));
+    Cut cut = ChooseCut(slot, own, recovered[slot - first], EpochsOf(tablet));
     for (const HeldSpan* held : own) {
       const std::optional<LogName> log = LogOf(tablet, *held, slot);
       if (!log || held->span.log_end > cut.version) continue;

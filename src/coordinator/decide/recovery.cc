@@ -28,6 +28,24 @@ bool NeedsACut(const Context& context, const Tablet& tablet) {
          (context.MayBeLost(tablet) && !Planted("recover.passes_over_the_interrupted"));
 }
 
+// Only after a survey, which leaves no server heard that had crashed before the order.
+absl::Status WhyNothingIsToRecover(const Context& context, SlotRange slots) {
+  const auto is_heard = [&](NodeId node) { return context.reports.Hears(node.server); };
+  for (const Tablet& tablet : context.map().Overlapping(slots)) {
+    const auto all_are_heard = [&](const Nodes& nodes) {
+      return std::ranges::all_of(context.Live(nodes), is_heard);
+    };
+    if (std::ranges::any_of(NotIn(tablet.filling, tablet.members), is_heard) ||
+        (all_are_heard(tablet.members) && all_are_heard(tablet.donors)) ||
+        !HasTwoEpochsLeft(tablet)) {
+      continue;
+    }
+    return absl::UnavailableError(
+        fmt::format("the members of {} are not known to be down yet", Describe(tablet.slots)));
+  }
+  return Refusal("none of {} is unavailable", Describe(slots));
+}
+
 // A cut gives up whoever is not in the survey, and the operator has weighed only those that are
 // down.
 absl::Status CheckHoldersAreSurveyed(const Context& context, const Tablet& tablet) {
@@ -106,6 +124,7 @@ void Recovery::Advance() {
   }
   const auto tablets = TabletsOfTheOrder();
   if (!tablets.ok()) return End(tablets.status());
+  if (tablets->empty()) return End(WhyNothingIsToRecover(context_, order_->request.slots));
   if (RestoreForgottenVoids(*tablets)) return survey_.Refresh();
   absl::StatusOr<RecoveryPlan> plan = Plan(*tablets);
   const RecoveryRequest& request = order_->request;
@@ -122,6 +141,7 @@ absl::StatusOr<std::vector<Tablet>> Recovery::TabletsOfTheOrder() const {
   if (!request.accept_loss) {
     if (absl::Status sure = CheckNobodyIsInDoubt(context_); !sure.ok()) return sure;
   }
+  if (absl::Status fenced = CheckFences(); !fenced.ok()) return fenced;
   std::vector<Tablet> tablets;
   if (order_->stage == Stage::kFrozen) {
     for (const TabletRef& ref : order_->frozen) {
@@ -139,14 +159,20 @@ absl::StatusOr<std::vector<Tablet>> Recovery::TabletsOfTheOrder() const {
                          (request.IsTrialOfALoss() && HasOnlyTheMissing(context_, tablet));
     if (is_lost && HasTwoEpochsLeft(tablet)) tablets.push_back(tablet);
   }
-  if (!tablets.empty()) return tablets;
-  const auto is_unheard = [&](NodeId member) { return !context_.reports.Hears(member.server); };
+  return tablets;
+}
+
+// At every step, since more members may be declared down while the shards are surveyed.
+absl::Status Recovery::CheckFences() const {
+  const RecoveryRequest& request = order_->request;
+  absl::Status status;
+  if (!request.accept_loss || request.dry_run) return status;
+  if (context_.clock.Now() > order_->began_at && Planted("loss.fences_only_at_first"))
+    return status;
   for (const Tablet& tablet : context_.map().Overlapping(request.slots)) {
-    if (!std::ranges::all_of(tablet.members, is_unheard) || !HasTwoEpochsLeft(tablet)) continue;
-    return absl::UnavailableError(
-        fmt::format("the members of {} are not known to be down yet", Describe(tablet.slots)));
+    status.Update(fencing_.Check(tablet));
   }
-  return Refusal("none of {} is unavailable", Describe(request.slots));
+  return status;
 }
 
 // The shards limit their copies by them, and must then be asked again.
@@ -183,7 +209,9 @@ absl::StatusOr<RecoveryPlan> Recovery::Plan(const std::vector<Tablet>& tablets) 
     const std::vector<Cut> cuts = MeasuredCutsOf(context_, tablet);
     if (const absl::Status status = Check(tablet, cuts); !status.ok()) {
       // One that may yet end by itself must not hold up the others.
-      if (tablet.frozen || context_.IsUnavailable(tablet)) return status;
+      if (tablet.frozen || context_.IsUnavailable(tablet) ||
+          std::ranges::any_of(cuts, &Cut::has_gap))
+        return status;
       refusal.Update(status);
       continue;
     }

@@ -11,6 +11,7 @@
 #include "coordinator/admin.h"
 #include "coordinator/decide/commit_notes.h"
 #include "coordinator/decide/context.h"
+#include "coordinator/decide/fencing.h"
 #include "coordinator/decide/repair.h"
 #include "coordinator/decide/survey.h"
 
@@ -28,8 +29,13 @@ namespace gimbal::coordination {
 // they were reported.
 class Recovery {
  public:
-  Recovery(const Context& context, Survey& survey, CommitNotes& commit_notes, Repair& repair)
-      : context_(context), survey_(survey), commit_notes_(commit_notes), repair_(repair) {}
+  Recovery(const Context& context, Survey& survey, CommitNotes& commit_notes, Repair& repair,
+           const Fencing& fencing)
+      : context_(context),
+        survey_(survey),
+        commit_notes_(commit_notes),
+        repair_(repair),
+        fencing_(fencing) {}
 
   void Start(const RecoveryRequest& request, Admin::Reply<RecoveryPlan> reply);
   // Unless an order is under way. The events tell how it ended.
@@ -51,6 +57,7 @@ class Recovery {
 
   void Advance();
   absl::StatusOr<std::vector<Tablet>> TabletsOfTheOrder() const;
+  absl::Status CheckFences() const;
   bool RestoreForgottenVoids(const std::vector<Tablet>& tablets);
   absl::Status Check(const Tablet& tablet, std::span<const Cut> cuts) const;
   absl::StatusOr<RecoveryPlan> Plan(const std::vector<Tablet>& tablets) const;
@@ -63,6 +70,7 @@ class Recovery {
   Survey& survey_;
   CommitNotes& commit_notes_;
   Repair& repair_;
+  const Fencing& fencing_;
   std::optional<Order> order_;
   // Of the last unattended order, so that it is logged only once.
   absl::Status last_refusal_;

@@ -7,8 +7,21 @@
 namespace gimbal {
 namespace {
 
+// Of one slot's pending entries; see Span.
+struct LogEnds {
+  Version last{};
+  Version of_first_epoch{};
+
+  void Add(const Entry& entry) {
+    if (of_first_epoch == Version{} && EpochOf(entry.version) != EpochOf(last))
+      of_first_epoch = last;
+    last = entry.version;
+  }
+};
+
 // Its slots are left for the caller to set.
-Span SpanOf(const SlotState& state, const Copy& copy, Version log_end) {
+Span SpanOf(const SlotState& state, const Copy& copy, LogEnds ends) {
+  const Version log_end = ends.last;
   const Version through = state.CommitOf(copy);
   // One that is absorbing an older copy needs nobody's help to become complete.
   Span span{.installed = copy.installed,
@@ -18,7 +31,8 @@ Span SpanOf(const SlotState& state, const Copy& copy, Version log_end) {
             .log_end = log_end,
             .has_whole_log = !copy.lacks_tail,
             .is_void = copy.IsVoid(),
-            .saved_at = copy.loaded ? copy.as_of : 0};
+            .saved_at = copy.loaded ? copy.as_of : 0,
+            .first_epochs_end = ends.of_first_epoch};
   const bool has_records = copy.records->IndexSize() > 0 || log_end != Version{};
   if (has_records && (copy.MayLackKeys() || copy.IsVoid())) {
     span.last_write = std::max(copy.last_write, log_end);
@@ -34,9 +48,9 @@ Span SpanOf(const SlotState& state, const Copy& copy, Version log_end) {
 }  // namespace
 
 std::vector<Span> ListSpans(const SlotTable& slots, const Replicas& replicas) {
-  std::map<Slot, Version> members_log_ends;
+  std::map<Slot, LogEnds> members_log_ends;
   for (const Replica& replica : replicas.All()) {
-    for (const Entry& entry : replica.log().entries()) members_log_ends[entry.slot] = entry.version;
+    for (const Entry& entry : replica.log().entries()) members_log_ends[entry.slot].Add(entry);
   }
   std::vector<Span> spans;
   // Where those of the slot before begin.
@@ -46,10 +60,11 @@ std::vector<Span> ListSpans(const SlotTable& slots, const Replicas& replicas) {
     const SlotState& state = slots[slot];
     own.clear();
     for (const Copy* copy = state.copy.get(); copy != nullptr; copy = copy->older.get()) {
-      Version log_end = copy->pending.empty() ? Version{} : copy->pending.back().version;
+      LogEnds ends;
+      for (const Entry& entry : copy->pending) ends.Add(entry);
       const auto members = members_log_ends.find(slot);
-      if (copy == state.copy.get() && members != members_log_ends.end()) log_end = members->second;
-      own.push_back(SpanOf(state, *copy, log_end));
+      if (copy == state.copy.get() && members != members_log_ends.end()) ends = members->second;
+      own.push_back(SpanOf(state, *copy, ends));
       if (previous < spans.size()) own.back().slots = spans[previous].slots;
     }
     if (!std::ranges::equal(own, std::span(spans).subspan(previous))) {
