@@ -43,6 +43,19 @@ def test_a_watched_exec_that_was_not_run_is_nil(cluster):
     assert replies[2] is None and replies[5].code == "TRYAGAIN"
 
 
+def test_nothing_on_a_key_runs_behind_a_request_that_may_be_repeated(cluster):
+    proxy = connect_to_proxy(cluster)
+    pause_together(cluster.servers)
+    deletion = encode("DEL", "k")
+    proxy.socket.sendall(encode("GET", "k") + deletion[:-1])
+    assert proxy.read().code == "TRYAGAIN"
+    for server in cluster.servers:
+        server.resume()
+    proxy.socket.sendall(deletion[-1:])
+    assert "an earlier request on this key" in str(proxy.read())
+    wait_until(lambda: proxy.call("GET", "k") == "v", "the repeat")
+
+
 @pytest.mark.parametrize("commands", [[("WATCH", "k")] * 40, [("MGET", *range(20_000))]], ids=["WATCH", "MGET"])
 def test_the_timeout_counts_from_receipt_also_for_what_must_wait_to_be_parsed(cluster, commands):
     proxy = connect_to_proxy(cluster, "--timeout-ms", 500)

@@ -12,6 +12,7 @@ from harness.http import get
 USERS = """default read-write secret +@scripting
 nightly read-write secret batch
 metered read-write secret max-rate=1
+loader read-write secret max-rate=1000
 cheap read-write secret max-cost-ms=1 +@scripting
 """
 
@@ -94,6 +95,14 @@ def test_a_users_rate_holds_on_all_threads_but_not_for_the_map_or_the_clock(shar
             assert not isinstance(connection.call(*request), Error)
     assert other.call("GET", key) == "1000"
     assert first.pipeline([("AUTH", "secret"), ("INCR", key)]) == ["OK", 1001]
+
+
+def test_a_pipeline_over_its_users_rate_is_applied_up_to_its_first_refusal(shared):
+    key, count = key_in(0), 20_000
+    replies = log_in(shared, "loader").pipeline([("RPUSH", key, i) for i in range(count)])
+    applied = sum(not isinstance(reply, Error) for reply in replies)
+    assert applied >= 1000
+    assert log_in(shared, "default").call("LRANGE", key, 0, -1) == [str(i) for i in range(applied)]
 
 
 def test_a_request_that_costs_more_than_its_user_may_spend_changes_nothing(shared):

@@ -2,6 +2,7 @@
 
 #include "sim/stories/stories.h"
 #include "sim/world/describe.h"
+#include "wire/timing.h"
 
 namespace gimbal::sim {
 namespace {
@@ -60,6 +61,26 @@ void NoRequestOvertakesOneSentBack(Story& s) {
   client.SeeReplies();
   s.See("STRLEN k", ":1\r\n");
   s.Saw("request.sent_back");
+}
+
+// The key arrives after the first write's deadline, and before the second's.
+void NoRequestRunsBehindARefusedOne(Story& s) {
+  s.See("SET k a", "+OK");
+  auto pulls = s.Lose<SlotPull>();
+  auto key_pulls = s.Lose<KeyPull>();
+  s.MoveTo(s.Outsider());
+  SiblingsClient client(s);
+  client.Send("APPEND k b", "-TRYAGAIN");
+  s.RunFor(1s);
+  client.Send("APPEND k c", "-TRYAGAIN");
+  s.RunFor(kHoldMax - 900ms);
+  pulls.Lift();
+  key_pulls.Lift();
+  client.SeeReplies();
+  client.Send("APPEND k b", ":2");
+  client.Send("APPEND k c", ":3");
+  client.SeeReplies();
+  s.Saw("request.stopped_behind_a_refusal");
 }
 
 void AReplicaRelaysAReadOfASlotThatItLacks(Story& s) {
@@ -123,6 +144,7 @@ std::vector<Script> ThreadStories() {
       {"a-replica-relays-a-read-of-a-slot-that-it-lacks", AReplicaRelaysAReadOfASlotThatItLacks,
        two_threads},
       {"a-relayed-read-follows-a-read-of-a-pending-entry", ARelayedReadFollowsAReadOfAPendingEntry},
+      {"no-request-runs-behind-a-refused-one", NoRequestRunsBehindARefusedOne, two_threads},
       {"no-request-overtakes-one-sent-back", NoRequestOvertakesOneSentBack, two_threads}};
 }
 

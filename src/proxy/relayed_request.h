@@ -9,6 +9,7 @@
 #include "base/time.h"
 #include "command/command.h"
 #include "shard/held_args.h"
+#include "shard/pipeline_stops.h"
 
 namespace gimbal::proxy {
 
@@ -34,6 +35,8 @@ struct RelayedRequest {
 
   bool IsPart() const { return form == Form::kPart || form == Form::kLastPart; }
 
+  PipelineStops::Asked AsAsked() const { return {keys, writes, place, args.args()}; }
+
   size_t MemoryBytes() const {
     return sizeof(RelayedRequest) + args.MemoryBytes() + reply.capacity() +
            keys.size() * kBytesPerKey;
@@ -49,6 +52,9 @@ struct RelayedRequest {
   const Command* counted_as = nullptr;
   uint8_t key_at = 0;
   bool is_read = false;
+  bool writes = false;
+  // It was refused because an earlier request was.
+  bool was_stopped = false;
   bool may_share_result = false;
   // Also set for reads that are not sent as plain ones: SCAN, DBSIZE, and an EXEC with no write.
   bool has_read_deadline = false;
@@ -57,6 +63,7 @@ struct RelayedRequest {
   bool hides_keys = false;
   // The session's round in which it was parsed or, once it is, sent.
   uint64_t round = 0;
+  InputPlace place;
   Instant arrived;
   Instant deadline;
   // For a write: later, the cluster may have forgotten that an earlier attempt was applied.

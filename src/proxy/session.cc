@@ -95,6 +95,10 @@ size_t Session::Receive(std::string_view input) {
     const Instant earliest = backlog_.EarliestArrival(services_.pauses, services_.FullTime(now_));
     input_arrival_ = {now_, std::max(earliest, dates_.sent_after()), excused_};
   }
+  if (offered > 0) {
+    places_.BeginInput(now_, requests_.size());
+    if (!stops_.empty() && Idle()) stops_.ForgetBefore(places_.last());
+  }
   if (CanResendFirst()) ResendFirst();
   Spread();
   auto status = RequestParser::Status::kRequest;
@@ -111,6 +115,7 @@ size_t Session::Receive(std::string_view input) {
       input = {};
     }
   }
+  if (offered > 0 && input.empty()) places_.BeginPause(now_);
   stalled_ = !input.empty() && status == RequestParser::Status::kRequest;
   Settle();
   return offered - input.size();
@@ -141,6 +146,7 @@ void Session::ResendFirst() {
 
 Duration Session::Dispatch(Args args) {
   ++services_.traffic.commands;
+  places_.Next();
   local_reply_.clear();
   Reply reply(local_reply_, client_.protocol);
   const Route route = services_.commands.Resolve(args, client_, reply);
@@ -261,6 +267,8 @@ RelayedRequest& Session::Enqueue(Form form, Args args, bool is_read) {
   request.form = form;
   request.counted_as = route_.counted_as;
   request.key_at = route_.key_at;
+  request.writes = route_.writes;
+  request.place = places_.last();
   request.protocol = client_.protocol;
   request.is_read = request.may_share_result = request.has_read_deadline = is_read;
   request.round = round_;
@@ -311,6 +319,7 @@ void Session::Send(RelayedRequest& request) {
            {.outcome = Outcome::kUncertain, .error = "this attempt is too old to be run"});
     return;
   }
+  if (!stops_.empty() && IsStopped(request)) return;
   // It may have waited for its turn behind the connection's own large replies.
   if (!KeepsItsDeadline(request, services_.timeouts)) {
     request.deadline =
@@ -400,6 +409,7 @@ RelayedRequest* Session::Finish(RelayedRequest& request, uint64_t sent_in_round,
   Reply reply(is_next ? link_->Output() : request.reply, request.protocol);
   WriteResult(request, result, reply);
   Count(request, result, reply.Written());
+  StopOthersIfRefused(request, reply.Written());
   if (request.hides_keys) HideForeignKeys(*client_.user, reply);
   client_.multi.exec_failed |= request.form == Form::kExec && reply.Written().starts_with('-');
   request.state = State::kAnswered;
@@ -469,7 +479,7 @@ size_t Session::MemoryBytes() const {
   // The library keeps a copy of each request for its retries.
   return 2 * bytes_ + split_.MemoryBytes() + costly_args_.MemoryBytes() + order_.MemoryBytes() +
          parser_.MemoryBytes() + local_reply_.capacity() + client_.MemoryBytes() +
-         writes_.MemoryBytes();
+         writes_.MemoryBytes() + stops_.MemoryBytes();
 }
 
 void Session::ReleaseSpareMemory() {

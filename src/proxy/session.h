@@ -69,6 +69,7 @@ struct SessionServices {
 // - Replies leave in the order of the requests.
 // - Requests on the same key take effect in their order. A request whose keys are not known, such
 //   as SCAN, runs alone: after all earlier requests, and before any later one is read.
+// - Once a request gets TRYAGAIN, so do those behind it that depend on it: see PipelineStops.
 // - A command that spans slots is split, if it can be. All that is read from the connection
 //   together reaches the library before its next Poll(), and so is one batch.
 // - The requests and the replies that it holds are bounded, whatever the client sends or reads.
@@ -160,6 +161,9 @@ class Session {
   Instant DeadlineFor(const RelayedRequest& request, Instant now) const;
   bool MaySend() const;
   void Send(RelayedRequest& request);
+  // If so, it has been answered.
+  bool IsStopped(RelayedRequest& request);
+  void StopOthersIfRefused(const RelayedRequest& request, std::string_view reply);
   // Returns false if the library has no room for it.
   bool Submit(RelayedRequest& request);
   Duration TimeLeftForDisks(Instant began) const;
@@ -197,6 +201,8 @@ class Session {
 
   std::deque<RelayedRequest> requests_;
   KeyOrder order_;
+  InputPlaces places_;
+  PipelineStops stops_;
   // For Settle() to send, as far as MaySend() allows.
   std::deque<RelayedRequest*> unblocked_;
   // The last of `requests_` must run alone.

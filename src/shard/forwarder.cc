@@ -57,6 +57,7 @@ void Forwarder::Send(uint16_t shard, std::unique_ptr<Request> request) {
 }
 
 void Forwarder::Return(std::unique_ptr<Request> request) {
+  request->StopOthersIfRefused(services_.clock);
   const uint16_t to = request->from->shard;
   if (to == services_.self.shard) return Deliver(std::move(request));
   request->from->bytes_on_the_way.fetch_add(request->reply.size(), std::memory_order_relaxed);
@@ -164,7 +165,12 @@ void Forwarder::DropClosed() {
     for (const auto& request : backlog->requests) bytes += request->at_connection.bytes;
   }
   if (bytes > kClosedBacklogBytesMax) {
-    absl::erase_if(backlogs_, [](const auto& entry) { return entry.first->closed.load(); });
+    absl::erase_if(backlogs_, [](const auto& entry) {
+      ReturnAddress& from = *entry.second->from;
+      if (!from.closed) return false;
+      from.recalled = true;
+      return true;
+    });
   }
   services_.runner.DropClosed();
 }

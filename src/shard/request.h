@@ -15,10 +15,14 @@
 #include "command/command.h"
 #include "command/table.h"
 #include "shard/held_args.h"
+#include "shard/pipeline_stops.h"
 #include "shard/run_queue.h"
 #include "wire/log_messages.h"
 
 namespace gimbal {
+
+inline constexpr std::string_view kEarlierTimedOut =
+    "earlier requests on this connection have timed out";
 
 // What stands between a request and its reply.
 struct Wait {
@@ -82,6 +86,16 @@ struct Call {
     return !route.writes && route.procedure == nullptr && !route.command->reads_whole_slot;
   }
 
+  // A step's errors go to its procedure, and not to the client.
+  bool MayBeStopped() const { return keeps_order && route.slot && route.procedure == nullptr; }
+  // An EXEC after WATCH gets nil instead, and is not repeated.
+  bool StopsItsPipeline(std::string_view reply) const {
+    return PipelineStops::InvitesARepeat(reply) && MayBeStopped() && !route.watches;
+  }
+  PipelineStops::Asked AsAsked(const InputPlace& place, Args args) const {
+    return {{uint64_t{*route.slot}}, route.writes, place, args};
+  }
+
   WorkBudget Limit(WorkBudget budget) const {
     constexpr size_t kSmallReplyBytesMax = size_t{64} * 1024;
     if (small_only) budget.reply_bytes = std::min(budget.reply_bytes, kSmallReplyBytesMax);
@@ -121,6 +135,7 @@ struct ReturnAddress {
   std::atomic<size_t> bytes_unsent = 0;
   // Held to run a step of the connection's procedure, and to set `closed`.
   std::mutex procedure_mutex;
+  PipelineStops stops;
 };
 
 // A request whose reply could not be sent at once. One thread owns it at a time: first its
@@ -134,10 +149,24 @@ struct Request final : RunQueue::Task {
     ShareTurnsWith(from.get());
   }
   void RunSlice() override;
+  // For one that has not run. If so, it now has its reply.
+  bool IsStopped(const Clock& clock) {
+    was_stopped = !from->stops.empty() && call.MayBeStopped() &&
+                  from->stops.Stop(call.AsAsked(place, args.args()), clock.Now(), reply);
+    return was_stopped;
+  }
+  // For one that has just got its reply, before any later one can run.
+  void StopOthersIfRefused(const Clock& clock) const {
+    if (was_stopped || !call.StopsItsPipeline(reply)) return;
+    std::string for_others;
+    if (Reply writer(for_others, call.protocol); timed_out) ReplyTryAgain(writer, kEarlierTimedOut);
+    from->stops.Add(call.AsAsked(place, args.args()), timed_out ? for_others : reply, clock.Now());
+  }
 
   const std::shared_ptr<ReturnAddress> from;
   Call call;
   State state = State::kUnsent;
+  InputPlace place;
   // When it reached this machine.
   Instant arrived;
   Instant deadline;
@@ -147,6 +176,8 @@ struct Request final : RunQueue::Task {
   // It needs more than a turn's budget, and so runs only from the run queue's costly lane.
   bool costly = false;
   bool timed_out = false;
+  // It was refused because an earlier request was.
+  bool was_stopped = false;
   // From its arrival to its reply, if its shard could not answer it at once.
   std::optional<Duration> waited;
   // What a later WAITAOF must cover.

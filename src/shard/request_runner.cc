@@ -92,6 +92,10 @@ Request& RequestRunner::Enter(std::unique_ptr<Request> request) {
 
 void RequestRunner::Attempt(Request& request) {
   RunQueue& run_queue = services_.run_queue;
+  if (request.IsStopped(services_.clock)) {
+    run_queue.Charge({});
+    return Complete(request);
+  }
   if (MustGoBack(request)) return SendBack(request);
   if (order_.MustFollow(request)) {
     Mark("request.followed_a_held_one");
@@ -299,7 +303,11 @@ void RequestRunner::SendBack(Request& request) {
 }
 
 void RequestRunner::DropClosed() {
-  for (Request* request : services_.waitlist.OfClosedConnections()) Leave(*request);
+  for (Request* request : services_.waitlist.OfClosedConnections()) {
+    // Later ones may still be on their way here.
+    if (request->state == Request::State::kHeld) request->from->recalled = true;
+    Leave(*request);
+  }
 }
 
 void RequestRunner::OnWaitEnded(Request& request, End end) {

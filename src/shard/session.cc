@@ -103,6 +103,10 @@ size_t Session::Receive(std::string_view input) {
     if (!input_waits_) deadlines_.NoteInput(*arrived, now);
     deadlines_.NoteOffered(now);
   }
+  if (offered > 0) {
+    places_.BeginInput(services_.meters.input_arrived.value_or(now), replies_.replies());
+    if (HasStops() && in_flight_.IsIdle()) address_->stops.ForgetBefore(places_.last());
+  }
   if (client_.multiplexed && offered >= kFullReadBytes) services_.run_queue.ExpectMoreInput();
   if (Ready() && !services_.run_queue.BeginSlice()) Yield(Lane::kReady);
   while (!input.empty() && Ready()) {
@@ -130,6 +134,7 @@ size_t Session::Receive(std::string_view input) {
       Dispatch(parser_.args());
     }
   }
+  if (offered > 0 && input.empty()) places_.BeginPause(now);
   input_waits_ = !input.empty() && !Ready();
   Settle();
   return offered - input.size();
@@ -184,6 +189,7 @@ void Session::Settle() {
 void Session::Dispatch(Args args) {
   if (args.empty()) return services_.run_queue.Charge({});
   ++services_.requests;
+  places_.Next();
   if (unhurried_slot_) HurryTheLastWrite();
   if (client_.multiplexed && !replies_.is_numbered()) replies_.BeginNumbering();
   std::string& out = replies_.Begin(link_.Output());
@@ -197,7 +203,8 @@ void Session::Dispatch(Args args) {
             .keeps_order = !client_.multiplexed};
   ChargeMatching();
   call.may_be_relayed = services_.read_relay.IsExpected(client_, call.route);
-  if (call.route.command == nullptr || IsRefusedForItsRate(call.route, reply)) {
+  const bool is_stopped = IsStopped(call, args, out);
+  if (call.route.command == nullptr || is_stopped || IsRefusedForItsRate(call.route, reply)) {
     services_.run_queue.Charge({});
   } else if (call.route.slot) {
     has_named_a_key_ = true;
@@ -210,12 +217,21 @@ void Session::Dispatch(Args args) {
   } else if (!StartOnNode(call, args, out)) {
     return;
   }
+  if (const std::string_view written = std::string_view(out).substr(begin);
+      call.StopsItsPipeline(written) && !is_stopped) {
+    Address()->stops.Add(call.AsAsked(places_.last(), args), written, received_at_);
+  }
   NoteReply(call, out, begin);
   if (!client_.procedure) {
     ++services_.meters.answered_this_turn;
     return replies_.End();
   }
   AdvanceProcedure();
+}
+
+bool Session::IsStopped(const Call& call, Args args, std::string& out) {
+  return HasStops() && call.MayBeStopped() &&
+         address_->stops.Stop(call.AsAsked(places_.last(), args), received_at_, out);
 }
 
 // Commands without keys are free, so that a client can always read the map and the clock.
@@ -283,7 +299,7 @@ bool Session::IsRefusedForLateness(const Call& call, std::string& out) {
   Mark("request.refused_behind_a_time_out");
   services_.run_queue.Charge({});
   Reply reply(out, call.protocol);
-  ReplyTryAgain(reply, "earlier requests on this connection have timed out");
+  ReplyTryAgain(reply, kEarlierTimedOut);
   return true;
 }
 
@@ -341,12 +357,17 @@ bool Session::StartHere(const Call& call, Args args, std::string& out) {
   return false;
 }
 
-std::unique_ptr<Request> Session::Reserve(const Call& call, Args args) {
+const std::shared_ptr<ReturnAddress>& Session::Address() {
   if (address_ == nullptr) {
     address_ = std::make_shared<ReturnAddress>(services_.self.shard, static_cast<Requester&>(*this),
                                                client_.id != 0);
   }
-  auto request = std::make_unique<Request>(address_, call);
+  return address_;
+}
+
+std::unique_ptr<Request> Session::Reserve(const Call& call, Args args) {
+  auto request = std::make_unique<Request>(Address(), call);
+  request->place = places_.last();
   const Instant now = services_.clock.Now();
   request->arrived = services_.meters.input_arrived.value_or(now);
   request->deadline = call.route.procedure != nullptr ? procedure_deadline_ : DeadlineAt(now);
@@ -389,6 +410,7 @@ void Session::Resend() {
       RunOnNode(call, request.args.args(), request.reply);
       Complete(*in_flight_.TakeFirstUnsent());
     } else if (IsRefusedForLateness(call, request.reply)) {
+      request.StopOthersIfRefused(services_.clock);
       Complete(*in_flight_.TakeFirstUnsent());
     } else if (const uint16_t shard = ShardOf(*call.route.slot); in_flight_.Prepare(call, shard)) {
       const Instant now = services_.clock.Now();

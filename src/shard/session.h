@@ -43,7 +43,8 @@ class ClientLink {
 //
 // A request runs on this thread if its slot is this shard's, or if the SharedReader answers it.
 // Any other is forwarded to the shard that holds its slot. One that waits does not stop later ones
-// from running; HeldOrder and RequestsInFlight keep the order of those that may share a key.
+// from running; HeldOrder and RequestsInFlight keep the order of those that may share a key, and
+// PipelineStops keeps them from running behind one that was refused.
 //
 // After GIMBAL MULTIPLEX, replies are numbered and requests keep no order. Those that would change
 // the connection's state are then refused.
@@ -107,7 +108,7 @@ class Session final : private Requester, private RunQueue::Task {
   // All that it has allocated, but for the link's output.
   size_t MemoryBytes() const {
     return parser_.MemoryBytes() + ClientBytes() + replies_.MemoryBytes() +
-           in_flight_.MemoryBytes();
+           in_flight_.MemoryBytes() + (address_ ? address_->stops.MemoryBytes() : 0);
   }
   void ReleaseSpareMemory();
   bool HasOpenTransaction() const { return client_.multi.bytes > 0; }
@@ -135,11 +136,14 @@ class Session final : private Requester, private RunQueue::Task {
     if (client_.matching_work == Duration{}) return;
     services_.run_queue.Charge(std::exchange(client_.matching_work, {}));
   }
+  bool IsStopped(const Call& call, Args args, std::string& out);
   bool IsRefusedForLateness(const Call& call, std::string& out);
   bool StartOnSlot(Call& call, Args args, std::string& out);
   bool StartHere(const Call& call, Args args, std::string& out);
   // Returns false if it needs more than the present budget.
   bool RunOnNode(const Call& call, Args args, std::string& out);
+  const std::shared_ptr<ReturnAddress>& Address();
+  bool HasStops() const { return address_ != nullptr && !address_->stops.empty(); }
   std::unique_ptr<Request> Reserve(const Call& call, Args args);
   // Reserve(), with a copy of the arguments.
   std::unique_ptr<Request> ReserveUnrun(const Call& call, Args args);
@@ -163,13 +167,14 @@ class Session final : private Requester, private RunQueue::Task {
   ReplyQueue replies_;
   RequestsInFlight in_flight_;
   RequestDeadlines deadlines_;
+  InputPlaces places_;
   Instant received_at_;
   WritePace pace_;
   uint64_t writes_ = 0;
   bool has_named_a_key_ = false;
   // That of the last request, if it was a write that can wait, and later replies would wait for it.
   std::optional<Slot> unhurried_slot_;
-  // Null until a request has had to wait.
+  // Null until a request has had to wait, or was refused.
   std::shared_ptr<ReturnAddress> address_;
   // As `address_->bytes_unsent` has them.
   size_t published_bytes_ = 0;

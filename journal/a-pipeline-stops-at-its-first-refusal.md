@@ -1,0 +1,36 @@
+# A pipeline stops at its first refusal
+
+The promise of order excused a refused command. But stock libraries repeat one that gets `TRYAGAIN`, and report success. So a caller saw
+[keys that never expired, and hashes that vanished](bugs/bug-a-pipeline-went-on-behind-a-refusal.md), with no fault. Each of a dozen places that refuse judged one request alone.
+
+## The options
+
+- **Never refuse, only wait.** That breaks the bound of 2 s, and a request that times out needs a rule anyway.
+- **Close the connection after a refusal.** That is exact, but redis-py and ioredis then send again what was applied too.
+- **Refuse what has been read by then.** A server reads 16 KiB at a time, so the `HSET` behind a `DEL` is often in the next read.
+- **Send the later requests back to their connection**, as is done for costly ones. That recalls those of all slots, and they go again only when
+  all others have returned, which in a failover is after their deadlines. This was rejected by reading.
+- **Refuse the slot until the command is repeated.** A pool repeats on another connection, some clients never repeat, and a pipeline may hold the same command twice.
+- **Refuse the slot until the client can have seen the refusal.** This was chosen.
+
+## The design
+
+Each request notes how many replies had left at the last pause in its connection's input, and the sum of those pauses. Time in the midst of a request,
+or in which the server left input unread, is no pause. Whether a refusal stops a request depends on those notes, so the thread that read it, the shard that holds it and the proxy all ask one class, `PipelineStops`.
+Refusals are known by their replies, where those pass, so a new reason to refuse is covered without a change.
+
+A stop lasts for 0.3 s of pauses. TCP resends a lost packet after 0.2 s at the earliest, and redis-py gives up repeating after about 0.35 s. A lone request that was held for its 1.5 s has used that up, so its client loses nothing.
+The refused command itself gets through after a rest of 40 ms, which keeps the hint of 50 ms true. A stopped request stops others, but does not prolong the stop, or a steady stream would never get through.
+
+The first version let a read run behind a write that had been stopped by a refused read. It also gave stopped requests the reason of a time-out that was not theirs, which an existing test caught.
+
+## What no server can do
+
+The protocol does not say which replies a client had read when it sent a command. A client that stalls for over 0.3 s exactly between two commands sends the same bytes at the same times as one that has read the refusal and gone on without a repeat.
+The second must be served. `MOVED` is followed at once, so its stop ends at the first pause.
+
+A read that has run and awaits another's commit lets its connection's next write be ordered. If only the read then times out, its repeat sees that write.
+
+## Cost
+
+A connection with no refusals pays a counter and a test for each request, and a request that waits is 32 bytes larger. Each refusal or redirect of an ordered connection takes a lock and a place in a table. None of this was measured.
