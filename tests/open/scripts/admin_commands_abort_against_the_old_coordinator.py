@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """After the package is upgraded and before the cluster is, `gimbal status`, `move` and `rebalance` die of an assertion,
 instead of working or naming the versions. In the control the cluster is 0.2.0's."""
+# Takes: 2 s
 # Needs: OLD_GIMBAL
 from rig_tools import *
 

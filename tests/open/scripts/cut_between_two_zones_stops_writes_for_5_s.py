@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Nine servers in three zones. The link between two zones breaks, while the third, which has the active coordinator and
 etcd's leader, reaches both. No tablet takes a write for over 5 s. (CONTROL=1 breaks a link of the third zone.)"""
+# Takes: 20 s
 # Needs: TUN
 from rig_network import *
 

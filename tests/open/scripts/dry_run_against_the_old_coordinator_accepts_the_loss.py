@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """The package has been upgraded and nothing restarted, so the command is 0.2.0's and the cluster 0.1.0's, which ignores `dry_run`.
 `gimbal accept-loss --dry-run` then empties the slots of three servers that are only paused. In the control the cluster is 0.2.0's."""
+# Takes: 7 s
 # Needs: OLD_GIMBAL
 from rig_tools import *
 

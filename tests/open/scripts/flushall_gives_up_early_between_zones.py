@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 """With 4 ms between zones, FLUSHALL says UNCERTAIN at a thread that has 600,000 keys, where 700,000 are documented."""
+# Takes: 11 s
 # Needs: TUN
 from rig_network import *
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """A child that is forked while the C++ client looks up a host's name inherits a lock of getaddrinfo that nobody will release.
 Its client never becomes ready, and all its requests time out for good. CONTROL=1 forks only once the client is ready."""
+# Takes: 25 s
 # Needs: CLIENT_LIBRARY
 from rig_clients import *
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """A write that is queued before a fork() is also sent by the child. The parent does not allow for that, and reports kTimedOut,
 "not applied", for a write that was. CONTROL=1 has the child leave the client alone."""
+# Takes: 7 s
 # Needs: CLIENT_LIBRARY
 from rig_clients import *
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """A hash of over 2 KiB that 0.1.0 stored is moved into pages by its first change, which counts as growth. So a full server
 answers OOM to HDEL, which is promised to work there. In the control 0.2.0 has written the hash."""
+# Takes: 8 s
 # Needs: OLD_GIMBAL
 from rig_tools import *
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """CLUSTER INFO gives the whole map's version as `cluster_my_epoch`, and GLIDE scans a node again if that has changed.
 So while one slot moves now and then between two other servers, its scan lists the first node's keys for ever."""
+# Takes: 33 s
 # Needs: NODE_PATH
 import json, threading
 from rig_users import *

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Time in which the caller does not poll counts as its cluster's silence. So after a short break of its connections, as a fork makes,
 a client that then rests for a second follows a stale seed to another cluster, which acknowledges its writes. CONTROL=1 polls while it rests."""
+# Takes: 18 s
 # Needs: CLIENT_LIBRARY
 import rig
 from rig_clients import *

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Servers send ioredis to the proxy for WATCH. When that is restarted with SIGTERM, ioredis reconnects silently and
 sends the transaction with no watch, which overwrites an acknowledged write."""
+# Takes: 3 s
 # Needs: NODE_PATH
 from rig_users import *
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Servers and the proxy refuse FLUSHDB 3 as a syntax error. The C++ client does not look at the arguments, and empties the cluster.
 CONTROL=1 sends the same words through the proxy."""
+# Takes: 3 s
 # Needs: CLIENT_LIBRARY
 from rig_clients import *
 

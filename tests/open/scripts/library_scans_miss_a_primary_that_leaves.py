@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """node-redis and ruby-redis scan the primaries of their present map, one after another. When a server that they have
 not reached yet gets SIGTERM (or TRIGGER=drain, or crash), they never ask it, and miss keys with no error."""
+# Takes: 14 s
 # Needs: NODE_PATH
 import signal
 from rig_users import *

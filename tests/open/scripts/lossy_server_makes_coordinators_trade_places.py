@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """One server of six loses 30% of its packets. The sound coordinators depose each other every few seconds, and each starts
 the stand-ins' 20 s anew, so its data may stay uncopied. (CONTROL=1 has the same loss, and one coordinator.)"""
+# Takes: 66 s
 # Needs: TUN
 from rig_network import *
 

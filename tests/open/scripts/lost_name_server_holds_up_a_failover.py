@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """A zone loses power, and with it one member of etcd and the first of two name servers. The coordinators have never
 looked up the other members of etcd, so nothing is failed over until the resolver's 5 s have passed."""
+# Takes: 27 s
 # Needs: TUN
 from rig_network import *
 

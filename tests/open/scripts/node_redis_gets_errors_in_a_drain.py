@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 """When a server's last slots leave it, with no fault, node-redis fails the writes that it has in flight there."""
+# Takes: 22 s
 # Needs: NODE_PATH
 from rig_users import *
 

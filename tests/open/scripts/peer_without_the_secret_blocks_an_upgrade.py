@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """A coordinator believes the format in a peer's first frame, before any proof of the secret. So one process of 0.1.0
 with another secret keeps an upgraded cluster from ever getting an active coordinator. Needs OLD_GIMBAL."""
+# Takes: 32 s
 # Needs: OLD_GIMBAL
 from rig_access import *
 

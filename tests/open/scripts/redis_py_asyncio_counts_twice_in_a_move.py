@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """In a move with no fault (TRIGGER=drain: a drain), a current redis-py's asyncio client closes connections that have
 requests in flight, and sends those again. So INCR counts twice, with no error."""
+# Takes: 8 s
 # Needs: NEW_PYTHON
 import asyncio, collections, logging
 from rig_users import *

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """A current redis-py in cluster mode names itself, yet its WATCH is taken, and it is lost in a move
 with no fault (or, with TRIGGER=crash, in a failover). EXEC then overwrites an acknowledged write."""
+# Takes: 3 s
 # Needs: NEW_PYTHON
 from rig_users import *
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Servers of 0.2.0 that 0.1.0's coordinator has refused write a file of format 3 when they get SIGTERM, though they never joined.
 The old program then cannot be started again. In the control they are killed instead."""
+# Takes: 7 s
 # Needs: OLD_GIMBAL
 from rig_tools import *
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """One server's links to the others drop large packets, as with a wrong MTU. Pings and small writes pass, and the status is
 healthy. After another server's crash the repair picks that server, copies nothing, and never tries the four others."""
+# Takes: 70 s
 # Needs: TUN
 from rig_network import *
 

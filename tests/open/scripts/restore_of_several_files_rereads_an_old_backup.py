@@ -1,6 +1,8 @@
 #!/usr/bin/python3
 """A backup of 0.1.0 has each slot's records all over the file. With a salvage or any second file, `gimbal restore` reads that whole span
 again for every slot, so it does not end in any useful time. In the control 0.2.0 takes the backup."""
+# Heavy: it keeps a core busy for over a minute
+# Takes: 90 s
 # Needs: OLD_GIMBAL
 from rig_tools import *
 

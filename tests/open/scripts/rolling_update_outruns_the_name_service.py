@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """A rolling update waits for /readyz. Each pod returns at a new address, and names lag by 30 s, as with CoreDNS's cache.
 A pod that nobody can reach says that it is ready, and once three are like that they get tablets, so writes fail."""
+# Takes: 58 s
 # Needs: TUN
 from rig_network import *
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """During a stock client's SCAN of every primary, two pods are restarted in turn, and the second gets the first one's old
 address. The first one's name still leads there, so the wrong server answers, and the scan misses keys with no error."""
+# Takes: 6 s
 # Needs: TUN
 from rig_network import *
 

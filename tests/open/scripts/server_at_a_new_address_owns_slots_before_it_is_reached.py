@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """A server crashes and returns with its disk at a new address, and the name service gives the old one for 10 s more. Its
 tablets were serving elsewhere, but it is made their owner again before anyone has reached it, which stops writes for 3 s."""
+# Takes: 20 s
 # Needs: TUN
 from rig_network import *
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """A backup of 0.1.0 misses some writes, and the upgrade begins before the repair has settled. Afterwards it passes for having them: it
 gives stale reads and keeps deleted keys, and once it owns the slots the writes are gone. The control runs GIMBAL throughout."""
+# Takes: 10 s
 # Needs: OLD_GIMBAL
 from rig_copies import *
 
