@@ -7,7 +7,7 @@ import itertools
 
 import pytest
 
-from harness import Connection, Error, key_in, wait_until
+from harness import Connection, Error, key_in, run_gimbal, wait_until
 from harness.cluster import members
 
 SLOW_PATTERNS = " ".join(f"~*:kind{i}" for i in range(20))
@@ -217,3 +217,11 @@ def test_a_transaction_counts_as_its_commands(new_door):
             link = door.at_owner()
             assert link.call("AUTH", way.__name__, "secret") == "OK"
         assert "max-rate" in link.call(*request), way.__name__
+
+
+@pytest.mark.parametrize("word", ["+@scripting", "batch", "max-rate=100", "max-cost-ms=5", "~a:*",
+                                  "~{*}:profile", "~shared"])
+def test_an_option_is_not_taken_for_a_missing_password(tmp_path, word):
+    (tmp_path / "users").write_text(f"ads read-write  {word}\nunfinished\n")
+    result = run_gimbal("server", "--users-file", tmp_path / "users")
+    assert result.returncode != 0 and "in place of its PASSWORD" in result.stderr

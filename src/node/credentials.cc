@@ -20,13 +20,19 @@ uint32_t LimitIn(std::string_view word, uint32_t most) {
   return limit <= most ? limit : 0;
 }
 
+// As a password, it is far likelier to show that the real one is missing.
+bool ReadsAsAnOption(std::string_view word) {
+  return word == "+@scripting" || word == "batch" || word.starts_with("max-rate=") ||
+         word.starts_with("max-cost-ms=") || word.starts_with('~');
+}
+
 absl::StatusOr<User> UserIn(const TypedLine& line, std::span<const std::string> words) {
   if (words.size() < 3 || (words[1] != "read-only" && words[1] != "read-write")) {
     return line.Mistake("is not NAME read-only|read-write PASSWORD");
   }
   User user{words[0], words[1] == "read-only" ? Rights::kRead : Rights::kReadWrite, words[2]};
-  if (user.password.starts_with('~') && user.password.ends_with('*')) {
-    return line.Mistake("has a ~PATTERN in place of its PASSWORD");
+  if (ReadsAsAnOption(user.password)) {
+    return line.Mistake("has a ~PATTERN or another option in place of its PASSWORD");
   }
   size_t pattern_bytes = 0;
   for (const std::string& word : words.subspan(3)) {
