@@ -6,6 +6,7 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdlib>
 #include <map>
@@ -37,7 +38,7 @@ const BIO_METHOD* PipeMethod() {
     BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "pipe");
     BIO_meth_set_read(made, [](BIO* bio, char* into, int size) {
       std::string_view& incoming = PipeOf(bio).incoming;
-      const size_t count = incoming.copy(into, size);
+      const size_t count = PipeOf(bio).keying_credit < 0 ? 0 : incoming.copy(into, size);
       incoming.remove_prefix(count);
       BIO_clear_retry_flags(bio);
       if (count == 0) BIO_set_retry_read(bio);
@@ -133,6 +134,20 @@ int OnTicket(SSL* ssl, SSL_SESSION* ticket) {
   return 0;
 }
 
+void OnMessage(int is_sent, int /*version*/, int type, const void* bytes, size_t size, SSL* ssl,
+               void* /*unused*/) {
+  if (is_sent != 0 || type != SSL3_RT_HANDSHAKE || size == 0) return;
+  const unsigned char kind = *static_cast<const unsigned char*>(bytes);
+  if (kind == SSL3_MT_KEY_UPDATE || kind == SSL3_MT_CLIENT_HELLO) {
+    PipeOf(SSL_get_rbio(ssl)).keying_credit -= TlsSession::Pipe::kBytesPerKeying;
+  }
+}
+
+void NoteData(size_t bytes, TlsSession::Pipe& pipe) {
+  pipe.keying_credit = std::min(pipe.keying_credit + static_cast<int64_t>(bytes),
+                                TlsSession::Pipe::kKeyingCreditMax);
+}
+
 // The client chooses the group, and one key in the largest of the others takes a long time.
 // OpenSSL has the post-quantum one from 3.5 on.
 void ChooseGroups(SSL_CTX* context) {
@@ -217,6 +232,10 @@ size_t TlsSession::BufferBytes() const {
 }
 
 bool TlsSession::MayGoOn(int result) {
+  if (pipe_->keying_credit < 0) {
+    error_ = "TLS: the other end changes its keys too often";
+    return false;
+  }
   const int kind = SSL_get_error(ssl_.get(), result);
   if (kind == SSL_ERROR_NONE || kind == SSL_ERROR_WANT_READ) return true;
   if (kind == SSL_ERROR_ZERO_RETURN) return false;
@@ -247,8 +266,10 @@ bool TlsSession::Decrypt(std::string_view wire, const Sink& sink) {
   // Each read takes a whole record, so nothing is left inside once the pipe is empty.
   do {
     count = SSL_read(ssl_.get(), record.data(), record.size());
-    if (count > 0) sink({record.data(), static_cast<size_t>(count)});
-  } while (count > 0 && !pipe_->incoming.empty());
+    if (count <= 0) break;
+    NoteData(count, *pipe_);
+    sink({record.data(), static_cast<size_t>(count)});
+  } while (!pipe_->incoming.empty());
   pipe_->incoming = {};
   has_received_ = true;
   amid_record_ = count <= 0;
@@ -269,6 +290,7 @@ bool TlsSession::Encrypt(std::string& plain, std::string& wire) {
     size_t written = 0;
     result = SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &written);
     plain.erase(0, written);
+    NoteData(written, *pipe_);
   }
   wire.swap(pipe_->outgoing);
   std::string().swap(pipe_->outgoing);
@@ -326,6 +348,7 @@ TlsContext::TlsContext(const TlsFiles& files, bool enabled) : enabled_(enabled) 
   SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM:ECDHE+CHACHA20");
   ChooseGroups(context);
   SSL_CTX_set_client_hello_cb(context, OnHello, nullptr);
+  SSL_CTX_set_msg_callback(context, OnMessage);
   SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_CLIENT | SSL_SESS_CACHE_NO_INTERNAL);
   SSL_CTX_sess_set_new_cb(context, OnTicket);

@@ -60,6 +60,11 @@ class TlsSession {
     std::string_view incoming;
     std::string outgoing;
     TicketSink on_ticket;
+    // Keys are derived for each hello and key update, outside any request's meter. So beyond a few,
+    // the other end must earn them by the data that it moves, or the session ends.
+    static constexpr int64_t kBytesPerKeying = 1024;
+    static constexpr int64_t kKeyingCreditMax = 8 * kBytesPerKeying;
+    int64_t keying_credit = kKeyingCreditMax;
   };
 
  private:

@@ -1,6 +1,7 @@
 #include "crypto/tls.h"
 
 #include <gtest/gtest.h>
+#include <openssl/ssl.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -71,6 +72,27 @@ class TlsTest : public testing::Test {
     return context.Accept()->Decrypt(hello.Record(), [](std::string_view) {});
   }
 
+  // How many key updates a server takes, up to 100, with so much data after each.
+  int KeyUpdatesTaken(size_t data_bytes) const {
+    const auto server = TlsContext({.certificate = path_, .key = path_}).AcceptClient();
+    SSL_CTX* context = SSL_CTX_new(TLS_method());
+    SSL* ssl = SSL_new(context);
+    SSL_CTX_free(context);
+    SSL_set_connect_state(ssl);
+    TlsSession client(ssl);
+    const auto pass = [](TlsSession& from, TlsSession& to, std::string data) {
+      std::string wire;
+      return from.Encrypt(data, wire) && to.Decrypt(wire, [](std::string_view) {});
+    };
+    for (int i = 0; i < 2; ++i) EXPECT_TRUE(pass(client, *server, "") && pass(*server, client, ""));
+    int taken = 0;
+    for (; taken < 100; ++taken) {
+      EXPECT_EQ(SSL_key_update(ssl, SSL_KEY_UPDATE_REQUESTED), 1);
+      if (!pass(client, *server, std::string(data_bytes, 'x'))) break;
+    }
+    return taken;
+  }
+
  private:
   const std::string path_ = testing::TempDir() + "tls_test." + std::to_string(getpid());
 };
@@ -85,6 +107,11 @@ TEST_F(TlsTest, AHelloWithALongListIsRefused) {
 
 TEST_F(TlsTest, ACostlyGroupIsRefused) {
   EXPECT_FALSE(IsAnswered({.group = kFfdhe8192, .share_bytes = 1024}));
+}
+
+TEST_F(TlsTest, KeyUpdatesMustBeEarnedByData) {
+  EXPECT_EQ(KeyUpdatesTaken(1), 7);
+  EXPECT_EQ(KeyUpdatesTaken(1024), 100);
 }
 
 TEST(SecretsMatch, OnlyIfAllOfThemDo) {
