@@ -7,6 +7,8 @@
 #include <charconv>
 #include <cstdint>
 
+#include "command/table.h"
+
 namespace gimbal {
 namespace {
 
@@ -63,13 +65,20 @@ bool TakeWord(std::string_view& line, std::string& out) {
   return quote == 0;
 }
 
-// A request line, with any method, or the header that every request has.
-bool IsHttp(std::string_view line) {
+// With any method and any form of target. But `SET version HTTP/1.1` is a command.
+bool IsRequestLine(std::string_view line) {
   const size_t first_space = line.find(' ');
   const size_t last_space = line.rfind(' ');
-  const bool is_request_line = first_space != last_space && line[first_space + 1] == '/' &&
-                               line.substr(last_space).starts_with(" HTTP/");
-  return is_request_line || absl::StartsWithIgnoreCase({line.data(), line.size()}, "POST ") ||
+  if (first_space == last_space || !line.substr(last_space).starts_with(" HTTP/")) return false;
+  const std::string_view target = line.substr(first_space + 1, last_space - first_space - 1);
+  const Command* command = FindCommand(line.substr(0, first_space));
+  return command == nullptr || command->arity == 2 || target.starts_with('/') || target == "*" ||
+         target.substr(0, target.find(' ')).find("://") != std::string_view::npos;
+}
+
+// A request line, or the header that every request has.
+bool IsHttp(std::string_view line) {
+  return IsRequestLine(line) || absl::StartsWithIgnoreCase({line.data(), line.size()}, "POST ") ||
          absl::StartsWithIgnoreCase({line.data(), line.size()}, "Host:");
 }
 

@@ -63,7 +63,9 @@ TEST(RequestParser, SaysWhatIsWrong) {
 
 TEST(RequestParser, FindsNoCommandInsideAnotherProtocol) {
   for (const std::string start :
-       {"\x16\x03\x01", "PUT / HTTP/1.1", "DEL /key HTTP/1.0", "host: a"}) {
+       {"\x16\x03\x01", "PUT / HTTP/1.1", "DEL /key HTTP/1.0", "host: a", "PUT http://a/b HTTP/1.0",
+        "DEL http://a/b HTTP/1.0", "GET page HTTP/1.0", "OPTIONS * HTTP/1.0",
+        "CONNECT a:443 HTTP/1.0", "PRI * HTTP/2.0"}) {
     EXPECT_THAT(ErrorOf(start + "\r\nFLUSHALL\r\n"), HasSubstr("Protocol error"));
   }
   EXPECT_THAT(ParseAll("SET version HTTP/1.1\n"), ElementsAre(Words{"SET", "version", "HTTP/1.1"}));
