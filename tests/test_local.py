@@ -209,3 +209,53 @@ def test_a_web_page_cannot_reach_etcd(tmp_path, port):
                                          {"Origin": "http://evil.example", "Content-Type": "text/plain"})
         with pytest.raises((OSError, http.client.HTTPException)):
             urllib.request.urlopen(request, timeout=60, context=trusting)
+
+
+def test_a_link_that_another_user_could_replace_is_not_followed(tmp_path, port):
+    for folder in ("open", "cluster"):
+        (tmp_path / folder).mkdir()
+    (tmp_path / "open").chmod(0o777)
+    (tmp_path / "open/anybodys").symlink_to("../cluster")
+    (tmp_path / "mine").symlink_to("open/anybodys")
+    result = run_gimbal("local", "down", "--dir", tmp_path / "mine")
+    assert result.returncode == 1 and f"other users can write {tmp_path}/open" in result.stderr
+
+
+def lets_a_stranger_in(etcd_port):
+    trusting = ssl.create_default_context()
+    trusting.check_hostname, trusting.verify_mode = False, ssl.CERT_NONE
+    for scheme in ("http", "https"):
+        with contextlib.suppress(OSError, http.client.HTTPException), urllib.request.urlopen(
+                f"{scheme}://127.0.0.1:{etcd_port}/members", timeout=60, context=trusting):
+            return True
+    return False
+
+
+def test_etcd_needs_a_certificate_at_its_port_for_peers(tmp_path, port):
+    assert up(tmp_path, port).returncode == 0
+    assert not lets_a_stranger_in(port + 411)
+
+
+@pytest.mark.parametrize("members", [1, 3, 5])
+def test_a_folder_whose_etcd_had_no_tls_for_peers_is_resumed(tmp_path, port, members, monkeypatch):
+    # While it is on the path, this starts each member with the flags that 0.2.0 gave it.
+    (tmp_path / "bin").mkdir()
+    (tmp_path / "bin/etcd").write_text(f"""#!/bin/sh
+sed -i -E 's# --peer-[^ ]*##g; s#(peer-urls|etcd[0-9])=https#\\1=http#g
+           s#^exec etcd#exec {shutil.which("etcd")}#' run && exec ./run
+""")
+    (tmp_path / "bin/etcd").chmod(0o700)
+    with monkeypatch.context() as older:
+        older.setenv("PATH", f"{tmp_path}/bin", prepend=":")
+        assert run_gimbal("local", "up", "--dir", tmp_path, "--port", port, "--servers", 3,
+                          "--threads", 1, "--etcd-members", members).returncode == 0
+    assert lets_a_stranger_in(port + 411)
+    with contextlib.closing(Client(port)) as client:
+        assert client.call("SET", "k", "v") == "OK"
+    assert run_gimbal("local", "down", "--dir", tmp_path).returncode == 0
+
+    resumed = up(tmp_path, port)
+    assert resumed.returncode == 0, resumed.stderr
+    assert not lets_a_stranger_in(port + 411)
+    with contextlib.closing(Client(port)) as client:
+        assert client.call("GET", "k") == "v"

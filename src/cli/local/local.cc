@@ -9,6 +9,7 @@
 #include "cli/admin/init.h"
 #include "cli/admin/shutdown.h"
 #include "cli/flags.h"
+#include "cli/local/local_etcd.h"
 #include "cli/local/local_folder.h"
 #include "cli/local/local_plan.h"
 #include "cli/local/local_process.h"
@@ -241,7 +242,8 @@ absl::Status Up(Flags flags, const CLI::App& up) {
   if (!clear.ok()) return clear;
 
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { interrupted = 1; });
-  absl::Status serving = StartAndInit(dir, *plan, flags.options);
+  absl::Status serving = SecureEtcdsPeers(dir, *plan);
+  if (serving.ok()) serving = StartAndInit(dir, *plan, flags.options);
   const bool has_new_shape = resumes ? up.count("--memory") > 0 : !flags.options.no_disk;
   if (serving.ok() && has_new_shape) serving = WriteShape(dir, flags.options);
   if (serving.ok()) {

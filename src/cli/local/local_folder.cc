@@ -57,8 +57,9 @@ absl::Status Check(const fs::path& path, Others others) {
                   path.string()));
 }
 
-// From the top down, so that what has been checked cannot change afterwards.
-absl::Status CheckTheWayTo(const fs::path& folder, bool make) {
+// From the top down, so that what has been checked cannot change afterwards. The way that each link
+// leads is checked in turn.
+absl::Status CheckTheWayTo(const fs::path& folder, bool make, int& links_left) {
   fs::path reached;
   for (const fs::path& part : folder) {
     reached /= part;
@@ -66,6 +67,12 @@ absl::Status CheckTheWayTo(const fs::path& folder, bool make) {
       return absl::ErrnoToStatus(errno, "cannot make " + reached.string());
     }
     if (absl::Status safe = Check(reached, Others::kMayAdd); !safe.ok()) return safe;
+    std::error_code is_no_link;
+    const fs::path target = fs::read_symlink(reached, is_no_link);
+    if (is_no_link) continue;
+    if (--links_left < 0) return absl::ErrnoToStatus(ELOOP, reached.string());
+    absl::Status safe = CheckTheWayTo(reached.parent_path() / target, /*make=*/false, links_left);
+    if (!safe.ok()) return safe;
   }
   return absl::OkStatus();
 }
@@ -91,15 +98,15 @@ absl::Status CheckContents(const fs::path& folder) {
 
 absl::StatusOr<fs::path> OwnFolder(const fs::path& given, bool make) {
   std::error_code error;
-  absl::Status safe = CheckTheWayTo(fs::absolute(given, error), make);
+  int links_left = 40;  // As in Linux.
+  absl::Status safe = CheckTheWayTo(fs::absolute(given, error), make, links_left);
   if (absl::IsNotFound(safe) && !make) {
     return absl::NotFoundError("no cluster was started in " + given.string());
   }
   if (!safe.ok()) return safe;
   fs::path folder = fs::canonical(given, error);
   if (error) return absl::ErrnoToStatus(error.value(), given.string());
-  safe = CheckTheWayTo(folder, /*make=*/false);
-  if (safe.ok()) safe = CheckContents(folder);
+  safe = CheckContents(folder);
   if (!safe.ok()) return safe;
   return folder;
 }

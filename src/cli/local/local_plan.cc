@@ -16,9 +16,7 @@ constexpr int kCoordinatorOffset = 400;
 constexpr int kEtcdOffset = kCoordinatorOffset + kLocalCoordinatorsMax * kCoordinatorPortCount;
 constexpr int kEtcdPortCount = 2;
 
-std::string Url(bool secure, int port) {
-  return fmt::format("{}://{}:{}", secure ? "https" : "http", kLocalHost, port);
-}
+std::string Url(int port) { return fmt::format("https://{}:{}", kLocalHost, port); }
 
 // Gives the latest process these flags, each with its file of secrets.
 void Secure(LocalPlan& plan, std::initializer_list<std::pair<std::string, const char*>> flags) {
@@ -28,19 +26,19 @@ void Secure(LocalPlan& plan, std::initializer_list<std::pair<std::string, const 
   }
 }
 
-// Returns their URLs for clients. Those always need a certificate, since etcd would otherwise do
-// what any web page asks of it through the user's browser.
+// Returns their URLs for clients. Both ports always need a certificate, since etcd serves clients
+// at both, and would otherwise do what any process or web page asks of it.
 std::string AddEtcd(const LocalOptions& options, LocalPlan& plan) {
   const auto port_of = [&](int i) { return options.port + kEtcdOffset + i * kEtcdPortCount; };
   std::vector<std::string> clients;
   std::vector<std::string> peers;
   for (int i = 0; i < options.etcd_members; ++i) {
-    clients.push_back(Url(/*secure=*/true, port_of(i)));
-    peers.push_back(fmt::format("etcd{}={}", i + 1, Url(options.secure, port_of(i) + 1)));
+    clients.push_back(Url(port_of(i)));
+    peers.push_back(fmt::format("etcd{}={}", i + 1, Url(port_of(i) + 1)));
   }
   for (int i = 0; i < options.etcd_members; ++i) {
     const std::string name = fmt::format("etcd{}", i + 1);
-    const std::string peer = Url(options.secure, port_of(i) + 1);
+    const std::string peer = Url(port_of(i) + 1);
     plan.processes.push_back(
         {name,
          port_of(i),
@@ -51,7 +49,6 @@ std::string AddEtcd(const LocalOptions& options, LocalPlan& plan) {
           fmt::format("--initial-cluster={}", fmt::join(peers, ",")), "--heartbeat-interval=30",
           "--election-timeout=300", "--logger=zap"}});
     for (const std::string prefix : {"--", "--peer-"}) {
-      if (prefix == "--peer-" && !options.secure) continue;
       Secure(plan, {{prefix + "cert-file", LocalSecrets::kCertificate},
                     {prefix + "key-file", LocalSecrets::kKey},
                     {prefix + "trusted-ca-file", LocalSecrets::kCertificate}});

@@ -98,14 +98,18 @@ void LocalProcess::Stop(const std::vector<LocalProcess>& processes) {
 
 absl::Status LocalProcess::Start(const std::vector<std::string>& command) const {
   std::error_code error;
-  std::string script = folder_ / "run";
+  const std::string script = folder_ / "run";
   fs::create_directories(folder_, error);
   std::ofstream(script) << Script(command);
   if (!error) fs::permissions(script, fs::perms::owner_exec, fs::perm_options::add, error);
   if (error) {
     return absl::UnavailableError(fmt::format("cannot write {}: {}", script, error.message()));
   }
+  return StartAsBefore();
+}
 
+absl::Status LocalProcess::StartAsBefore() const {
+  std::string script = folder_ / "run";
   posix_spawn_file_actions_t files;
   posix_spawn_file_actions_init(&files);
   posix_spawn_file_actions_addchdir_np(&files, folder_.c_str());

@@ -28,6 +28,8 @@ class LocalProcess {
 
   // It outlives this program.
   absl::Status Start(const std::vector<std::string>& command) const;
+  // Runs the script that is there.
+  absl::Status StartAsBefore() const;
 
   // A recorded pid counts only while it runs in the folder: the number may have been reused.
   std::optional<pid_t> RunningPid() const;
