@@ -45,6 +45,21 @@ def test_slots_that_are_whole_on_disks_are_not_called_lost(new_cluster):
     assert (result["lost"], result["unknown"], result["on_disks"]) == ([], [], [[0, 16383]])
 
 
+def test_no_slot_is_given_up_that_was_not_named(new_cluster):
+    cluster = new_cluster(servers=3)
+    first, last = cluster.tablet(0)["slots"]
+    cut_the_power(cluster.servers)
+    for server in cluster.servers:
+        put_back(cluster, server.name)
+    start(cluster.servers)
+    wait_until_all_is_unavailable(cluster, down=set())
+    for flags in [], ["--dry-run"]:
+        refused = cluster.gimbal("accept-loss", "0-0", *flags)
+        assert refused.returncode == 1 and f"{first}-{last}" in refused.stderr
+    assert cluster.tablet(1)["state"] == "unavailable"
+    assert cluster.admin("accept-loss", f"{first}-{last}")["slots"] == [[first, last]]
+
+
 def test_the_lost_slots_are_named_though_the_reply_to_the_order_is_lost(request, new_cluster):
     cluster = new_cluster(servers=3)
     write(cluster, "saved-value")

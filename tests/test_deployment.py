@@ -59,7 +59,8 @@ def test_a_setting_is_taken_as_written(new_cluster, tmp_path, written, folder):
     ("zone = a\r\n".encode("utf-16"), r"line 1 of \S+ has a zero byte, as text in UTF-16 does"),
     (b"zone = " + b"a" * 10**5, r"line 1 of \S+ has over 4 KiB"),
     (b"#" * 2 * 10**6, r"it has over 1 MiB"),
-], ids=range(10))
+    (b'data-dir = ""\n', r"line 1 of \S+ has an empty value"),
+], ids=range(11))
 def test_a_bad_setting_is_refused_with_its_line(tmp_path, written, complaint):
     config = tmp_path / "server.conf"
     config.write_bytes(written)

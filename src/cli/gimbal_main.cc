@@ -1,5 +1,9 @@
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <csignal>
 
 #include "base/version.h"
@@ -18,6 +22,14 @@ namespace {
 
 constexpr int kExitFailure = 1;
 constexpr int kExitBadUsage = 2;
+
+// Otherwise a file or a socket would get the number of a closed one, and messages would go into it.
+bool OccupyStandardDescriptors() {
+  return std::ranges::all_of(
+      std::array{STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}, [](int number) {
+        return fcntl(number, F_GETFD) >= 0 || open("/dev/null", O_RDWR) == number;
+      });
+}
 
 int Main(int argc, char** argv) {
   CLI::App app("Gimbal: an in-memory key-value store that moves data while it serves.", "gimbal");
@@ -55,6 +67,7 @@ int Main(int argc, char** argv) {
 }  // namespace gimbal
 
 int main(int argc, char** argv) {
+  if (!gimbal::OccupyStandardDescriptors()) return gimbal::kExitFailure;
   // A closed connection is reported by the call that writes to it.
   std::signal(SIGPIPE, SIG_IGN);
   return gimbal::Main(argc, argv);

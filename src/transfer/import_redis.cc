@@ -44,9 +44,21 @@ absl::StatusOr<TargetReading> ReadAnyTarget(const CourierOptions& cluster) {
 }
 
 // Redis Cluster and Gimbal both begin at port 7000, so the two are easily confused.
-absl::Status CheckIsNotTheTarget(const Endpoint& at, Link& link, int64_t target_tag) {
+absl::Status CheckIsNotTheTarget(const Endpoint& at, Link& link,
+                                 const absl::StatusOr<TargetReading>& target) {
   const auto reply = link.Call({"GIMBAL", "CLUSTER"});
-  if (!reply.ok() || target_tag == 0 || (*reply)->integer != target_tag) return reply.status();
+  if (!reply.ok()) return reply.status();
+  if ((*reply)->text.ends_with("this is a proxy")) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} is a Gimbal proxy, perhaps of the cluster that is to be filled. To copy "
+                    "another cluster, name one of its servers",
+                    at.ToString()));
+  }
+  if ((*reply)->type != RespValue::Type::kInteger) return absl::OkStatus();
+  if (!target.ok()) return target.status();
+  if (target->tag == 0)
+    return absl::UnavailableError("the target does not say which cluster it is");
+  if ((*reply)->integer != target->tag) return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("{} belongs to the cluster that is to be filled", at.ToString()));
 }
@@ -63,8 +75,8 @@ absl::Status CopyAll(const SourceLayout& layout, const SourceFacts& facts,
   double total = 1;
   for (const auto& [at, node] : layout) {
     absl::StatusOr<Link> link = OpenSourceNode(at, node, login);
-    absl::Status opened =
-        link.ok() && target.ok() ? CheckIsNotTheTarget(at, *link, target->tag) : link.status();
+    absl::Status opened = link.ok() ? CheckIsNotTheTarget(at, *link, target) : link.status();
+    if (opened.ok()) opened = AwaitItsPrimary(at, *link);
     if (!opened.ok()) return opened;
     readers.emplace_back(*std::move(link), sink, target_time, facts.has_expiring_fields);
     total += static_cast<double>(readers.back().CountKeys().value_or(0));
@@ -95,6 +107,7 @@ absl::StatusOr<Tally> ImportRedis(const Options& options, const Endpoint& source
   }
 
   // First, because a migration that ends between the two checks then shows in the second.
+  const SourceFacts at_first = *facts;
   facts = InspectSource(*before, login);
   if (!facts.ok()) return facts.status();
   sink.tally().in_other_databases = facts->keys_of_other_databases;
@@ -102,9 +115,15 @@ absl::StatusOr<Tally> ImportRedis(const Options& options, const Endpoint& source
   // A scan of every node misses a slot that goes to a node which it has passed, or does not know.
   const absl::StatusOr<SourceLayout> after = AskForLayout(source, login);
   if (!after.ok()) return after.status();
-  if (*after != *before) {
+  if (*after != *before || facts->epochs != at_first.epochs) {
     return absl::AbortedError(
         "slots of the source changed owner meanwhile, so keys may be missing: import again");
+  }
+  if (facts->evicted_keys > at_first.evicted_keys) {
+    return absl::AbortedError(
+        fmt::format("the source evicted {} keys meanwhile, which may be missing: give it more "
+                    "memory, and import again",
+                    facts->evicted_keys - at_first.evicted_keys));
   }
   return sink.tally();
 }

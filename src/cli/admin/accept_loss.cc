@@ -165,7 +165,7 @@ absl::Status Run(const Flags& flags) {
 
 Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
-  AddSlotsArgument(app, flags->slots, "Only unavailable tablets among them are touched")
+  AddSlotsArgument(app, flags->slots, "Whole tablets; only unavailable ones are touched")
       ->required();
   flags->AddTo(app);
   app.add_flag("--dry-run", flags->dry_run, "Say what would be lost, and change nothing");

@@ -40,10 +40,11 @@ absl::StatusOr<Json> AdminClient::Call(const std::string& path, const Json* body
   last_refusal_.clear();
   for (Duration left = patience; left > 0s; left = deadline - clock.Now()) {
     // A change is sent only where it will be read now, not by a paused process an hour later.
-    if (body != nullptr && !found_active_) {
-      Attempt("/v1/active", nullptr, std::min(left, kQueryTimeout)).IgnoreError();
+    if (!found_active_) {
+      absl::Status found = FindActive(std::min(left, kQueryTimeout));
+      if (!found.ok() && !absl::IsUnavailable(found)) return found;
     }
-    if (body == nullptr || found_active_) {
+    if (found_active_) {
       auto reply =
           Attempt(path, body, body != nullptr ? kChangeTimeout : std::min(left, kQueryTimeout));
       if (!absl::IsUnavailable(reply.status())) return reply;
@@ -57,6 +58,15 @@ absl::StatusOr<Json> AdminClient::Call(const std::string& path, const Json* body
       fmt::format("no coordinator answers at {}; name others with --at or GIMBAL_AT, and give "
                   "--tls-ca if they use TLS",
                   absl::StrJoin(known_, ", ", name)));
+}
+
+// A coordinator of 0.1.0 ignores arguments that it does not know, such as that of a dry run, where
+// later ones refuse them. It tells no version, and is known by its lack of this call.
+absl::Status AdminClient::FindActive(Duration timeout) {
+  const char* path = takes_any_version_ ? "/v1/active" : "/v1/operations";
+  absl::Status status = Attempt(path, nullptr, timeout).status();
+  found_active_ = status.ok();
+  return status;
 }
 
 absl::StatusOr<Json> AdminClient::Attempt(const std::string& path, const Json* body,
@@ -88,6 +98,10 @@ absl::StatusOr<Json> AdminClient::Attempt(const std::string& path, const Json* b
   if (reply.is_object()) {
     last_refusal_ = reply.value("error", "");
     TurnTo(reply.value("active", ""));
+  } else if (result.ok() && result->status == kHttpNotFound) {
+    last_refusal_ = at.ToString() +
+                    " is no coordinator of version 0.2.0 or later. For a cluster of 0.1.0, use "
+                    "that version's program, or upgrade it as the changelog says";
   }
   return absl::UnavailableError("");
 }

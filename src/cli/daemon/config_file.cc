@@ -38,7 +38,10 @@ Setting ParseSetting(const TypedLine& line) {
   if (!std::regex_match(line.text, parts, kSetting)) {
     RefuseSetting(line, "is not NAME = VALUE, with the whole value in quotes or none of it");
   }
-  return {parts.str(1), parts.str(2) + parts.str(3) + parts.str(4)};
+  Setting setting{parts.str(1), parts.str(2) + parts.str(3) + parts.str(4)};
+  if (setting.value.empty())
+    RefuseSetting(line, "has an empty value; give one, or take the line out");
+  return setting;
 }
 
 // CLI11's own --config belongs to the program, not to a subcommand, and lets typing errors pass.

@@ -157,7 +157,13 @@ absl::StatusOr<std::vector<Tablet>> Recovery::TabletsOfTheOrder() const {
   for (const Tablet& tablet : context_.map().Overlapping(request.slots)) {
     const bool is_lost = NeedsACut(context_, tablet) ||
                          (request.IsTrialOfALoss() && HasOnlyTheMissing(context_, tablet));
-    if (is_lost && HasTwoEpochsLeft(tablet)) tablets.push_back(tablet);
+    if (!is_lost || !HasTwoEpochsLeft(tablet)) continue;
+    if (tablet.slots.first < request.slots.first || tablet.slots.last > request.slots.last) {
+      return Refusal(
+          "{} are one tablet, and can only be given up together: name all of them or none",
+          Describe(tablet.slots));
+    }
+    tablets.push_back(tablet);
   }
   return tablets;
 }

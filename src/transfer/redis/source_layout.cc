@@ -4,12 +4,21 @@
 
 #include <algorithm>
 #include <charconv>
+#include <iterator>
 #include <optional>
+#include <sstream>
+#include <thread>
 
 #include "client/cluster_replies.h"
+#include "command/arguments.h"
+#include "io/system_clock.h"
 
 namespace gimbal::transfer {
 namespace {
+
+// A primary pings its replicas every 10 s, unless it is told otherwise.
+constexpr Duration kPrimarysSilenceMax = 15s;
+constexpr Duration kReplicaPollGap = 50ms;
 
 bool IsError(const RespValue* reply) { return reply->type == RespValue::Type::kError; }
 
@@ -42,8 +51,33 @@ absl::StatusOr<bool> IsInACluster(Link& link) {
       "the source must allow HELLO or EXISTS, which show whether it is a cluster: {}", error));
 }
 
-// Its own line of CLUSTER NODES, which begins with its id.
-absl::StatusOr<std::string> AskForOwnLine(const Endpoint& at, Link& link) {
+// What a node says of itself in CLUSTER NODES.
+struct OwnLine {
+  SourceNode node;
+  std::string epoch;
+  bool is_migrating = false;
+};
+
+// "<id> <address> <flags> <primary> <ping> <pong> <epoch> <link> 7 9-12 [13->-<id>]"
+OwnLine ParseOwnLine(std::string_view text) {
+  constexpr size_t kEpochAt = 6;
+  constexpr size_t kSlotsFrom = 8;
+  std::istringstream stream{std::string(text)};
+  std::vector<std::string> words(std::istream_iterator<std::string>(stream), {});
+  words.resize(std::max(words.size(), kSlotsFrom));
+  OwnLine line{.node = {words[0]}, .epoch = words[kEpochAt]};
+  for (const std::string_view word : std::span(words).subspan(kSlotsFrom)) {
+    line.is_migrating |= word.starts_with('[');
+    const size_t dash = word.find('-');
+    const SlotRange slots{ParseInteger<Slot>(word.substr(0, dash)).value_or(kSlotCount),
+                          ParseInteger<Slot>(word.substr(dash + 1)).value_or(kSlotCount)};
+    if (!slots.Valid()) continue;
+    for (const Slot slot : slots.Each()) line.node.slots.set(slot);
+  }
+  return line;
+}
+
+absl::StatusOr<OwnLine> AskForOwnLine(const Endpoint& at, Link& link) {
   const auto nodes = link.Call({"CLUSTER", "NODES"});
   if (!nodes.ok()) return nodes.status();
   const std::string_view text = (*nodes)->text;
@@ -54,10 +88,8 @@ absl::StatusOr<std::string> AskForOwnLine(const Endpoint& at, Link& link) {
         at.ToString(), IsError(*nodes) ? text : "it names no node as itself"));
   }
   const size_t begin = text.rfind('\n', myself) + 1;
-  return std::string(text.substr(begin, text.find('\n', myself) - begin));
+  return ParseOwnLine(text.substr(begin, text.find('\n', myself) - begin));
 }
-
-std::string_view IdIn(std::string_view line) { return line.substr(0, line.find(' ')); }
 
 // Empty if the server is not part of a cluster, or will not tell.
 absl::StatusOr<SourceLayout> AskForPrimaries(const Endpoint& seed, Link& link) {
@@ -132,6 +164,17 @@ absl::Status AddKeyspaceFacts(const Endpoint& at, Link& link, SourceFacts& facts
   return absl::OkStatus();
 }
 
+absl::Status AddHistory(const Endpoint& at, const SourceNode& node, Link& link,
+                        SourceFacts& facts) {
+  const auto info = link.Call({"INFO", "stats"});
+  if (!info.ok()) return info.status();
+  facts.evicted_keys += FigureAfter("\nevicted_keys:", (*info)->text);
+  if (node.id.empty()) return absl::OkStatus();
+  const absl::StatusOr<OwnLine> line = AskForOwnLine(at, link);
+  if (line.ok()) facts.epochs.push_back(line->epoch);
+  return line.status();
+}
+
 // Such a replica answers from what it has, which may be old or nothing.
 absl::Status CheckReplication(const Endpoint& at, Link& link) {
   const absl::StatusOr<std::string> role = AskHello(link, "role");
@@ -167,9 +210,9 @@ absl::StatusOr<SourceLayout> AskForLayout(const Endpoint& seed, const client::Lo
                     seed.ToString(), kSlotCount - served.count()));
   }
   // Behind a tunnel or in a container, a node announces another address than it is reached at.
-  const absl::StatusOr<std::string> line = AskForOwnLine(seed, *link);
+  const absl::StatusOr<OwnLine> line = AskForOwnLine(seed, *link);
   if (!line.ok()) return line.status();
-  const auto own = std::ranges::find(*layout, IdIn(*line), [](auto& at) { return at.second.id; });
+  const auto own = std::ranges::find(*layout, line->node.id, [](auto& at) { return at.second.id; });
   if (own != layout->end() && !layout->contains(seed)) {
     const SourceNode node = layout->extract(own).mapped();
     layout->emplace(seed, node);
@@ -181,9 +224,9 @@ absl::StatusOr<Link> OpenSourceNode(const Endpoint& at, const SourceNode& node,
                                     const client::Login& login) {
   absl::StatusOr<Link> link = Link::Open(at, login);
   if (!link.ok() || node.id.empty()) return link;
-  const absl::StatusOr<std::string> line = AskForOwnLine(at, *link);
+  const absl::StatusOr<OwnLine> line = AskForOwnLine(at, *link);
   if (!line.ok()) return line.status();
-  if (IdIn(*line) != node.id) {
+  if (line->node.id != node.id) {
     return absl::FailedPreconditionError(
         fmt::format("the source announces {} for its node {}, but another server answers there: "
                     "run the import where the source's own addresses lead to it",
@@ -191,11 +234,33 @@ absl::StatusOr<Link> OpenSourceNode(const Endpoint& at, const SourceNode& node,
   }
   // A key that has gone ahead of its slot is on a node whose scan does not list it, or that owns no
   // slots and is not scanned. Only the two nodes of a migration show it, each on its own line.
-  if (!Contains(*line, "->-") && !Contains(*line, "-<-")) return link;
-  return absl::AbortedError(
-      fmt::format("a slot is migrating at {}, so keys would be missing: finish the resharding, or "
-                  "run `redis-cli --cluster fix`, and import again",
-                  at.ToString()));
+  if (line->is_migrating) {
+    return absl::AbortedError(fmt::format(
+        "a slot is migrating at {}, so keys would be missing: finish the resharding, or "
+        "run `redis-cli --cluster fix`, and import again",
+        at.ToString()));
+  }
+  if (line->node == node) return link;
+  return absl::AbortedError(fmt::format(
+      "{} has other slots than the source's first node said, so keys may be missing. They changed "
+      "owner meanwhile, or that node is out of touch: import again, from a primary",
+      at.ToString()));
+}
+
+// A replica calls its link up for a minute after that has fallen silent. Only an offset that grows,
+// as it does with every ping, shows that it has what was written before.
+absl::Status AwaitItsPrimary(const Endpoint& at, Link& link) {
+  const Instant deadline = SystemClock().Now() + kPrimarysSilenceMax;
+  for (std::optional<uint64_t> first; SystemClock().Now() < deadline;) {
+    const auto info = link.Call({"INFO", "replication"});
+    if (!info.ok() || !Contains((*info)->text, "role:slave")) return info.status();
+    const uint64_t offset = FigureAfter("slave_repl_offset:", (*info)->text);
+    if (offset > first.value_or(offset)) return absl::OkStatus();
+    first = offset;
+    std::this_thread::sleep_for(kReplicaPollGap);
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      "{} is a replica, and hears nothing from its primary: import from that", at.ToString()));
 }
 
 absl::StatusOr<SourceFacts> InspectSource(const SourceLayout& layout, const client::Login& login) {
@@ -204,6 +269,7 @@ absl::StatusOr<SourceFacts> InspectSource(const SourceLayout& layout, const clie
     absl::StatusOr<Link> link = OpenSourceNode(at, node, login);
     absl::Status status = link.ok() ? CheckReplication(at, *link) : link.status();
     if (status.ok()) status = AddKeyspaceFacts(at, *link, facts);
+    if (status.ok()) status = AddHistory(at, node, *link, facts);
     if (!status.ok()) return status;
   }
   return facts;

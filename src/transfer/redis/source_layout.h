@@ -7,6 +7,7 @@
 #include <bitset>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "transfer/cluster/link.h"
 
@@ -24,15 +25,22 @@ using SourceLayout = std::map<Endpoint, SourceNode>;
 // The server at `seed`, or every primary of its cluster.
 absl::StatusOr<SourceLayout> AskForLayout(const Endpoint& seed, const client::Login& login);
 
-// Fails unless it is that node that answers, and none of its slots is migrating.
+// Fails unless it is that node that answers, it has just those slots, and none is migrating.
 absl::StatusOr<Link> OpenSourceNode(const Endpoint& at, const SourceNode& node,
                                     const client::Login& login);
+
+// If it is a replica, this returns once it has heard from its primary, and fails if it does not.
+absl::Status AwaitItsPrimary(const Endpoint& at, Link& link);
 
 // What a scan of database 0 does not show.
 struct SourceFacts {
   uint64_t keys_of_other_databases = 0;
   // False if it does not tell.
   bool has_expiring_fields = false;
+  // Since its servers started.
+  uint64_t evicted_keys = 0;
+  // Of a cluster's primaries. One that gains a slot takes a new epoch.
+  std::vector<std::string> epochs;
 };
 // It also fails for a replica that is not following its primary.
 absl::StatusOr<SourceFacts> InspectSource(const SourceLayout& layout, const client::Login& login);

@@ -19,12 +19,19 @@ using collection::Kind;
 // The source is serving too, and runs each batch in one go.
 constexpr std::string_view kKeysPerScan = "200";
 constexpr size_t kElementsPerRound = 1024;
+constexpr size_t kBytesPerRound = size_t{1} << 20;
 // Redis gives a small collection whole, whatever it is asked for.
 constexpr size_t kElementsPerPageMin = 64;
 // Of all the collections that are being read from one server.
 constexpr size_t kSortedBytesMax = size_t{64} << 20;
 
 constexpr int64_t kTtlOfWhatIsGone = -2;
+constexpr const char* kStringIsTooLong = "a string of over 1 MiB";
+
+std::optional<size_t> SizeIn(const RespValue& reply) {
+  if (reply.type != RespValue::Type::kInteger) return std::nullopt;
+  return reply.integer;
+}
 
 std::optional<Kind> KindNamed(std::string_view type) {
   if (type == "hash") return Kind::kHash;
@@ -85,8 +92,9 @@ absl::StatusOr<std::optional<WallMs>> SourceReader::DeadlineOf(int64_t lives_for
 
 absl::Status SourceReader::CopySome() {
   if (collections_.empty()) {
-    const absl::Status scanned = scan_has_ended_ ? absl::OkStatus() : ScanKeys();
-    return scanned.ok() ? CopyKeys() : scanned;
+    absl::Status listed = scan_has_ended_ || !sized_.empty() ? absl::OkStatus() : ScanKeys();
+    if (listed.ok() && sized_.empty()) listed = SizeKeys();
+    return listed.ok() ? CopyKeys() : listed;
   }
   absl::Status status = ReadPages();
   if (status.ok()) status = ReadFieldDeadlines();
@@ -109,11 +117,47 @@ absl::Status SourceReader::ScanKeys() {
   return absl::OkStatus();
 }
 
-absl::Status SourceReader::CopyKeys() {
+absl::Status SourceReader::SizeKeys() {
   std::vector<std::string> keys = std::exchange(keys_, {});
   // A scan may list a key twice, and the parts of two readings must not be mixed.
   std::ranges::sort(keys);
   keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  std::string commands;
+  for (std::string& key : keys)
+    AppendCommand({"STRLEN", sized_.emplace_back(SizedKey{std::move(key)}).key}, commands);
+  if (absl::Status sent = Send(std::exchange(commands, {})); !sent.ok()) return sent;
+  for (SizedKey& sized : sized_) {
+    const auto reply = link_.Receive();
+    if (!reply.ok()) return reply.status();
+    sized.bytes = SizeIn(**reply);
+    sized.is_string = sized.bytes.has_value();
+    if (!sized.is_string) AppendCommand({"MEMORY", "USAGE", sized.key}, commands);
+  }
+  if (absl::Status sent = Send(commands); !sent.ok()) return sent;
+  for (SizedKey& sized : sized_) {
+    if (sized.is_string) continue;
+    const auto reply = link_.Receive();
+    if (!reply.ok()) return reply.status();
+    sized.bytes = SizeIn(**reply);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status SourceReader::CopyKeys() {
+  std::vector<std::string> keys;
+  size_t total = 0;
+  for (; !sized_.empty(); sized_.pop_front()) {
+    SizedKey& next = sized_.front();
+    const size_t bytes = next.bytes.value_or(kBytesPerRound);
+    if (next.is_string && bytes > kValueBytesMax) {
+      sink_.tally().LeaveOut(next.key, kStringIsTooLong);
+      continue;
+    }
+    if (!keys.empty() && total + bytes > kBytesPerRound) break;
+    total += bytes;
+    keys.push_back(std::move(next.key));
+  }
+  elements_per_page_ = total < kBytesPerRound ? kElementsPerRound : 1;
   std::string commands;
   for (const std::string& key : keys) {
     // Most keys are strings, which then take no second round trip.
@@ -139,7 +183,7 @@ absl::Status SourceReader::CopyKey(const std::string& key) {
   if (key.size() > kKeyBytesMax) {
     sink_.tally().LeaveOut(key, "a key of over 64 KiB");
   } else if (is_string && value.size() > kValueBytesMax) {
-    sink_.tally().LeaveOut(key, "a string of over 1 MiB");
+    sink_.tally().LeaveOut(key, kStringIsTooLong);
   } else if (is_string) {
     return sink_.Add({.key = {key}, .value = value, .expires_at = **deadline});
   } else if (const std::optional<Kind> kind = KindNamed(type)) {
@@ -169,7 +213,8 @@ absl::Status SourceReader::TakePage(const RespValue& reply, size_t asked, OpenCo
 }
 
 absl::Status SourceReader::ReadPages() {
-  const size_t count = std::max(kElementsPerPageMin, kElementsPerRound / collections_.size());
+  const size_t count = std::min(
+      elements_per_page_, std::max(kElementsPerPageMin, kElementsPerRound / collections_.size()));
   std::string commands;
   for (const OpenCollection& open : collections_) {
     if (open.kind == Kind::kList) {
@@ -182,6 +227,7 @@ absl::Status SourceReader::ReadPages() {
     AppendCommand({"PTTL", open.key}, commands);
   }
   if (absl::Status sent = Send(commands); !sent.ok()) return sent;
+  size_t bytes = 1;
   for (OpenCollection& open : collections_) {
     auto reply = Receive();
     if (!reply.ok()) return reply.status();
@@ -195,7 +241,9 @@ absl::Status SourceReader::ReadPages() {
     if (reply = Receive(); !reply.ok()) return reply.status();
     // Its scan ends too if it is deleted, but what it gave until then is no whole collection.
     open.has_ended |= (*reply)->integer == kTtlOfWhatIsGone;
+    for (const std::string& word : open.page) bytes += word.size();
   }
+  elements_per_page_ = std::clamp<size_t>(count * kBytesPerRound / bytes, 1, 2 * count);
   return absl::OkStatus();
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <deque>
 #include <functional>
 #include <list>
 #include <optional>
@@ -15,7 +16,8 @@
 namespace gimbal::transfer {
 
 // Copies database 0 of one Redis server. No command of it reads more than a page of a collection,
-// so the source is never held up for long.
+// so the source is never held up for long. Unsent replies count against its memory and can make it
+// evict keys, so about 1 MiB is asked for at a time.
 class SourceReader {
  public:
   // What the target's wall clock said at that moment.
@@ -29,11 +31,20 @@ class SourceReader {
         needs_field_expiry_(has_expiring_fields) {}
 
   absl::StatusOr<int64_t> CountKeys();
-  bool finished() const { return scan_has_ended_ && keys_.empty() && collections_.empty(); }
+  bool finished() const {
+    return scan_has_ended_ && keys_.empty() && sized_.empty() && collections_.empty();
+  }
   // A batch of keys, or a page of each collection that the last batch had.
   absl::Status CopySome();
 
  private:
+  struct SizedKey {
+    std::string key;
+    // Of a string exactly, and of a collection roughly. Nothing if the source will not tell.
+    std::optional<size_t> bytes;
+    bool is_string = false;
+  };
+
   struct OpenCollection {
     std::string key;
     collection::Kind kind{};
@@ -57,6 +68,7 @@ class SourceReader {
   absl::StatusOr<std::optional<WallMs>> DeadlineOf(int64_t lives_for);
 
   absl::Status ScanKeys();
+  absl::Status SizeKeys();
   absl::Status CopyKeys();
   absl::Status CopyKey(const std::string& key);
   absl::Status ReadPages();
@@ -75,9 +87,12 @@ class SourceReader {
 
   std::string cursor_ = "0";
   bool scan_has_ended_ = false;
-  // Listed and not yet read, or to be read again because their type changed meanwhile.
+  // Listed and not yet sized, or to be read again because their type changed meanwhile.
   std::vector<std::string> keys_;
+  std::deque<SizedKey> sized_;
   std::list<OpenCollection> collections_;
+  // For their next pages. It follows the size of the last ones.
+  size_t elements_per_page_ = 1;
   // The writers' output, and its first failure.
   std::function<void(const Record&)> store_part_ = [this](const Record& part) {
     if (stored_.ok()) stored_ = sink_.Add(part);

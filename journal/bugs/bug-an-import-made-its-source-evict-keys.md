@@ -1,0 +1,12 @@
+# An import made its source evict keys
+
+- Row: none
+- State: fixed
+- Found by: an independent model tester of the operator's tools
+- Cost: one more command for each string, and two for each collection (not timed); a source that allows neither is read a key at a time; an import from a source that evicts for other reasons fails too
+
+The import asked for 200 values at once. Redis counts unsent replies as used memory, so with values of 500 KB a source at 80% evicted a tenth of its keys, and the exit code was 0.
+
+The import now asks for sizes first, with `STRLEN` or else `MEMORY USAGE`, and then for about 1 MiB at a time. A larger collection is read alone, in pages that begin with one element and
+follow the size of the last. A string that is too long is left out unread. A collection whose elements suddenly grow can still exceed the bound, so the import also fails if `evicted_keys` rose.
+The tests are the first two of `tests/test_import_sources.py`.
