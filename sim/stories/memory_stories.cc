@@ -238,7 +238,7 @@ void ACopyIsSplitToFit(Story& s) {
 }
 
 // A slot of a third of a server's budget cannot be split, and fits nowhere as things stand.
-void CrashWithASlotThatFitsNowhere(Story& s) {
+void CrashWithASlotThatFitsNowhere(Story& s, double fullness = 0.75) {
   Ballast(s, {Story::kSlot}, kBallastBytesMax).FillTo(0.1);
   const auto slots_of = [&](auto is_wanted) {
     std::vector<Slot> slots;
@@ -250,7 +250,7 @@ void CrashWithASlotThatFitsNowhere(Story& s) {
     }
     return slots;
   };
-  Ballast(s, slots_of([](const Tablet&) { return true; }), kBallastBytesMax).FillTo(0.75);
+  Ballast(s, slots_of([](const Tablet&) { return true; }), kBallastBytesMax).FillTo(fullness);
   // That is an average, so a server that is left with room for the slot is given more.
   const SlotTable& owner = s.cluster.ShardOf(s.tablet().Owner()).tablets().slots();
   const size_t slot_bytes = owner[Story::kSlot].copy->records->NeededBytes();
@@ -271,6 +271,49 @@ void OtherCopiesMakeRoomForARepair(Story& s) {
   CrashWithASlotThatFitsNowhere(s);
   s.AwaitSettled();
   s.Saw("coordinator.made_room_for_a_repair");
+}
+
+// The silent server may come back, so for a while its repairs reserve room but copy nothing.
+void ACopyThatHasNotBegunGivesItsRoomBack(Story& s) {
+  std::vector<Slot> slots;
+  for (Slot slot = 7; slot < kSlotCount; slot += 40) slots.push_back(slot);
+  Ballast(s, slots, kBallastBytesMax).FillTo(0.82);
+  s.Crash(s.tablet().Owner());
+  const MemoryPool* pool = nullptr;
+  NodeId filler;
+  s.Await("a server with one copy granted and one waiting", [&] {
+    for (const ServerProcess& server : s.cluster.servers()) {
+      if (!server.running() || server.pool().Incoming() == 0 || server.pool().Awaited() == 0)
+        continue;
+      pool = &server.pool();
+      filler = {server.info().id, 0};
+    }
+    return pool != nullptr;
+  });
+  std::erase_if(slots, [&](Slot slot) {
+    const Tablet& tablet = s.cluster.TabletOf(slot);
+    return !tablet.IsSettled() || !Includes(tablet.members, filler);
+  });
+  const Instant began = s.world.now();
+  Ballast writes(s, slots, kBallastBytesMax);
+  while (pool->Incoming() > 0) {
+    Expect(s.world.now() - began < 800ms, "the room is still reserved");
+    writes.FillTo(writes.Fullness() + 0.002);
+    s.RunFor(5ms);
+  }
+  writes.Delete(1);
+  s.faults.EndAll();
+}
+
+// The coordinator has looked for a better place already.
+void AStepThatMakesRoomDoesNotWaitForItsGrant(Story& s) {
+  CrashWithASlotThatFitsNowhere(s, /*fullness=*/0.8);
+  s.AwaitMark("coordinator.made_room_for_a_repair");
+  const auto is_stepping = [&] {
+    return std::ranges::any_of(s.cluster.map().tablets(), &Tablet::IsBalancing);
+  };
+  s.Await("the step to begin", is_stepping);
+  Expect(s.RunUntil([&] { return !is_stepping(); }, 3s), "the step has waited");
 }
 
 // A newcomer may be cut off from the old owner, and could then not serve until a lease has run out.
@@ -406,6 +449,8 @@ void ServersThatAreFullOfLoadedCopiesTakeThemBack(Story& s) {
 
 std::vector<Script> MemoryStories() {
   const Shape small{.chunk_bytes = 32 * 1024, .memory_budget = kSmallBudget};
+  Shape finer = small;
+  finer.tablets_per_shard = 4;
   return {{"servers-that-are-full-of-loaded-copies-take-them-back",
            ServersThatAreFullOfLoadedCopiesTakeThemBack,
            {.chunk_bytes = 32 * 1024, .memory_budget = kSmallBudget, .disks = true}},
@@ -428,6 +473,10 @@ std::vector<Script> MemoryStories() {
           {"a-full-member-that-returns-finishes-the-slots-that-it-begins",
            AFullMemberThatReturnsFinishesTheSlotsThatItBegins, small},
           {"other-copies-make-room-for-a-repair", OtherCopiesMakeRoomForARepair, small},
+          {"a-copy-that-has-not-begun-gives-its-room-back", ACopyThatHasNotBegunGivesItsRoomBack,
+           finer},
+          {"a-step-that-makes-room-does-not-wait-for-its-grant",
+           AStepThatMakesRoomDoesNotWaitForItsGrant, small},
           {"an-owner-that-makes-room-hands-over-to-a-backup",
            AnOwnerThatMakesRoomHandsOverToABackup, small},
           {"a-copy-is-split-to-fit", ACopyIsSplitToFit, small},

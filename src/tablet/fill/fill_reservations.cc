@@ -5,6 +5,7 @@
 
 #include "base/marks.h"
 #include "wire/memory_limits.h"
+#include "wire/timing.h"
 
 namespace gimbal {
 namespace {
@@ -37,6 +38,21 @@ bool ReleasesADonor(const ClusterMap& map, const Tablet& tablet) {
   return tablet.filling.size() == 1 && std::ranges::any_of(tablet.donors, [&](NodeId donor) {
            return map.IsLive(donor.server) && !Includes(tablet.members, donor);
          });
+}
+
+// Whether the balancer is taking this tablet off a server that has a repair to fill.
+bool MakesRoomForARepair(const ClusterMap& map, const Tablet& tablet) {
+  if (tablet.cause != Cause::kBalancer || tablet.repair_cannot_end) return false;
+  const auto is_relieved = [&](NodeId filler) {
+    const auto has = [&](const Nodes& nodes) {
+      return std::ranges::count(nodes, filler.server, &NodeId::server) > 0;
+    };
+    return tablet.next_members.empty() ? has(tablet.donors)
+                                       : has(tablet.members) && !has(tablet.next_members);
+  };
+  return std::ranges::any_of(map.tablets(), [&](const Tablet& other) {
+    return std::ranges::any_of(other.filling, is_relieved) && map.IsRestoring(other);
+  });
 }
 
 // One that waits only to hear its size is not short of memory. Replacing it would begin that wait
@@ -228,10 +244,21 @@ void FillReservations::Tick(Instant now) {
   for (const auto& [complete_copies, fill] : due) Review(*fill, now);
 }
 
+// A third copy that still waits for its absentee has not begun. If the server has filled up
+// meanwhile, and could not finish its repairs anyway, the writes have more use for that room.
+bool FillReservations::HoldsRoomInVain(const Fill& fill, const Tablet& tablet) const {
+  const MemoryPool& pool = context_.pool;
+  return fill.reservation->granted() && tablet.AwaitsAnAbsentee() && fill.counts.bytes == 0 &&
+         context_.clock.Now() < fill.began_at + kAbsenteeWait && IsFull(pool) &&
+         pool.Awaited() > 0 && CountCompleteCopies(fill) >= 2 &&
+         !Includes(tablet.returned, context_.self);
+}
+
 // In a repair that cannot end, a server makes its third copies only if they all fit beside its room
 // to serve. Otherwise each would take room that the writes to the others need.
 bool FillReservations::IsPutOff(const Fill& fill) const {
   const Tablet* tablet = fills_.Lineage(fill);
+  if (tablet != nullptr && HoldsRoomInVain(fill, *tablet)) return true;
   if (tablet == nullptr || !tablet->repair_cannot_end || Planted("fill.takes_the_room_of_writes")) {
     return false;
   }
@@ -255,7 +282,8 @@ void FillReservations::TryToGrant(Fill& fill, const Tablet& tablet, Instant now)
   }
   if (!fill.bytes_whole) return;
   const bool may_squeeze = (now - fill.began_at >= kSqueezeAfter && !tablet.repair_cannot_end) ||
-                           PartsCopies(context_.map, tablet, context_.self);
+                           PartsCopies(context_.map, tablet, context_.self) ||
+                           MakesRoomForARepair(context_.map, tablet);
   // A server that is full has no room to serve to keep, and the memory that its other fills wait
   // for may be what this one would release.
   const bool goes_alone =

@@ -13,7 +13,7 @@ namespace gimbal {
 // large the tablet is, and reserves what this shard lacks of that.
 //
 // - Writes cannot take the memory of a granted reservation. It lasts as long as its fill, unless
-//   the map comes to say that the repair cannot end.
+//   the map comes to say that the repair cannot end, or the server fills up before it has begun.
 // - A fill whose reservation is refused stores no pulled records. It still follows the log and
 //   serves requests, and the coordinator looks for a server that has the room.
 // - While no holder answers, a fill goes on without a reservation. The holders may be of an older
@@ -38,6 +38,7 @@ class FillReservations {
  private:
   // Grants its reservation if that fits now, and asks for its size if that is due.
   void Review(Fill& fill, Instant now);
+  bool HoldsRoomInVain(const Fill& fill, const Tablet& tablet) const;
   bool IsPutOff(const Fill& fill) const;
   void TryToGrant(Fill& fill, const Tablet& tablet, Instant now) const;
   void CountTheNextWave();
