@@ -104,6 +104,30 @@ void AServerThatKeepsRelapsingIsGivenUp(Story& s) {
   s.Saw("coordinator.gave_up_an_absentee");
 }
 
+// One of its peers catches up for as long as the drain lasts.
+void ADrainEndsBesideARepair(Story& s) {
+  const RestingData data(s);
+  const NodeId away = s.tablet().members[1];
+  const ServerNumber drained = NumberOf(s.tablet().members[2]);
+  const auto pulls = s.Lose<SlotPull>(From(away));
+  s.Pause(away);
+  AwaitRemoval(s, away);
+  s.See("SET missed 1", "+OK");
+  s.ServerOf(away).Resume();
+  s.Await("its return", [&] { return Includes(s.tablet().members, away); });
+  s.Drain(drained);
+  s.Await(
+      "the drain to take every tablet that is not under repair",
+      [&] {
+        return std::ranges::none_of(s.cluster.map().tablets(), [&](const Tablet& tablet) {
+          return std::ranges::count(tablet.members, drained, NumberOf) > 0 &&
+                 !Includes(tablet.filling, away);
+        });
+      },
+      10s);
+  Expect(Includes(s.tablet().filling, away), "the repair has ended");
+}
+
 template <size_t kMember>
 void ACrashedServerComesBackFromItsDisk(Story& s) {
   RestingData data(s);
@@ -188,6 +212,7 @@ std::vector<Script> StandInStories() {
       {"a-stand-in-copies-once-its-absentee-is-gone", AStandInCopiesOnceItsAbsenteeIsGone},
       {"a-relapse-means-a-wait-and-no-copy", ARelapseMeansAWaitAndNoCopy},
       {"a-server-that-keeps-relapsing-is-given-up", AServerThatKeepsRelapsingIsGivenUp},
+      {"a-drain-ends-beside-a-repair", ADrainEndsBesideARepair, {.tablets_per_shard = 4}},
       {"a-crashed-owner-comes-back-from-its-disk", ACrashedServerComesBackFromItsDisk<0>, kDisks},
       {"a-crashed-backup-comes-back-from-its-disk",
        ACrashedServerComesBackFromItsDisk<1>,

@@ -53,8 +53,8 @@ void Balancer::Review() {
   RelieveOfHotKeys();
   const Instant now = context_.clock.Now();
   // At every call: a small repair can begin and end between two rounds.
-  const bool repairing =
-      MustYieldToRepair() || context_.detector.network() >= NetworkState::kDisrupted;
+  const bool is_disrupted = context_.detector.network() >= NetworkState::kDisrupted;
+  const bool repairing = is_disrupted || MustYieldToRepair();
   if (repairing) calm_at_ = now + kCalmFor;
   const size_t moving = CountMoving();
   if (moving < std::exchange(moving_, moving)) {
@@ -77,6 +77,7 @@ void Balancer::Review() {
                     !HasCopiesToPart(context_))) {
     memory_ = work_ = owners_work_ = shards_ = {};
     overloaded_since_.clear();
+    if (!is_disrupted && HasCopiesToDrain()) DrainBesideRepairs();
     return;
   }
 
@@ -101,6 +102,14 @@ void Balancer::Review() {
     plan.RenewSomeEffort();
     if (context_.map().balancer_on()) PlanGathering(plan);
   }
+  plan.CarryOut(moves_);
+}
+
+// Among many servers some tablet is always under repair. The plan counts the repairs' copies
+// against its limits for each shard, so a drain gives way on the shards that they keep busy.
+void Balancer::DrainBesideRepairs() {
+  Plan plan(context_, context_.operations->Pinned(), Plan::Pace::kLimited);
+  PlanUnpausedDrains(plan);
   plan.CarryOut(moves_);
 }
 

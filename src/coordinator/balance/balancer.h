@@ -43,6 +43,7 @@ class Balancer {
   };
 
   void RelieveOfHotKeys();
+  void DrainBesideRepairs();
   void PlanUnpausedDrains(Plan& plan) const;
   void PlanLevels(Plan& plan);
   void PlanOnlyRelief(Plan& plan);

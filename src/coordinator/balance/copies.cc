@@ -350,6 +350,10 @@ absl::Status PlanDrains(Plan& plan, const std::set<ServerId>& forced,
                         const std::set<ServerId>& paused) {
   const Context& context = plan.context();
   absl::Status status;
+  // Other copies may slow the drains down to one tablet at a time, but never stop them.
+  bool is_idle = std::ranges::none_of(context.draft.Unsettled(), [](const Tablet& tablet) {
+    return tablet.cause == Cause::kDrain;
+  });
   for (Plan::Stock& stock : plan.stocks()) {
     Nodes leavers;
     for (const NodeId member : stock.tablet->members) {
@@ -369,7 +373,9 @@ absl::Status PlanDrains(Plan& plan, const std::set<ServerId>& forced,
           "copies of {} would share a machine, since no server on another can take one; add a "
           "server, or use --force",
           Describe(stock.slots));
-    } else if (plan.MayCopy(stock, stock.slots, *members, /*urgent=*/false)) {
+    } else if (plan.HasMemoryFor(stock, stock.slots, *members) &&
+               (is_idle || plan.MayBeginACopy(stock, *members, /*urgent=*/false))) {
+      is_idle = false;
       const bool owner_leaves = Includes(leavers, stock.tablet->Owner());
       plan.Step(stock, stock.slots,
                 owner_leaves ? WithIdlestAsOwner(plan, *stock.tablet, *members) : *members,

@@ -122,11 +122,14 @@ bool Plan::MayStep() const {
 }
 
 bool Plan::MayCopy(const Stock& stock, SlotRange slots, const Nodes& members, bool urgent) const {
+  return HasMemoryFor(stock, slots, members) && MayBeginACopy(stock, members, urgent);
+}
+
+bool Plan::HasMemoryFor(const Stock& stock, SlotRange slots, const Nodes& members) const {
   const auto lacks_room = [&](NodeId node) {
     return census().memory().RoomAfter(node.server, slots) < 0;
   };
-  return std::ranges::none_of(NotIn(stock.tablet->members, members), lacks_room) &&
-         MayBeginACopy(stock, members, urgent);
+  return std::ranges::none_of(NotIn(stock.tablet->members, members), lacks_room);
 }
 
 bool Plan::MayBeginACopy(const Stock& stock, const Nodes& members, bool urgent) const {

@@ -83,7 +83,8 @@ class Plan {
   // Whether a step may give these slots those members. False if a newcomer would not have the
   // memory.
   bool MayCopy(const Stock& stock, SlotRange slots, const Nodes& members, bool urgent) const;
-  // The same without the memory: whether few enough copies are under way.
+  // Its two halves. The second is whether few enough copies are under way.
+  bool HasMemoryFor(const Stock& stock, SlotRange slots, const Nodes& members) const;
   bool MayBeginACopy(const Stock& stock, const Nodes& members, bool urgent) const;
 
   // `slots` are at one end of the stock. The step chooses its way as an operator's move does.

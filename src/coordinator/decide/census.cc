@@ -142,7 +142,7 @@ void Census::Count(const Tablet& tablet, int sign) {
   for (const NodeId member : tablet.members) {
     Share::Shard& shard = shares_.at(member.server).shards[member.shard];
     shard.work_now += sign * (member == tablet.Owner() ? burden.as_owner : burden.as_backup);
-    if (!tablet.filling.empty() && !IsCapped(tablet)) shard.copying += sign;
+    if (tablet.filling.size() > tablet.stand_ins.size() && !IsCapped(tablet)) shard.copying += sign;
   }
   Share& owners = shares_.at(members.front().server);
   owners.owners_work += sign * burden.as_owner;
