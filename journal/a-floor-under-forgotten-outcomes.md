@@ -42,6 +42,10 @@ A dated write looks the floor up. On a busy machine, a pipelined `SETV` under `O
 
 If most clocks are set back, floors are ahead until the time has caught up. Until then the library's writes to those slots take a second round trip, and callers' dated names, and bare ones through the library or the proxy, get `UNCERTAIN`.
 Lowering a floor would end that, but would put a clock back into the argument.
+`test_a_callers_own_name_runs_after_every_clock_is_set_back` shows it, and is expected to fail.
+
+If they step forward, the proxy sees just what it would after being frozen with its own clocks, and refuses bare names for about 2 s. It cannot tell the two apart, and running such a name could run it twice.
+`test_the_proxy_runs_a_callers_own_names_after_every_clock_steps_forward` shows that, and is expected to fail too.
 
 **Tests.** `sim/stories/repeat_stories.cc`, `swarm-clocks`, `src/client/repeats_test.cc` and `tests/test_clocks.py`. With the check of the floor switched off, `swarm-clocks` fails in 14 of 100 seeds.
 The proxy of 60206d1 made 30,000 increments at these servers, through a crash, and each counted once.
@@ -52,3 +56,8 @@ Take two runs. In one, `ONCE 7 1` ran long ago, and its repeat arrives now. In t
 So its state must differ between them, for every name that a caller may ever choose, and for ever. That takes memory without bound.
 
 The highest `seq` of each client would be less, but is still a record for each client in each slot, for ever. It would also refuse a client's requests that overtake each other. The only other way is for the request to say how old it is, which is `@born`.
+
+## Nor a stock client's resent write
+
+In one run an `INCR` takes effect, its connection breaks before the reply, and the library sends it again on a new one. In the other the reply arrives just before the break, and the application sends a second `INCR`.
+The server sees the same bytes in both, and the right counts differ. Only a name in the request tells them apart.

@@ -36,6 +36,7 @@ to all servers at about the same time. That also sends a client that times out a
 
 - The clients that are put off wait about a second, where all used to wait 0.2 s. A closed loop with enough connections to queue for 4 ms is an overload too.
 - Clients that close a connection after 0.1 s gain nothing: 47 to 51% at 2x, against 44 to 78% before. A hang-up is served at once, or such clients would use up the descriptors.
+  `InputQueueTest.KnownIssueClientsThatReconnectGetMostOfTheSaturationOnTime` shows it, and is expected to fail. Its model gets only 9%, with a new connection costing as much as a read.
 - A client that is put off waits for the map too, since a server cannot know what a socket holds without reading it.
 - The promise of an answer within 2 s outranks the classes. A job that keeps more than 0.7 s of work in the sockets takes time from short requests.
 
@@ -59,6 +60,7 @@ So a batch job now rests while short requests are late. With 15 servers on a few
 | marked as batch (`--marked-reload`), and resting | 1.1 | 48 |
 
 Unmarked pipelines do not rest. On a machine that is crowded for other reasons, that would make them up to 32 times slower without their having asked.
+`InputQueueTest.KnownIssuePipelinesLeaveASharedCpuToShortRequests` shows the cost, and is expected to fail: 41% of its short requests wait over 1 ms, against under 10% beside a batch job.
 
 ## As it stands
 

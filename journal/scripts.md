@@ -89,3 +89,4 @@ A user's key patterns must also hold for keys that a script makes up as it runs.
 A script that follows 3,000 keys, each named by the one before, takes 3 ms at rest. In a capped move it got `TRYAGAIN`: each key cost a round trip and a run from the start.
 No pull can guess the next key. The slot with most misses is already copied first, so the cap is lifted while such a script waits. The flow controller still protects other requests.
 A slot that its pace cannot bring in a second still gives that script `TRYAGAIN`, as one of 90 MB did; the keys that it has pulled stay, so its repeats get further.
+`known/a-chain-of-keys-is-followed-in-a-slow-move` shows that, and is expected to fail. To hold the script for longer would break the promise of an answer within 2 s.

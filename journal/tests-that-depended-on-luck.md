@@ -41,3 +41,13 @@ The check now goes on for up to 40 seeds, and runs the seed that fails without t
 
 Under the hostile clients a server of 512 MiB once peaked at 564, where 563 are allowed; three more runs had 521 to 534. The heap was trimmed only above 538, and only between turns,
 though one turn can add more than the 26 that were left. Trimming now begins 64 MiB below the limit, or an eighth of a smaller budget.
+
+## A stored map's ports
+
+A test of a stored sample once had its connection closed, with no word in any log. For a few milliseconds after a start, servers show the stored map, with the ports that the sample's servers had. Another test's cluster had those very ports then.
+We infer that the client dialled them; 40 tries did not repeat it. The test now waits until every server names only its own cluster's ports.
+
+## A held read that a map woke
+
+`pipelined-reads-of-a-key-keep-their-order` failed in 3 seeds of 40, with reads that were right and in order. It holds a read until two writes have passed. But the map that settles the neighbouring tablets could arrive between them,
+which ran the read again. The story now lets that map arrive first, and expects what it did before.

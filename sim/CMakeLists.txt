@@ -59,7 +59,13 @@ else()
            swarm-waves-with-disks:100
            swarm-with-disks:840)
   # These show open bugs. Each passes here if it fails with its own message.
-  foreach(known "a-server-that-is-cut-off-names-no-replaced-owner:sent to the owner that was replaced")
+  foreach(known
+          "a-chain-of-keys-is-followed-in-a-slow-move:the script is told to try again"
+          "a-limp-is-found-on-a-crowded-machine:the slow server has kept its tablets"
+          "a-script-at-a-backup-chases-no-expiring-keys:the script is told to try again"
+          "a-server-that-is-cut-off-names-no-replaced-owner:sent to the owner that was replaced"
+          "old-disks-get-back-a-large-slot:a backup needs the slot twice"
+          "the-halves-of-a-slot-meet-in-a-full-cluster:waited for memory until data was deleted")
     string(REPLACE ":" ";" known ${known})
     list(GET known 0 story)
     list(GET known 1 failure)

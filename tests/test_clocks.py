@@ -201,3 +201,15 @@ def test_a_callers_own_name_runs_after_every_clock_is_set_back(cluster, racing):
     with Connection(cluster.add_proxy().port) as proxy:
         reply = proxy.call("SETV", "k", "v", "ONCE", 7, 1)
     promise(isinstance(reply, int), f"it got {reply}")
+
+
+@pytest.mark.exhaustive  # On a starved machine the window of about 2 s can pass unseen.
+@known_issue("journal/a-floor-under-forgotten-outcomes.md")
+def test_the_proxy_runs_a_callers_own_names_after_every_clock_steps_forward(cluster, racing):
+    with Connection(cluster.add_proxy("--threads", 1).port) as proxy:
+        wait_until(lambda: proxy.call("SET", "k", "v") == "OK", "a write")
+        racing.step(wall=3600)
+        for number in range(500):
+            reply = proxy.call("SETV", "k", "v", "ONCE", 7, number)
+            promise("too old to be run" not in str(reply), reply)
+            time.sleep(0.01)

@@ -35,3 +35,4 @@ A fifth tester broke that: a held `PTTL` went by the earlier time too, and gave 
 `story/a-held-read-gives-no-key-more-life-than-it-has` fails without that. 
 **What is left:** a transaction or a script of very many reads can still chase keys that expire in turn, until it gets `TRYAGAIN`. `TOUCH` did too, because the executor named `MGET` and `EXISTS`;
 it now asks the command table. `tests/known/test_clients.py::test_a_backup_answers_a_touch_of_keys_that_expire_in_turn` tries that. It is a race.
+That test passes now. `known/a-script-at-a-backup-chases-no-expiring-keys` shows what is left, with 30 seeds of 30.

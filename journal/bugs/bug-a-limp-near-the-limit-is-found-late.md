@@ -18,4 +18,5 @@ So it was probably under the limit in some periods, which starts the count afres
 
 No fix was tried. A lower limit would eject sound servers on the same crowded machines, which is [a known issue too](../the-work-that-did-not-land.md).
 
-The test now demands its 5 s. For the two faults of a link, a miss is reported as an expected failure, after everything else has been checked.
+The test demands its 5 s, but for the two faults of a link only in its `exhaustive` cases.
+`known/a-limp-is-found-on-a-crowded-machine` plays the guess above. A server is 17 ms slower than the others, and the typical round trip goes between 1 and 6 ms every 1.5 s. It still had its tablets after 18 s, with 30 seeds of 30. Without the spells of 6 ms the story passes.

@@ -35,3 +35,4 @@ but both backups were still filling, with nearly all of their memory used. So th
 That case [is fixed](bug-a-backups-loaded-copies-blocked-its-fill.md). The script still fails now and then because the decider waits, as in one of twelve runs after that fix: the writes of several short recoveries add up.
 
 **Since [a recovery became one decision](../a-recovery-is-one-decision.md),** copies from the disks are carried on, and get only the changes; `a-second-recovery-ends-after-many-writes` now passes. What is left is a slot that does not fit twice, on two disks that are too old for just the changes.
+`known/old-disks-get-back-a-large-slot` shows it, with 30 seeds of 30. With disks that are 2 s behind, and not 25 s, it passes.

@@ -21,3 +21,4 @@ So did a turn in which its input was left unread for lack of memory. Neither cou
 
 **The script still fails now and then.** On a machine with a load average of about 140 on 32 cores, the innocent client was never closed in four runs, and once in a fifth. We did not trace that one. A client that itself pauses in the middle of a large request
 cannot be told from a hoarder. It was also served only 3 to 5 times in 15 s. `tests/known/test_crowding.py::test_hoarders_of_watches_get_no_other_client_closed` shows it.
+That is a race. `ClientMemoryTest.KnownIssueHoardersGoBeforeAClientThatHasStoodStillForAMoment` shows the pause without one, and is expected to fail.

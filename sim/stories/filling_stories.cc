@@ -106,6 +106,8 @@ void PipelinedReadsOfAKeyKeepTheirOrder(Story& s) {
   s.See("SET k old", "+OK");
   const auto bulk = s.Lose<SlotPull>();
   const Address target = Address::Of(s.MoveTo(s.Outsider()));
+  // The neighbouring tablets settle a moment later, and a new map would run the held read again.
+  s.RunFor(20ms);
   const auto pulled = s.Hold<KeyReply>(40ms);
   Client reader(s.world, s.cluster);
   std::string replies;

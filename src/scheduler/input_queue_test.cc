@@ -2,6 +2,7 @@
 
 #include "scheduler/input_queue.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -57,17 +58,23 @@ class Server final : Clock {
   void StallAt(Instant at, Duration length) { stall_ = {at, length}; }
   // The jobs' backups then take as much of its time as the jobs have had, 5 ms at once.
   void ShareTheCpu() { shares_cpu_ = true; }
+  // A client that has waited so long then hangs up, and connects again.
+  void LimitPatience(Duration patience) { patience_ = patience; }
 
   // Returns how long each request took.
   std::vector<Duration> Serve(const std::vector<Arrival>& arrivals) {
     arrivals_ = &arrivals;
     latencies_.resize(arrivals.size());
-    for (size_t next = 0; answered_ < arrivals.size(); now_ += 2us) {
+    for (size_t next = 0, oldest = 0; answered_ < arrivals.size(); now_ += 2us) {
       if (now_ >= stall_.first) now_ += std::exchange(stall_.second, {});
       for (; next < arrivals.size() && arrivals[next].at <= now_; ++next) {
         Client& client = clients_[arrivals[next].client];
         if (client.unread.empty()) ready_.push_back(&client);
         client.unread.push_back(next);
+      }
+      for (; oldest < next && now_ - arrivals[oldest].at > patience_; ++oldest) {
+        Client& client = clients_[arrivals[oldest].client];
+        if (client.IsQueued() && client.unread.front() == oldest) Reconnect(client);
       }
       Turn();
     }
@@ -109,6 +116,14 @@ class Server final : Clock {
     queue_.EndTurn();
   }
 
+  // A hang-up is served at once. Accepting costs at least as much as a read.
+  void Reconnect(Client& client) {
+    queue_.Remove(client);
+    Read(client, patience_);
+    now_ += kReadTime;
+    client.rank.serial = serials_++;
+  }
+
   void Read(Client& client, Duration waited) {
     if (client.work != WorkClass::kShort) {
       now_ += 100us;
@@ -139,6 +154,8 @@ class Server final : Clock {
   std::vector<Duration> latencies_;
   size_t answered_ = 0;
   bool shares_cpu_ = false;
+  Duration patience_ = Duration::max();
+  uint64_t serials_ = kClients;
 };
 
 double Goodput(const std::vector<Duration>& latencies, Duration length) {
@@ -155,6 +172,14 @@ TEST(InputQueueTest, AnOverloadLeavesMostOfTheSaturationOnTimeAndAnswersTheRest)
     EXPECT_GT(server.queue().counts().requests_shed, 0);
     EXPECT_GT(server.queue().counts().overloaded_time, 4s);
   }
+}
+
+// See journal/leaving-sockets-unread.md.
+TEST(InputQueueTest, KnownIssueClientsThatReconnectGetMostOfTheSaturationOnTime) {
+  Server server;
+  server.LimitPatience(100ms);
+  const double goodput = Goodput(server.Serve(Offer(2, 5s)), 5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(goodput, 0.8), "");
 }
 
 TEST(InputQueueTest, ServersPutOffTheSameClients) {
@@ -226,6 +251,16 @@ TEST(InputQueueTest, ABatchJobRestsIfItsWorkTakesTheCpuFromShortRequests) {
   EXPECT_LT(std::ranges::count_if(latencies, [](Duration one) { return one > 1ms; }),
             latencies.size() / 10);
   EXPECT_GT(server.ShareOf(WorkClass::kBatch), 0.03);
+}
+
+// See journal/leaving-sockets-unread.md.
+TEST(InputQueueTest, KnownIssuePipelinesLeaveASharedCpuToShortRequests) {
+  Server server;
+  server.AddJobs(WorkClass::kPipelined, 16);
+  server.ShareTheCpu();
+  const std::vector<Duration> latencies = server.Serve(Offer(0.1, 5s));
+  const auto late = std::ranges::count_if(latencies, [](Duration one) { return one > 1ms; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, latencies.size() / 10), "");
 }
 
 TEST(InputQueueTest, AnOverloadLeavesEachClassASmallShare) {

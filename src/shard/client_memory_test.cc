@@ -1,5 +1,6 @@
 #include "shard/client_memory.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -89,6 +90,16 @@ TEST_F(ClientMemoryTest, ACrowdOfNewcomersGoesBeforeALargerRequestThatHasWaitedA
   CrowdUntilExceeded(memory_, kMiB, kStart + 5s);
   EXPECT_GT(memory_.Reclaim(kStart + 5s + 50ms), 0);
   EXPECT_FALSE(innocent.evicted);
+}
+
+// It has lost its CPU in the middle of a large request.
+// See journal/bugs/bug-hoarders-got-an-innocent-client-closed.md.
+TEST_F(ClientMemoryTest, KnownIssueHoardersGoBeforeAClientThatHasStoodStillForAMoment) {
+  FakeClient innocent(memory_, kMiB, kStart);
+  innocent.account.NoteTurn(true, kMiB, kStart + 5s);
+  CrowdUntilExceeded(memory_, kMiB, kStart + 5s + 900ms);
+  EXPECT_GT(memory_.Reclaim(kStart + 6s), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(innocent.evicted), "");
 }
 
 TEST_F(ClientMemoryTest, FreshHoardersGoBeforeASlowClientThatHoldsLittle) {

@@ -1,5 +1,7 @@
 // Ordinary connections at another thread than their slot's.
 
+#include <gtest/gtest-spi.h>
+
 #include "shard/serving_testing.h"
 
 namespace gimbal {
@@ -11,6 +13,24 @@ TEST_F(ServingTest, APipelineAtAnotherThreadKeepsItsOrder) {
   EXPECT_EQ(client.output, "$-1\r\n");
   Turns(6);
   EXPECT_EQ(client.output, "$-1\r\n+OK\r\n$-1\r\n+PONG\r\n:2\r\n$1\r\n2\r\n:2\r\n");
+}
+
+// The slot's thread answers later than the client's next read comes, as a hot key's does. So one
+// write sends it every later read. See journal/hot-keys.md.
+TEST_F(ServingTest, KnownIssueReadsStayAtTheirThreadOnceTheirConnectionsWriteHasEnded) {
+  Client& client = ConnectToNeighbour("SET k v\r\n");
+  const auto is_read_at_once = [&] {
+    const size_t before = client.output.size();
+    client.Send("GET k\r\n");
+    return client.output.size() > before;
+  };
+  int at_once = 0;
+  for (int read = 0; read < 100; ++read, Turn()) at_once += is_read_at_once() ? 1 : 0;
+  ASSERT_TRUE(client.output.starts_with("+OK"));
+  ASSERT_GT(Count("v", client.output), 90);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(at_once, 50), "");
+  Turns(6);
+  EXPECT_TRUE(is_read_at_once());
 }
 
 TEST_F(ServingTest, WritesThatWereSentBeforeACloseAreRun) {

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <algorithm>
+#include <random>
 
 #include "coordinator/decide/placement.h"
 #include "coordinator/decide/proposal.h"
@@ -305,6 +307,29 @@ TEST_F(Balance, ADryRunChangesNothingAndARealOneWorksWithTheBalancerOff) {
   EXPECT_LT(PeakMemory(), 1.1);
   EXPECT_LT(PeakSlots(), 1.1);
   EXPECT_THAT(rebalance(true), IsEmpty());
+}
+
+// Each server serves a share of its requests that changes every second, as on starved cores.
+// See journal/bugs/bug-recoveries-and-rebalancing-crawl-on-starved-cores.md.
+TEST_F(Balance, KnownIssueARebalanceEndsThoughServersAreStarvedInTurn) {
+  Form(5);
+  std::mt19937 random(1);
+  std::map<ServerId, uint32_t> served;
+  requests_ = [&](Slot slot) { return served[map().FindTablet(slot)->Owner().server]; };
+  // Returns how many rounds `gimbal rebalance` takes.
+  const auto rebalance = [&](uint32_t least, uint32_t most) {
+    const auto run_a_second = [&] {
+      for (const auto& [id, server] : servers_) served[id] = least + random() % (most - least + 1);
+      Run(1s);
+    };
+    const auto order = [&](auto reply) { admin().Rebalance(/*dry_run=*/false, reply); };
+    for (int i = 0; i < 20; ++i) run_a_second();
+    int rounds = 0;
+    for (; rounds < 100 && !Ask<std::vector<PlannedMove>>(order)->empty(); ++rounds) run_a_second();
+    return rounds;
+  };
+  EXPECT_LT(rebalance(6, 6), 5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(rebalance(2, 10), 5), "");
 }
 
 TEST_F(Balance, YieldsToRepair) {
