@@ -33,4 +33,4 @@ Two cases are left, which no server can tell from a transaction that never had a
 
 - The caller ignores the error, and the slot moves before its `EXEC`. Such a program commits nothing at any other time, so its first test shows the mistake. A mark in the slot, written by the refused `WATCH`, would follow the move.
   But it would have to fail every transaction of these libraries in that slot, those of sound programs too, and for an unknown time. We did not build it.
-- The library sends no name: ioredis with `disableClientInfo` or in older releases, and its fork iovalkey 0.4.
+- The library sends no name: ioredis with `disableClientInfo` or in older releases, and its fork iovalkey 0.4. Those were [later known by their first request](../watches-that-libraries-lose.md).

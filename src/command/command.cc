@@ -6,6 +6,7 @@
 
 #include "command/confinement.h"
 #include "command/multi/multi.h"
+#include "command/multi/watch_guard.h"
 #include "command/node/gimbal_map.h"
 #include "command/node/handlers.h"
 #include "command/request_check.h"
@@ -117,12 +118,15 @@ Route Commands::Resolve(Args& args, ClientState& client, Reply& reply) {
   Route route = CheckRequest(args, caller, reply, client.matching_work);
   ++client.requests;
   client.last_command = route.counted_as;
+  if (client.opening == Opening::kNoneYet && route.command != nullptr) [[unlikely]] {
+    NoteOpening(*route.command, args, client);
+  }
   if (route.command != nullptr && route.command->carries != Carries::kNothing) {
     route.command = script_resolver_.Resolve(*route.command, args, client.user.get(), reply);
     if (route.command == nullptr) route = {};
   }
   if (route.command == nullptr) {
-    client.multi.refused |= client.multi.open;
+    NoteBadRequest(args, client.multi);
   } else if (client.multi.open || route.command->in_multi == InMulti::kExecutes) {
     route = ResolveForTransaction(route, args, client, reply);
   } else if (route.command->on_node == handlers::GimbalDeadline ||

@@ -33,6 +33,9 @@ namespace gimbal {
 // A row of the command table.
 struct Command;
 
+// A connection's first request after its greeting, which tells something of its library.
+enum class Opening : uint8_t { kNoneYet, kReadyCheck, kMap, kOther };
+
 // What a connection has asked for.
 struct ClientState {
   uint64_t id = 0;
@@ -53,6 +56,7 @@ struct ClientState {
   bool takes_map_changes = false;
   // It has sent CLIENT CAPA KEEPS-WATCH.
   bool keeps_watch = false;
+  Opening opening = Opening::kNoneYet;
   // It has sent CLIENT CAPA BATCH.
   bool is_batch = false;
   // It has sent GIMBAL MULTIPLEX.

@@ -175,7 +175,7 @@ constexpr Command kTransactions[] = {
                    OfAConnection(Node(
                        "watch key...", -2, h::Watch, "Makes EXEC fail if a key is written first.",
                        "Watching an absent key also fails if its tablet changes members, or "
-                       "rarely if another key is deleted. A server refuses it from ioredis and "
+                       "rarely if another key is deleted. It is refused from redis-py, ioredis and "
                        "GLIDE, which lose it in a move.")))),
     After(InMulti::kAnsweredAhead,
           OfAConnection(Node("unwatch", 1, h::Unwatch, "Forgets the watches."))),

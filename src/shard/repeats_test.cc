@@ -88,6 +88,27 @@ TEST_F(ServingTest, AFailedWatchStopsOnlyATransactionThatItCouldHaveGuarded) {
   EXPECT_THAT(both_slots.output, testing::EndsWith("*-1\r\n"));
 }
 
+TEST_F(ServingTest, AWatchNoticesAFieldThatExpiresAfterItAndNoneFromBefore) {
+  for (const int others : {1, 1000}) {
+    std::vector<std::string> words{"HSET", "k"};
+    for (int i = 0; i < others; ++i) words.insert(words.end(), {std::to_string(i), "1"});
+    Ask(Encode(words));
+    for (const bool expires_first : {false, true}) {
+      ASSERT_EQ(Ask("HSETEX k EX 10 FIELDS 1 credits 5\r\n"), ":1\r\n");
+      if (expires_first) StepWallClocks(11s);
+      Client& client = Connect("WATCH k\r\nHGET k credits\r\n");
+      Turns(10);
+      client.Send("");
+      Turns(10);
+      StepWallClocks(11s);
+      client.Send("MULTI\r\nEXEC\r\n");
+      Turns(10);
+      EXPECT_EQ(client.output,
+                expires_first ? "+OK\r\n$-1\r\n+OK\r\n*0\r\n" : "+OK\r\n$1\r\n5\r\n+OK\r\n*-1\r\n");
+    }
+  }
+}
+
 // Its first run is too costly for a turn, and is thrown away.
 TEST_F(ServingTest, ATransactionDoesNotEndItsOwnWatch) {
   Client& client = Connect("WATCH {h}lock\r\n");

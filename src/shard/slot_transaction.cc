@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/marks.h"
+#include "command/collection/head.h"
 #include "command/collection/upkeep.h"
 #include "tablet/disk_counts.h"
 
@@ -178,7 +179,14 @@ std::optional<Record> SlotTransaction::DoGet(const Key& key, Version since) {
 }
 
 uint64_t SlotTransaction::StampOf(const Key& key) {
-  if (const std::optional<Record> record = Peek(key)) return static_cast<uint64_t>(record->version);
+  std::optional<Record> record = Peek(key);
+  if (const auto head = record ? collection::HeadOf(*record) : std::nullopt;
+      head && head->has_field_deadlines) {
+    // A field's expiry changes the version only once it has been recorded.
+    collection::Expire(key, *this);
+    record = Peek(key);
+  }
+  if (record) return static_cast<uint64_t>(record->version);
   // The key may just have expired, and the stamp must stay as it is when that is logged.
   CountDeletions();
   // Within one epoch, every deletion in the slot is made by this shard.

@@ -7,8 +7,8 @@ const sum = (numbers) => numbers.reduce((a, b) => a + b);
 // With default settings, but for GLIDE's 250 ms timeout, which is shorter than a failover.
 // Each lists, counts and deletes all keys in the way that it would on Redis.
 const libraries = {
-  async ioredis(port, { fromBackups }) {
-    const client = new (await import("ioredis")).Cluster([{ host, port }], fromBackups ? { scaleReads: "slave" } : {});
+  async ioredis(port, { fromBackups, more }) {
+    const client = new (await import("ioredis")).Cluster([{ host, port }], { ...(fromBackups && { scaleReads: "slave" }), ...more });
     client.on("error", () => {});
     const onPrimaries = (call) => Promise.all(client.nodes("master").map(call));
     return {
@@ -21,6 +21,7 @@ const libraries = {
       flush: () => onPrimaries((node) => node.flushall()),
     };
   },
+  "ioredis-nameless": (port) => libraries.ioredis(port, { more: { redisOptions: { disableClientInfo: true } } }),
   // Not in cluster mode, for a proxy. It gives up with its connection, so that a broken one shows.
   async "ioredis-plain"(port) {
     const client = new (await import("ioredis")).Redis({ host, port, retryStrategy: null });

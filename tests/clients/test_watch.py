@@ -19,7 +19,7 @@ def connect(request, node_modules):  # noqa: F811
     return connect
 
 
-@pytest.fixture(params=["ioredis", "valkey-glide"])
+@pytest.fixture(params=["ioredis", "ioredis-nameless", "valkey-glide"])
 def name(request):
     return request.param
 
@@ -49,8 +49,18 @@ def test_a_server_refuses_the_watch_and_then_the_transaction(cluster, connect, n
     assert library.run([["swap", KEY, "1"]]) == ["30"]
 
 
+def test_the_proxy_refuses_them_too_since_it_may_be_restarted(cluster, connect, name):
+    library = connect(name, cluster.add_proxy().port)
+    library.run([["set", KEY, "100"]])
+    assert "CLIENT CAPA KEEPS-WATCH" in library.run([["watch", [KEY]]])[0]["error"]
+    assert "WATCH was refused" in library.run([["swap", KEY, "99"]])[0]["error"]
+    assert cluster.client().call("GET", KEY) == "100"
+
+
 def test_the_proxy_keeps_the_watch_through_a_move(cluster, connect, name):
     other, library = cluster.client(), connect(name, cluster.add_proxy().port)
+    promise = ["client", "CAPA", "KEEPS-WATCH"]
+    library.run([["customCommand", promise] if name == "valkey-glide" else promise])
     library.run([["set", KEY, "100"]])
     for is_changed in (True, False):
         assert library.run([["watch", [KEY]]]) == ["OK"]

@@ -101,3 +101,14 @@ def test_the_longest_transaction_of_hmgets_keeps_to_30_ms(new_cluster):
     reads = max(count for count in range(1, 20) if isinstance(transaction(count)[1], list))
     median = sorted(transaction(reads)[0] for _ in range(40))[20]
     promise(median <= 0.030, f"{reads} HMGETs took {1000 * median:.1f} ms")
+
+
+@known_issue("journal/watches-that-libraries-lose.md")
+def test_a_transaction_that_left_its_watch_on_another_connection_is_not_run(new_cluster):
+    """As a library would send it that servers do not know."""
+    cluster = new_cluster(servers=3, disks=False, **PATIENT)
+    watching, other = (cluster.connect(owner_of(cluster, "budget")) for _ in range(2))
+    assert watching.call("WATCH", "budget") == "OK"
+    assert cluster.client().call("SET", "budget", 30) == "OK"
+    replies = other.pipeline([("MULTI",), ("SET", "budget", 40), ("EXEC",)])
+    promise(replies[-1] != ["OK"], "the transaction overwrote another client's write")

@@ -49,6 +49,10 @@ struct MultiState {
     failed_slot = !watch_failed || failed_slot == of ? std::optional(of) : std::nullopt;
     watch_failed = true;
   }
+  void NoteRefusedWatch(Slot of) {
+    NoteFailedWatch(of);
+    watch_refused = true;
+  }
   // Whether EXEC must behave as if a key had changed. No watch can guard a transaction of another
   // slot, so such a one comes from the connection's next user, as in a pool.
   bool LacksAWatch() const {

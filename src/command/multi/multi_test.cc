@@ -29,7 +29,7 @@ TEST(Multi, RefusesWhatItCannotDoAtomically) {
 }
 
 TEST(Multi, RefusesAWatchFromALibraryThatWouldLoseIt) {
-  for (const std::string library : {"ioredis", "ioredis(nest)", "GlideJS", "GlidePy"}) {
+  for (const std::string library : {"ioredis", "ioredis(nest)", "GlideJS", "GlidePy", "redis-py"}) {
     FakeNode node;
     node("client setinfo lib-name " + library);
     EXPECT_THAT(node("watch k"), HasSubstr("-ERR WATCH is refused"));
@@ -38,6 +38,30 @@ TEST(Multi, RefusesAWatchFromALibraryThatWouldLoseIt) {
     EXPECT_THAT(node("client capa keeps-watch\nwatch k\nmulti\nset k 1\nexec"),
                 EndsWith("*1\r\n+OK\r\n"));
   }
+}
+
+TEST(Multi, KnowsSuchALibraryByItsOpeningAndAtAProxy) {
+  const auto may_watch = [](const std::string& greeting) {
+    FakeNode node;
+    node.client.may_span_slots = true;
+    node(greeting);
+    return node("watch k") == "+OK\r\n";
+  };
+  EXPECT_FALSE(may_watch("client setinfo lib-name ioredis"));
+  EXPECT_FALSE(may_watch("client setname app\ninfo"));
+  EXPECT_FALSE(may_watch("client setinfo lib-name redis-py\ncluster slots"));
+  EXPECT_TRUE(may_watch("client setinfo lib-name redis-py"));
+  EXPECT_TRUE(may_watch("client setinfo lib-name go-redis\ninfo"));
+  EXPECT_TRUE(may_watch("ping\ninfo"));
+  EXPECT_TRUE(may_watch("INFO"));
+}
+
+TEST(Multi, RunsNoTransactionWhoseWatchFailedItsChecks) {
+  FakeNode node;
+  EXPECT_THAT(node("watch a b"), HasSubstr("-CROSSSLOT"));
+  EXPECT_THAT(node("multi\nset b 1\nexec"), HasSubstr("+QUEUED\r\n-EXECABORT"));
+  EXPECT_EQ(node.commits, 0);
+  EXPECT_THAT(node("watch a b\nunwatch\nmulti\nset b 1\nexec"), EndsWith("*1\r\n+OK\r\n"));
 }
 
 TEST(Multi, WritesNothingIfItWouldWriteTooMuch) {

@@ -1,32 +1,14 @@
-#include <absl/strings/match.h>
-
-#include <algorithm>
-#include <array>
 #include <memory>
 #include <utility>
 
 #include "command/multi/multi.h"
+#include "command/multi/watch_guard.h"
 
 namespace gimbal::handlers {
 namespace {
 
 // The key's string and its stamp's.
 constexpr size_t kBytesPerWatch = 2 * sizeof(std::string);
-
-// Once they have learnt of a move, these send the transaction to the new owner, which cannot tell
-// it from one that was never watched. See
-// journal/bugs/bug-ioredis-leaves-its-watch-behind-in-a-move.md.
-constexpr std::array kLibrariesThatLoseWatches{"ioredis", "glide"};
-constexpr std::string_view kWatchWouldBeLost =
-    "ERR WATCH is refused: this library loses it when a slot moves. Use SETV with IFVERSION, a "
-    "script, or `gimbal proxy`. On a connection that will also carry the EXEC, first send CLIENT "
-    "CAPA KEEPS-WATCH";
-
-bool MayLoseAWatch(const ClientState& client) {
-  return !client.keeps_watch && std::ranges::any_of(kLibrariesThatLoseWatches, [&](auto name) {
-    return absl::StartsWithIgnoreCase(client.library_name, name);
-  });
-}
 
 // Notes the keys' stamps, once the shard has vouched for reading them.
 class WatchKeys final : public Procedure {
@@ -38,10 +20,10 @@ class WatchKeys final : public Procedure {
     const Slot slot = SlotOfKey(keys_.front());
     if (!std::exchange(begun_, true)) return {slot};
     // Only after any redirect, so that it is the owner which stops a caller who ignores this.
-    if (MayLoseAWatch(client_) && !last.error.starts_with("-MOVED")) {
-      multi_.NoteFailedWatch(slot);
-      multi_.watch_refused = true;
-      reply.Error(kWatchWouldBeLost);
+    const std::string_view refusal = RefusalOfWatch(client_);
+    if (!refusal.empty() && !last.error.starts_with("-MOVED")) {
+      multi_.NoteRefusedWatch(slot);
+      reply.Error(refusal);
       return {};
     }
     if (!last.error.empty()) {
@@ -81,6 +63,12 @@ void Watch(NodeCall& call) {
   MultiState& multi = call.client.multi;
   if (multi.open) return call.reply.Error("ERR WATCH inside MULTI is not allowed");
   const Args keys = call.args.subspan(1);
+  // A proxy redirects nobody, and runs no procedures.
+  if (const std::string_view refusal = RefusalOfWatch(call.client);
+      !refusal.empty() && call.client.may_span_slots) {
+    multi.NoteRefusedWatch(SlotOfKey(keys.front()));
+    return call.reply.Error(refusal);
+  }
   size_t bytes = 0;
   for (const std::string_view key : keys) bytes += key.size() + kBytesPerWatch;
   if (!multi.Grow(bytes)) {
