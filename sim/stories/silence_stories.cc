@@ -167,6 +167,22 @@ void ACountWaitsForGuardedEntries(Story& s) {
   s.See(count, "*2\r\n:1\r\n");
 }
 
+void DbSizeWaitsForGuardedEntries(Story& s) {
+  s.traffic.Hush();
+  // The workload's keys must have done expiring.
+  s.RunFor(10s);
+  const Nodes members = SetAndReadAtABackup(s);
+  Client client(s.world, s.cluster);
+  const int64_t before = IntegerIn(s.Await(Story::SendOn(client, members[0], {"DBSIZE"})));
+  auto dark = KeepInTheDark(s, members[0]);
+  s.SeeWaiting(s.Begin("SET j new"));
+  s.See(s.BeginAt(members[1], "GET j"), "new");
+  const Awaited count = Story::SendOn(client, members[0], {"DBSIZE"});
+  s.RunFor(20ms);
+  dark.Lift();
+  s.See(count, fmt::format(":{}\r\n", before + 1));
+}
+
 void BackupsAwaitAnOwnerThatReadsPastItsEntries(Story& s) {
   s.traffic.Hush();
   s.RunFor(7s);
@@ -259,6 +275,7 @@ std::vector<Script> SilenceStories() {
           {"both-givers-are-waited-out", BothGiversAreWaitedOut},
           {"an-owner-does-not-read-past-a-guarded-entry", AnOwnerDoesNotReadPastAGuardedEntry},
           {"a-count-waits-for-guarded-entries", ACountWaitsForGuardedEntries},
+          {"dbsize-waits-for-guarded-entries", DbSizeWaitsForGuardedEntries},
           {"backups-await-an-owner-that-reads-past-its-entries",
            BackupsAwaitAnOwnerThatReadsPastItsEntries},
           {"a-backup-tells-the-owner-what-it-agreed-to", BackupsAgreeBehindTheOwnersBack<true>},

@@ -15,6 +15,7 @@ Case CaseOf(std::string_view group, const Script& script) {
 
 std::vector<Script> AbsenceStories();
 std::vector<Script> CutStories();
+std::vector<Script> ClaimStories();
 std::vector<Script> ClientStories();
 std::vector<Script> ClockStories();
 std::vector<Script> DealingStories();
@@ -55,6 +56,7 @@ std::vector<Case> Stories() {
        {StandInStories(), PlannedAbsenceStories(), RefusalStories(), InheritanceStories()}) {
     for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
   }
+  for (const Script& script : ClaimStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : ClientStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : OverwriteStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : UnattendedStories()) cases.push_back(CaseOf("story", script));

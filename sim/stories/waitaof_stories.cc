@@ -8,13 +8,13 @@ namespace {
 
 using Health = FakeFolder::Health;
 
-// One connection, to the slot's owner.
+// One connection, by default to the slot's owner.
 class Caller {
  public:
-  explicit Caller(Story& s)
+  explicit Caller(Story& s) : Caller(s, s.tablet().Owner()) {}
+  Caller(Story& s, NodeId node)
       : story_(s),
-        connection_(
-            Connection::Open(s.world.network.AddHost(), s.ServerOf(s.tablet().Owner()).loop(0))) {}
+        connection_(Connection::Open(s.world.network.AddHost(), s.ServerOf(node).loop(0))) {}
 
   Awaited Send(const Command& command) {
     auto reply = std::make_shared<std::optional<std::string>>();
@@ -116,6 +116,24 @@ void WaitAofNeedsTheEarlierWritesOnADiskToo(Story& s) {
   SetHealthOfEveryDisk(s, Health::kSound);
 }
 
+// The new members' disks have the write, but not yet the word that their copies count.
+void WaitAofCountsNoProvisionalCopy(Story& s) {
+  LetTheDisksCatchUp(s);
+  const Nodes donors = s.tablet().members;
+  SetHealthOfMembersDisks(s, Health::kHung);
+  s.See("SET earlier 1", "+OK");
+  const auto bulk = s.Lose<SlotPull>();
+  s.MoveTo(s.Outsider(), /*new_backups=*/true);
+  Caller caller(s);
+  caller.Write("SET later 2");
+  s.RunFor(400ms);
+  SetHealthOfMembersDisks(s, Health::kHung);
+  for (const NodeId donor : donors) SetHealthOf(s, donor, Health::kSound);
+  s.See(caller.WaitAof(1, 0, 600ms), Counts(0, 0));
+  SetHealthOfEveryDisk(s, Health::kSound);
+  s.See(caller.WaitAof(1, 2, 2000ms), Counts(1, 2));
+}
+
 // Three disks have the later write, but only one has the earlier.
 void NewMembersDoNotCountForWritesThatTheyLack(Story& s) {
   LetTheDisksCatchUp(s);
@@ -142,6 +160,48 @@ void WaitAofCoversTheFirstAttemptOfARepeat(Story& s) {
   s.See(caller.WaitAof(1, 0, 300ms), Counts(0, 0));
   SetHealthOfEveryDisk(s, Health::kSound);
   s.See(caller.WaitAof(1, 2, 0s), Counts(1, 2));
+}
+
+// The write commits after its reply: in its own epoch if no coordinator runs, or else in the next.
+template <bool kInItsOwnEpoch>
+void WaitAofCoversAnUncertainWrite(Story& s) {
+  LetTheDisksCatchUp(s);
+  const Tablet before = s.tablet();
+  SetHealthOfEveryDisk(s, Health::kHung);
+  Caller caller(s);
+  auto entries = s.Lose<Append>(To(before.members[2]));
+  s.faults.CrashEveryCoordinator();
+  s.See(caller.Send(Story::Parse("SET k v")), "-UNCERTAIN");
+  s.See(caller.WaitAof(1, 2, 100ms), Counts(0, 0));
+  if (!kInItsOwnEpoch) {
+    s.faults.EndAll();
+    s.Crash(before.members[2]);
+    s.AwaitEpochAfter(before.epoch);
+  }
+  entries.Lift();
+  s.RunFor(200ms);
+  s.See("GET k", "v");
+  s.See(caller.WaitAof(1, 2, 100ms), Counts(0, 0));
+  SetHealthOfEveryDisk(s, Health::kSound);
+  s.See(caller.WaitAof(1, 2, 2s), Counts(1, 2));
+}
+
+void WaitAofCoversTheFirstOfTwoFlushes(Story& s) {
+  LetTheDisksCatchUp(s);
+  // The workload's keys must stay.
+  const ServerNumber other = s.Outsider();
+  const auto& tablets = s.cluster.map().tablets();
+  const Tablet tablet =
+      *std::ranges::find(tablets, other, [](const Tablet& one) { return NumberOf(one.Owner()); });
+  s.See(s.console.Send({"SET", KeyIn(tablet.slots.first, "k"), "v"}), "+OK");
+  s.RunFor(1s);
+  SetHealthOfEveryDisk(s, Health::kHung);
+  s.See(Caller(s, tablet.Owner()).Send({"FLUSHALL"}), "+OK");
+  Caller caller(s, tablet.Owner());
+  s.See(caller.Send({"FLUSHALL"}), "+OK");
+  s.See(caller.WaitAof(1, 2, 300ms), Counts(0, 0));
+  SetHealthOfEveryDisk(s, Health::kSound);
+  s.See(caller.WaitAof(1, 2, 1s), Counts(1, 2));
 }
 
 // The connection's server has left the tablet, and so outlives its members.
@@ -177,9 +237,13 @@ std::vector<Script> WaitAofStories() {
       {"waitaof-counts-no-failing-disk", WaitAofCountsOnlyDisksThatHaveSynced<Health::kFailing>},
       {"waitaof-follows-a-write-that-has-moved-away", WaitAofFollowsAWriteThatHasMovedAway},
       {"waitaof-needs-the-earlier-writes-on-a-disk-too", WaitAofNeedsTheEarlierWritesOnADiskToo},
+      {"waitaof-counts-no-provisional-copy", WaitAofCountsNoProvisionalCopy},
       {"new-members-do-not-count-for-writes-that-they-lack",
        NewMembersDoNotCountForWritesThatTheyLack},
       {"waitaof-covers-the-first-attempt-of-a-repeat", WaitAofCoversTheFirstAttemptOfARepeat},
+      {"waitaof-covers-an-uncertain-write", WaitAofCoversAnUncertainWrite<true>},
+      {"waitaof-covers-an-uncertain-write-that-is-inherited", WaitAofCoversAnUncertainWrite<false>},
+      {"waitaof-covers-the-first-of-two-flushes", WaitAofCoversTheFirstOfTwoFlushes},
       {"a-write-that-a-recovery-lost-is-not-called-saved",
        AWriteThatARecoveryLostIsNotCalledSaved}};
   for (Script& script : scripts) script.shape.disks = true;

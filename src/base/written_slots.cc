@@ -6,7 +6,7 @@ namespace gimbal {
 // split keeps its version, since the new one is not in its log.
 void WrittenSlots::Gather(Range write, SlotRange tablet) {
   const auto is_later = [&](const Range& range) {
-    return range.slots.Overlaps(tablet) && EpochOf(range.last) > write.epoch;
+    return range.slots.Overlaps(tablet) && EpochOf(range.last) > EpochOf(write.last);
   };
   // The write's reply has come late, and its tablet is no more.
   if (std::ranges::any_of(ranges_, is_later)) tablet = write.slots;

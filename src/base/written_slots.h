@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -38,14 +39,19 @@ class WrittenSlots {
     Version after{};
     Version last{};
     Instant sent_at;
+    // If it may have been applied before the epoch of `last`.
+    std::optional<Epoch> ordered_in;
   };
 
   void Add(const Write& write) {
     const auto found = std::ranges::lower_bound(ranges_, write.slot, {}, LastSlotOf);
-    const Range range{
-        {write.slot, write.slot}, write.after, EpochOf(write.last), write.last, write.sent_at};
+    const Range range{{write.slot, write.slot},
+                      write.after,
+                      write.ordered_in.value_or(EpochOf(write.last)),
+                      write.last,
+                      write.sent_at};
     if (found == ranges_.end() || !found->slots.Contains(write.slot) ||
-        EpochOf(found->last) < range.epoch) {
+        EpochOf(found->last) < EpochOf(write.last)) {
       return Gather(range, write.tablet);
     }
     Join(range, *found);

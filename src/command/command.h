@@ -25,6 +25,7 @@
 #include "store/slot_store.h"
 #include "tablet/cluster_clock.h"
 #include "tablet/transaction.h"
+#include "tablet/uncertain_writes.h"
 #include "wire/cluster_map.h"
 #include "wire/message.h"
 
@@ -83,6 +84,7 @@ struct ClientState {
   // It has closed its connection, or the sending half.
   bool input_ended = false;
   WrittenSlots written;
+  UncertainWrites uncertain;
   std::string name;
   std::string library_name;
   std::string library_version;
@@ -92,7 +94,8 @@ struct ClientState {
 
   size_t MemoryBytes() const {
     return name.capacity() + library_name.capacity() + library_version.capacity() +
-           multi.MemoryBytes() + written.MemoryBytes() + (procedure ? procedure->MemoryBytes() : 0);
+           multi.MemoryBytes() + written.MemoryBytes() + uncertain.MemoryBytes() +
+           (procedure ? procedure->MemoryBytes() : 0);
   }
 };
 

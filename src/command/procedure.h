@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <string>
 #include <vector>
@@ -36,6 +37,16 @@ class Procedure {
 
   // The client has said how long it may take, so that is not held against its later requests.
   virtual bool HasItsOwnTimeout() const { return false; }
+
+  enum class Steps : uint8_t {
+    kRead,
+    // Each counts what its whole tablet has committed, so it waits for what others may have seen
+    // commit.
+    kCount,
+    // WAITAOF covers their slots, even where an earlier attempt has left nothing to do.
+    kWrite,
+  };
+  virtual Steps WhatStepsDo() const { return Steps::kRead; }
 
   // May be run again before its round ends, and then only the last run counts.
   virtual void RunStep(Slot slot, Transaction& transaction) = 0;

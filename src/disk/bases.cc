@@ -43,8 +43,14 @@ void Bases::Keep(Copy& copy, Copy::Base base, item::Kept& kept) const {
 }
 
 // Between runs the copies' next images will say it.
-void Bases::Log(item::Kept kept) {
-  if (!kept.copies.empty() && stream_.run() != 0) stream_.Add(std::move(kept));
+void Bases::Log(const item::Kept& kept) {
+  if (kept.copies.empty() || stream_.run() == 0) return;
+  stream_.Add(kept);
+  if (Planted("disk.vouches_for_a_provisional_copy")) return;
+  // Without this item a load gives back none of their writes.
+  for (const CopyName& name : kept.copies) {
+    FindCopy(slots_, name)->saved.last_write_ends_at = stream_.position();
+  }
 }
 
 void Bases::OnReply(const SyncReply& reply) {
@@ -58,7 +64,7 @@ void Bases::OnReply(const SyncReply& reply) {
       }
     }
   }
-  Log(std::move(kept));
+  Log(kept);
 }
 
 void Bases::Advance(Instant now) {
@@ -73,7 +79,7 @@ void Bases::Advance(Instant now) {
     Mark("disk.base_is_overdue");
     Keep(*Waiting(awaited), Copy::Base::kOverdue, kept);
   }
-  Log(std::move(kept));
+  Log(kept);
   Ask();
   next_query_at_ = now + query_interval_;
   query_interval_ = std::min(2 * query_interval_, kQueryIntervalMax);

@@ -35,7 +35,7 @@ class Bases {
   Copy* Waiting(const Awaited& awaited) const;
   void Ask();
   void Keep(Copy& copy, Copy::Base base, item::Kept& kept) const;
-  void Log(item::Kept kept);
+  void Log(const item::Kept& kept);
 
   Context& context_;
   SlotTable& slots_;

@@ -124,6 +124,22 @@ TEST_F(Format1, ACleanStopMayComeInPartsAfterItsNotes) {
   EXPECT_THAT(PendingIn(loaded), ElementsAre(At(1, 1), At(1, 2)));
 }
 
+// Epoch 2 has inherited the entry, so a member of epoch 1 may lack it.
+TEST_F(Format1, AnInheritedEntryCommitsAtTheStartOfItsEpoch) {
+  AddBlock(Started({}) + Advanced(Epoch{2}, At(1, 1)) + Closed(kTail, {At(1, 2)}) +
+           Applied(At(1, 2)));
+  const Loaded loaded = Load();
+  EXPECT_EQ(loaded.copies.at(0)->through, At(2, 0));
+  EXPECT_EQ(loaded.copies[0]->last_write, At(2, 0));
+  EXPECT_EQ(loaded.copies[0]->horizon, Version{});
+}
+
+TEST_F(Format1, ASealedCopyThatCatchesUpDoesNotStartItsEpoch) {
+  AddBlock(Started({}) + Advanced(Epoch{2}, At(1, 1)) + Closed(kTail, {At(1, 2)}) +
+           Applied(At(1, 2)) + Advanced(Epoch{2}, At(1, 3)));
+  EXPECT_EQ(Load().copies.at(0)->through, At(1, 3));
+}
+
 // The stream ends at 50.
 TEST_F(Format1, OnlyOutcomesThatHadExpiredByItsEndAreLeftOut) {
   std::string records;

@@ -39,7 +39,7 @@ bool FreshStart::IsSavedTwice(const LogPoint& end) {
       tablet->epoch != epoch || !tablet->IsSettled()) {
     return false;
   }
-  // The others take a version that they are asked about for committed.
+  // Servers of 0.2.0 take a version that they are asked about for committed.
   if (end.version > std::max(replica->commit(), StartOf(epoch))) return false;
   WrittenSlots::Range writes;
   writes.slots = end.slots;

@@ -221,6 +221,7 @@ std::string Loader::LoadBlock(const CheckedFrame& frame) {
   }
   // Format 1 has no floors, and does not show which outcomes its shard had erased.
   replay_.LeaveOutOutcomesExpiredBy(frame.format == 1 ? ended_at_ : 0);
+  replay_.SetIsFormat1(frame.format == 1);
   replay_.SetKeepsDeletions(head.written_at >= keeps_deletions_from_);
   store_.SetCluster(head.cluster);
   replay_.SetTime(head.written_at);

@@ -92,6 +92,23 @@ void Replay::Prefetch(std::span<const DecodedBlock::PlacedItem> items) const {
   SlotStore::Prefetch(std::span(probes).first(count), SlotStore::Purpose::kMerge);
 }
 
+void Replay::SetIsFormat1(bool is_format1) {
+  if (Planted("format1.entries_pass_for_commit_points")) return;
+  if (!std::exchange(is_format1_, is_format1) || is_format1) return;
+  for (const Copies& copies : slots_) {
+    for (const auto& copy : copies) {
+      // A sealed copy would have said where those entries took it, so the epoch had started.
+      const Version start = StartOf(copy->installed);
+      if (amid_inherited_.contains({copy->slot, copy->id}) &&
+          (copy->pending.empty() || copy->pending.front().version > start)) {
+        AdvanceTo(start, *copy);
+      }
+      copy->last_write = copy->through;
+    }
+  }
+  amid_inherited_.clear();
+}
+
 void Replay::EndRun() {
   ReachCommitPoints();
   for (Copies& copies : slots_) {
@@ -255,6 +272,9 @@ bool Replay::On(const item::Applied& applied) {
       copy->installed = EpochOf(applied.version);
       copy->pending.clear();
     }
+    if (is_format1_ && copy->installed > EpochOf(applied.version)) {
+      amid_inherited_.insert(applied.copy);
+    }
     AdvanceTo(applied.version, *copy);
     ShedBurdensomeTombstones(*copy);
   }
@@ -266,6 +286,7 @@ bool Replay::On(const item::Advanced& advanced) {
     if (copy == nullptr) continue;
     KeepDeletions(*copy);
     TakeState(advanced, *copy);
+    amid_inherited_.erase(advanced.copy);
   }
   return true;
 }
@@ -400,6 +421,7 @@ void Replay::LimitTombstones() {
 
 std::vector<std::unique_ptr<Copy>> Replay::TakeCopies() {
   AbandonSweep();
+  SetIsFormat1(false);
   EndRun();
   LimitTombstones();
   const item::Closed closed = closed_.value_or(item::Closed{});

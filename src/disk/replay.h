@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string_view>
 #include <utility>
@@ -24,8 +25,14 @@ class Replay {
   // For the items that come next. Any other outcome stays until an entry's floor covers it.
   void LeaveOutOutcomesExpiredBy(WallMs time) { outcomes_expired_by_ = time; }
 
+  // Of the coming items. Format 1 logged an inherited entry under its own version, so what it
+  // shows of a copy is made into commit points when it ends.
+  void SetIsFormat1(bool is_format1);
+
   // Whether the complete copies keep the tombstones of the coming items.
-  void SetKeepsDeletions(bool keeps) { keeps_deletions_ = keeps && !forgot_deletions_; }
+  void SetKeepsDeletions(bool keeps) {
+    keeps_deletions_ = keeps && !forgot_deletions_ && !is_format1_;
+  }
   // Gives up those tombstones, for good.
   void ForgetDeletions();
 
@@ -118,6 +125,9 @@ class Replay {
   std::optional<item::Closed> closed_;
   // By first slot. A block names thousands of slots, so the copies get these only when they stop.
   std::map<Slot, CommitPoint> commit_points_;
+  bool is_format1_ = false;
+  // In format 1: the copies whose last item was an entry from before their epoch.
+  std::set<CopyName> amid_inherited_;
   bool keeps_deletions_ = false;
   bool forgot_deletions_ = false;
   // The horizon that `sweep_` began with.

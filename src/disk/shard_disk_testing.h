@@ -116,7 +116,7 @@ class SavingShard final : Clock, Outbox, TabletEvents {
   Instant Now() const override { return now_; }
   WallMs WallNow() const override { return wall; }
   void Send(NodeId, const Message&) override {}
-  void OnCommitted(Slot, Version) override {}
+  void OnCommitted(Slot, Version, ProvenCommit) override {}
   void OnKeyPulled(Slot, uint64_t) override {}
   void OnChanged(SlotRange) override {}
   void OnNews() override {}

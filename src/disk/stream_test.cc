@@ -20,7 +20,7 @@ struct Surroundings final : Clock, Outbox, TabletEvents {
   Instant Now() const override { return now; }
   WallMs WallNow() const override { return wall + now.time_since_epoch() / 1ms; }
   void Send(NodeId, const Message&) override {}
-  void OnCommitted(Slot, Version) override {}
+  void OnCommitted(Slot, Version, ProvenCommit) override {}
   void OnKeyPulled(Slot, uint64_t) override {}
   void OnChanged(SlotRange) override {}
   void OnNews() override {}

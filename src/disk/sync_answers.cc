@@ -10,22 +10,32 @@ namespace {
 
 // While a disk hangs, later queries are dropped. Whoever asked will ask again.
 constexpr size_t kPointsGatheredMax = 4 * kSlotCount;
+// The same while a tablet's owner is silent.
+constexpr size_t kEarlyPointsMax = 1024;
 // The disk's thread cannot wake the shard. Polling adds this, or an eighth, to a sync's time.
 constexpr Duration kPollIntervalMin = 200us;
 constexpr int kPollShare = 8;
 
+// Whether a load would give back the copy's writes up to there. A sealed copy's pending entries are
+// in the stream too.
+bool GoesAsFarAs(const SlotState& state, const Copy& copy, Version version) {
+  if (copy.IsVoid()) return false;
+  if (state.CommitOf(copy) >= version) return true;
+  const bool is_sealed = state.replica == nullptr || &copy != state.copy.get();
+  return is_sealed && !copy.frozen && copy.ReachAfterACrash() >= version;
+}
+
 }  // namespace
 
-// A query's versions have committed, which may be news here.
-SyncAnswers::Progress SyncAnswers::ProgressOf(Slot slot, SyncedPoint& synced) {
+SyncAnswers::Progress SyncAnswers::ProgressOf(Slot slot, SyncedPoint& synced) const {
   const Version version = synced.point.version;
   const SlotState& state = slots_[slot];
   const Copy* best = nullptr;
-  for (Copy* copy = state.copy.get(); copy != nullptr; copy = copy->older.get()) {
+  for (const Copy* copy = state.copy.get(); copy != nullptr; copy = copy->older.get()) {
     const bool has_a_base = copy->saved.base == Copy::Base::kSynced ||
                             Planted("disk.vouches_for_a_span_without_a_base");
-    if (!has_a_base || copy->saved.since >= version ||
-        !state.Reaches(*copy, version, context_.events) || !saver_.HasImageInThisRun(*copy)) {
+    if (!has_a_base || copy->saved.since >= version || !GoesAsFarAs(state, *copy, version) ||
+        !saver_.HasImageInThisRun(*copy)) {
       continue;
     }
     if (best == nullptr || copy->saved.since < best->saved.since) best = copy;
@@ -37,16 +47,15 @@ SyncAnswers::Progress SyncAnswers::ProgressOf(Slot slot, SyncedPoint& synced) {
   return is_synced ? Progress::kSynced : Progress::kInStream;
 }
 
-SyncAnswers::Progress SyncAnswers::ProgressOfAll(SyncedPoint& synced) {
+SyncAnswers::Progress SyncAnswers::ProgressOfAll(SyncedPoint& synced) const {
   const SlotRange range = synced.point.slots;
   const SlotState& first = slots_[range.first];
   // A connection's writes soon span a tablet's thousands of slots, which are usually all alike.
   if (range.Size() > 1 && first.replica != nullptr && first.replica->ref().slots.Contains(range) &&
-      fills_.Find(first.replica->ref())->slots_incomplete == 0 && saver_.IsExact()) {
-    if (first.Reaches(*first.copy, synced.point.version, context_.events) &&
-        first.replica->commit() >= synced.point.version) {
-      return Progress::kInStream;
-    }
+      first.replica->HasStarted() && fills_.Find(first.replica->ref())->slots_incomplete == 0 &&
+      saver_.IsExact()) {
+    return first.replica->commit() >= synced.point.version ? Progress::kInStream
+                                                           : Progress::kNotInStream;
   }
   Progress least = Progress::kSynced;
   for (const Slot slot : range.Each()) {
@@ -62,7 +71,10 @@ void SyncAnswers::OnQuery(NodeId from, const SyncQuery& query) {
   for (const LogPoint& point : query.points) {
     SyncedPoint synced{.point = point};
     const Progress progress = ProgressOfAll(synced);
-    if (progress == Progress::kNotInStream) continue;
+    if (progress == Progress::kNotInStream) {
+      AwaitCommit(from, point);
+      continue;
+    }
     synced.recovered = point.slots.Size() == 1 ? slots_[point.slots.first].recovered
                                                : LastRecoveryIn(point.slots, context_.map);
     (progress == Progress::kSynced ? now : later).points.push_back(synced);
@@ -73,7 +85,41 @@ void SyncAnswers::OnQuery(NodeId from, const SyncQuery& query) {
   gathered_.emplace_back(from, std::move(later));
 }
 
+// A backup hears of a commit only with the next entry, unless it asks its owner.
+void SyncAnswers::AwaitCommit(NodeId from, const LogPoint& point) {
+  const SlotState& state = slots_[point.slots.first];
+  if (Planted("waitaof.takes_an_entry_for_a_commit_point") && state.copy != nullptr) {
+    for (Copy* copy = state.copy.get(); copy != nullptr; copy = copy->older.get()) {
+      state.TakeTo(*copy, ProvenCommit::OfLog(point.version), context_.events);
+    }
+  }
+  Backup* backup = state.replica == nullptr ? nullptr : replicas_.FindBackup(state.replica->ref());
+  if (backup == nullptr || point.version <= backup->commit() || point.version > backup->last()) {
+    return;
+  }
+  backup->AskForCommit();
+  replicas_.Touch(*backup);
+  std::set<EarlyPoint>& points = early_[backup->ref()];
+  if (points.size() < kEarlyPointsMax) points.insert({point.version, point.slots, from});
+}
+
+void SyncAnswers::AnswerEarlyPoints() {
+  std::map<NodeId, SyncQuery> queries;
+  for (auto at = early_.begin(); at != early_.end();) {
+    const Replica* replica = replicas_.Find(at->first);
+    std::set<EarlyPoint>& points = at->second;
+    while (!points.empty() &&
+           (replica == nullptr || points.begin()->version <= replica->commit())) {
+      const EarlyPoint point = points.extract(points.begin()).value();
+      queries[point.from].points.push_back({point.slots, point.version});
+    }
+    at = points.empty() ? early_.erase(at) : std::next(at);
+  }
+  for (const auto& [from, query] : queries) OnQuery(from, query);
+}
+
 void SyncAnswers::Advance(Instant now) {
+  if (!early_.empty()) AnswerEarlyPoints();
   if (syncing_.empty() && gathered_.empty()) return;
   if (stream_.done() >= syncing_through_ || Planted("disk.answers_before_it_has_synced")) {
     for (auto& [to, reply] : std::exchange(syncing_, {}))

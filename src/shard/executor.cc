@@ -42,12 +42,22 @@ bool WouldWaitForRoom(const Owner& owner, const Executor::Attempt& attempt) {
   return !owner.CanOrder() || (attempt.budget.time == kRequestWorkMax && owner.AwaitsClaim());
 }
 
+bool IsStepOfACount(const Route& route) {
+  return route.procedure != nullptr && route.procedure->WhatStepsDo() == Procedure::Steps::kCount &&
+         !Planted("dbsize.passes_guarded_entries");
+}
+
+bool ReadsAtLarge(const Call& call) {
+  return call.route.writes ? IsStepOfACount(call.route) : !call.ReadsKeys() && !call.follows;
+}
+
 // A scan, a count or a snapshot would depend on ever newer entries. So at an owner it waits for the
 // guarded ones that it found, and passes the rest, which nobody saw before it began.
 bool AwaitsGuardedEntries(const Call& call, const SlotState& state, Version log_end) {
   const Replica& owner = *state.replica;
   return owner.IsGuarded(log_end) && owner.commit() < log_end &&
-         (call.route.spans_slots || state.shared.entries_in_doubt > 0) &&
+         (call.route.spans_slots || IsStepOfACount(call.route) ||
+          state.shared.entries_in_doubt > 0) &&
          !Planted("count.passes_guarded_entries");
 }
 
@@ -166,7 +176,7 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
     return HoldForRoom(slot);
   }
 
-  if (!call.route.writes && !call.ReadsKeys() && !call.follows && replica.IsOwner()) {
+  if (ReadsAtLarge(call) && replica.IsOwner()) {
     const Version log_end =
         EpochOf(call.log_end) == replica.ref().epoch ? call.log_end : replica.last();
     if (AwaitsGuardedEntries(call, state, log_end)) {

@@ -11,6 +11,8 @@
 #include <string>
 #include <utility>
 
+#include "base/marks.h"
+#include "base/proven_commit.h"
 #include "base/time.h"
 #include "command/command.h"
 #include "command/table.h"
@@ -94,6 +96,14 @@ struct Call {
   }
   PipelineStops::Asked AsAsked(const InputPlace& place, Args args) const {
     return {{uint64_t{*route.slot}}, route.writes, place, args};
+  }
+
+  // Whether WAITAOF must cover its slot's earlier writes if it logs nothing. For a step, ask only
+  // while it may run.
+  bool StandsForEarlierWrites() const {
+    if (route.procedure == nullptr) return route.writes;
+    return route.procedure->WhatStepsDo() == Procedure::Steps::kWrite &&
+           !Planted("waitaof.overlooks_a_repeated_flush");
   }
 
   WorkBudget Limit(WorkBudget budget) const {
@@ -182,6 +192,7 @@ struct Request final : RunQueue::Task {
   std::optional<Duration> waited;
   // What a later WAITAOF must cover.
   std::optional<WrittenSlots::Write> written;
+  std::unique_ptr<UncertainWrites::Write> uncertain;
 
   struct AtConnection {
     // Its place among the replies.
@@ -198,6 +209,8 @@ struct Request final : RunQueue::Task {
     RequestRunner* runner = nullptr;
     // Nothing while held means that it is in the run queue, or has a `leader`.
     Wait wait;
+    // Once the entry that it awaited has committed.
+    ProvenCommit committed_at;
     // Its places in the waitlist. Serials are in order of arrival.
     uint64_t serial = 0;
     size_t index = 0;

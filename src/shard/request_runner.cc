@@ -49,17 +49,28 @@ bool OutlivedItsEpoch(const Request& request, const SlotTable& slots) {
   return replica == nullptr || replica->ref().epoch != EpochOf(Version{wait.value});
 }
 
-std::optional<WrittenSlots::Write> WriteToAwait(const SlotTable& slots, Slot slot,
-                                                Version committed, bool is_its_own) {
+std::optional<WrittenSlots::Write> WriteToAwait(const SlotTable& slots, Slot slot, ProvenCommit at,
+                                                std::optional<Version> own_entry) {
   const Replica* replica = slots[slot].replica;
-  if (!is_its_own && Planted("waitaof.overlooks_a_repeat")) return std::nullopt;
-  if (!is_its_own && replica != nullptr && replica->IsOwner()) {
+  if (!own_entry && Planted("waitaof.overlooks_a_repeat")) return std::nullopt;
+  Version committed = at.version();
+  if (own_entry && Planted("waitaof.takes_an_entry_for_a_commit_point")) committed = *own_entry;
+  if (!own_entry && replica != nullptr && replica->IsOwner()) {
     committed = std::max(committed, slots[slot].CommitOf(*slots[slot].copy));
   }
   if (committed == Version{}) return std::nullopt;
   const bool is_current = replica != nullptr && replica->ref().epoch == EpochOf(committed);
   return {{slot, is_current ? replica->ref().slots : SlotRange{slot, slot},
-           is_its_own ? Previous(committed) : Version{}, committed}};
+           own_entry ? Previous(*own_entry) : Version{}, committed}};
+}
+
+UncertainWrites::Write UncertainWriteOf(const Wait& wait, const SlotTable& slots) {
+  const Version entry{wait.value};
+  UncertainWrites::Write write{.slot = wait.slot, .after = Previous(entry), .entry = entry};
+  if (Replica* replica = slots[wait.slot].replica; replica != nullptr && replica->IsOwner()) {
+    write.owners_commit = static_cast<Owner*>(replica)->WatchCommit();
+  }
+  return write;
 }
 
 size_t UnreadBytes(const ReturnAddress& from, ShardGroup& group) {
@@ -72,7 +83,7 @@ size_t UnreadBytes(const ReturnAddress& from, ShardGroup& group) {
 void Request::RunSlice() { at_shard.runner->Attempt(*this); }
 
 std::optional<WrittenSlots::Write> RequestRunner::EarlierWrites(Slot slot) const {
-  return WriteToAwait(services_.executor.slots(), slot, {}, /*is_its_own=*/false);
+  return WriteToAwait(services_.executor.slots(), slot, {}, /*own_entry=*/std::nullopt);
 }
 
 Executor::Result RequestRunner::RunAtOnce(const Call& call, Args args, std::string& out) {
@@ -153,12 +164,11 @@ void RequestRunner::Execute(Request& request) {
   }
   if (!call.route.writes) request.reply.reserve(kUsualReplyBytes);
   Executor::Result result = Execute(call, request.args.args(), attempt, request.reply);
+  const bool stands_for_earlier_writes = call.StandsForEarlierWrites();
   step = {};
 
   if (result.IsAnswered()) {
-    if (call.route.writes && call.route.procedure == nullptr) {
-      request.written = EarlierWrites(*call.route.slot);
-    }
+    if (stands_for_earlier_writes) request.written = EarlierWrites(*call.route.slot);
     return Complete(request);
   }
   // An earlier read may have seen a pending entry, which the other server could read past.
@@ -287,6 +297,10 @@ void RequestRunner::GiveUp(Request& request, std::string_view why) {
   if (request.at_shard.ordered && request.call.route.writes &&
       !Planted("write.refused_after_ordering")) {
     reply.Error(fmt::format("UNCERTAIN the write may or may not be applied: {}", why));
+    if (!Planted("waitaof.overlooks_an_uncertain_write")) {
+      request.uncertain = std::make_unique<UncertainWrites::Write>(
+          UncertainWriteOf(request.at_shard.wait, services_.executor.slots()));
+    }
   } else {
     ReplyTryAgain(reply, why);
   }
@@ -321,7 +335,9 @@ void RequestRunner::OnWaitEnded(Request& request, End end) {
     return GiveUp(request, "the tablet changed hands");
   }
   if (const Wait& wait = request.at_shard.wait; request.call.route.writes) {
-    request.written = WriteToAwait(slots, wait.slot, Version{wait.value}, request.at_shard.ordered);
+    request.written =
+        WriteToAwait(slots, wait.slot, request.at_shard.committed_at,
+                     request.at_shard.ordered ? std::optional(Version{wait.value}) : std::nullopt);
   }
   Complete(request);
 }

@@ -341,7 +341,7 @@ bool Session::StartHere(const Call& call, Args args, std::string& out) {
   const size_t begin = out.size();
   const Executor::Result result = runner.RunAtOnce(call, args, out);
   if (result.IsAnswered()) {
-    if (call.route.writes && !is_step) WrittenThrough({*call.route.slot, *call.route.slot});
+    if (call.StandsForEarlierWrites()) WrittenThrough({*call.route.slot, *call.route.slot});
     return true;
   }
   std::string reply = out.substr(begin);
@@ -461,6 +461,7 @@ void Session::OnCostlyRequestRan(Request& request) {
 void Session::Complete(Request& request) {
   const Route& route = request.call.route;
   if (request.written) client_.written.Add(*request.written);
+  if (request.uncertain) client_.uncertain.Add(*request.uncertain);
   if (route.procedure != nullptr) {
     // A step has no reply of its own. What it wrote is an error, for its procedure.
     if (!request.reply.empty()) round_.error = std::exchange(request.reply, {});

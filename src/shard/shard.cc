@@ -216,16 +216,16 @@ void Shard::On(NodeId /*from*/, const Outcome& outcome) {
   const auto catch_up = [&](Slot slot) {
     SlotState& state = tablets_.slots()[slot];
     if (state.replica == nullptr && state.copy != nullptr)
-      state.copy->CatchUp(outcome.commit, *this);
+      state.copy->CatchUp(ProvenCommit::OfLog(outcome.commit), *this);
   };
   // The list leaves out entries from before the commit point's epoch, but a copy that was installed
   // in that epoch knows them.
   for (const Slot slot : waitlist_.OnOutcome(outcome)) catch_up(slot);
   // The new members do not get these entries until they pull them, and no disk takes an entry
-  // before it is applied.
+  // before it is applied. A disk also vouches only for as far as its copy goes.
   for (const Slot slot : outcome.tablet.slots.Each()) {
     const Copy* copy = tablets_.slots()[slot].copy.get();
-    if (copy != nullptr && !copy->pending.empty()) catch_up(slot);
+    if (copy != nullptr && (!copy->pending.empty() || disk_ != nullptr)) catch_up(slot);
   }
 }
 

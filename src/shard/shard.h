@@ -152,7 +152,9 @@ class Shard : private TabletEvents, private NodeView {
   void On(NodeId from, const SyncReply& reply);
   void On(NodeId from, const Seal& seal);
 
-  void OnCommitted(Slot slot, Version version) override { waitlist_.OnCommitted(slot, version); }
+  void OnCommitted(Slot slot, Version version, ProvenCommit at) override {
+    waitlist_.OnCommitted(slot, version, at);
+  }
   void OnKeyPulled(Slot slot, uint64_t hash) override { waitlist_.OnKeyPulled(slot, hash); }
   void OnChanged(SlotRange slots) override { waitlist_.OnChanged(slots); }
   void OnNews() override { reporter_.OnNews(); }

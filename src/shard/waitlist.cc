@@ -66,10 +66,14 @@ void Waitlist::Wake(Request& request) {
   waiter_.OnWaitEnded(request, Waiter::End::kWoken);
 }
 
-void Waitlist::OnCommitted(Slot slot, Version version) {
+void Waitlist::OnCommitted(Slot slot, Version version, ProvenCommit at) {
   const Wait wait{Wait::For::kCommit, slot, static_cast<uint64_t>(version)};
-  while (Request* request = by_commit_.First(wait))
-    waiter_.OnWaitEnded(*request, Waiter::End::kCommitted);
+  while (Request* request = by_commit_.First(wait)) EndAsCommitted(*request, at);
+}
+
+void Waitlist::EndAsCommitted(Request& request, ProvenCommit at) {
+  request.at_shard.committed_at = at;
+  waiter_.OnWaitEnded(request, Waiter::End::kCommitted);
 }
 
 void Waitlist::OnKeyPulled(Slot slot, uint64_t key_hash) {
@@ -94,11 +98,13 @@ std::vector<Slot> Waitlist::OnOutcome(const Outcome& outcome) {
     const Epoch epoch = EpochOf(version);
     if (epoch < EpochOf(outcome.commit)) older.push_back(request->at_shard.wait.slot);
     if (epoch < EpochOf(outcome.commit) || epoch >= outcome.tablet.epoch) continue;
+    const ProvenCommit at =
+        ProvenCommit::OfEntry(version, version <= outcome.commit ? epoch : outcome.tablet.epoch);
     if (version <= outcome.commit || std::ranges::binary_search(inherited, version)) {
       Mark("request.answered_after_handover");
-      waiter_.OnWaitEnded(*request, Waiter::End::kCommitted);
+      EndAsCommitted(*request, at);
     } else if (Planted("outcome.assumes_commit")) {
-      waiter_.OnWaitEnded(*request, Waiter::End::kCommitted);
+      EndAsCommitted(*request, at);
     } else {
       Mark("request.entry_was_abandoned");
       waiter_.OnWaitEnded(*request, Waiter::End::kAbandoned);

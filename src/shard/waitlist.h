@@ -52,7 +52,7 @@ class Waitlist {
   bool AnyAwaitsACommitIn(Slot slot) const { return !by_commit_.In({slot, slot}).empty(); }
   size_t size() const { return waiting_.size(); }
 
-  void OnCommitted(Slot slot, Version version);
+  void OnCommitted(Slot slot, Version version, ProvenCommit at);
   void OnKeyPulled(Slot slot, uint64_t key_hash);
   void OnRoomForReplies();
   void OnChanged(SlotRange slots);
@@ -61,6 +61,8 @@ class Waitlist {
   void Expire(Instant now);
 
  private:
+  void EndAsCommitted(Request& request, ProvenCommit at);
+
   WaitTable& TableFor(const Wait& wait) {
     return wait.what == Wait::For::kCommit ? by_commit_ : by_hindrance_;
   }

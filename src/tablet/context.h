@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "base/proven_commit.h"
 #include "base/slot.h"
 #include "base/time.h"
 #include "store/memory/memory_pool.h"
@@ -24,7 +25,7 @@ class TabletEvents {
  public:
   virtual ~TabletEvents() = default;
 
-  virtual void OnCommitted(Slot slot, Version version) = 0;
+  virtual void OnCommitted(Slot slot, Version version, ProvenCommit at) = 0;
   // The priority pull for the key with this hash has ended, with or without an answer.
   virtual void OnKeyPulled(Slot slot, uint64_t key_hash) = 0;
   // Requests for these slots that could not run may be able to now.

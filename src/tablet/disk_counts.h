@@ -27,7 +27,8 @@ class DiskCounts {
   bool has_a_disk() const { return has_a_disk_; }
 
   // As far as is known, up to DisksWanted::kAll; or nothing if a recovery may have lost the writes.
-  // Peers take `writes.last` for committed, so it must never come from a client unless IsKnown().
+  // Peers of 0.2.0 take their copies to `writes.last`, so it must be a commit point, and never
+  // come from a client unless IsKnown().
   std::optional<size_t> Count(const WrittenSlots::Range& writes);
   // For slots of one tablet.
   bool IsKnown(const LogPoint& point) const { return points_.contains(point); }

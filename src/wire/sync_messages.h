@@ -10,7 +10,7 @@
 
 namespace gimbal {
 
-// A version that is known to have committed, in the log of these slots.
+// A commit point in the log of these slots: see base/proven_commit.h.
 struct LogPoint {
   SlotRange slots;
   Version version{};

@@ -41,6 +41,7 @@ class CountKeys final : public Procedure {
     return {};
   }
 
+  Steps WhatStepsDo() const override { return Steps::kCount; }
   void RunStep(Slot /*slot*/, Transaction& transaction) override {
     step_ = transaction.CountKeysToEndOfTablet(Transaction::Counted::kCommitted);
   }

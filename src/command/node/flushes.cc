@@ -149,6 +149,7 @@ class FlushAddress final : public NodeSweep {
         written_(call.client.written),
         own_(call.node, deadline_) {}
 
+  Steps WhatStepsDo() const override { return Steps::kWrite; }
   void RunStep(Slot slot, Transaction& transaction) override { own_.RunStep(slot, transaction); }
 
   bool Sleep(const std::function<void()>& wake) override {

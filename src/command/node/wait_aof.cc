@@ -66,7 +66,8 @@ class AwaitDisks final : public Procedure {
   // Writes that may be lost are told of once.
   std::optional<size_t> CountDisks() {
     bool any_lost = false;
-    size_t least = DisksWanted::kAll;
+    size_t least =
+        client_.uncertain.MoveDecided(node_.Map(), client_.written) ? DisksWanted::kAll : 0;
     for (const WrittenSlots::Range& range : std::vector(client_.written.ranges())) {
       const std::optional<size_t> disks = wanted_.IsMetBy(range.disks) && range.disks > 0
                                               ? range.disks

@@ -58,7 +58,8 @@ void AppendPath(const Context& context, const SlotStore& records, Record page, s
 
 bool Donor::Reaches(SlotState& state, Copy& copy, Version since) {
   // A filler's `since` has committed, which may be news here.
-  return Planted("donor.need_not_reach_since") || state.Reaches(copy, since, context_.events);
+  return Planted("donor.need_not_reach_since") ||
+         state.TakeTo(copy, ProvenCommit::OfLog(since), context_.events);
 }
 
 Copy* Donor::BestCopy(Slot slot, Version since) {

@@ -35,7 +35,7 @@ void Backup::OnAppend(const Append& append) {
 }
 
 void Backup::LearnEverywhere(Version version) {
-  if (version <= last()) commit_due_ = std::max(commit_due_, version);
+  if (version <= last()) learnt_ = std::max(learnt_, version);
 }
 
 bool Backup::Consider(NodeId from, const CommitQuery& query) {
@@ -52,11 +52,11 @@ bool Backup::Consider(NodeId from, const CommitQuery& query) {
 
 void Backup::Hurry() {
   if (std::exchange(asked_at_last_, last()) == last()) return;
-  wants_commit_ = ack_due_ = true;
+  AskForCommit();
 }
 
 void Backup::Flush() {
-  CommitThrough(commit_due_);
+  CommitThrough(learnt_);
   Reserve(granted());
   if (log().bytes() > kPendingBytesInDoubtMax) Hurry();
   if (!std::exchange(ack_due_, false)) return;
@@ -80,7 +80,7 @@ void Backup::Tick(Instant /*now*/) {
   if (std::exchange(lacked_through_, LacksThrough()) != LacksThrough()) ack_due_ = true;
   // No later entry has come to carry the commit point.
   const bool quiet = std::exchange(last_at_tick_, last()) == last();
-  if (quiet && !log().empty()) wants_commit_ = ack_due_ = true;
+  if (quiet && !log().empty()) AskForCommit();
 }
 
 }  // namespace gimbal

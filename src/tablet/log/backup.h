@@ -1,7 +1,5 @@
 #pragma once
 
-#include <algorithm>
-
 #include "tablet/log/replica.h"
 
 namespace gimbal {
@@ -18,8 +16,9 @@ class Backup final : public Replica {
   // Asks for the commit point. Otherwise that travels with later entries, which halves the messages
   // that a write costs.
   void Hurry() override;
+  // The same, even if it has asked already. The caller touches the replica.
+  void AskForCommit() { wants_commit_ = ack_due_ = true; }
 
-  Version Everywhere() const override { return std::max({commit(), commit_due_, agreed_}); }
   void LearnEverywhere(Version version) override;
   bool Consider(NodeId from, const CommitQuery& query) override;
 
@@ -30,12 +29,8 @@ class Backup final : public Replica {
   void Tick(Instant now) override;
 
  private:
-  Version CommitDue() const override { return commit_due_; }
+  Version CommitDue() const override { return learnt_; }
 
-  Version commit_due_{};
-  // It has told the other backup that both have so much. It applies that only when a second member
-  // is sure to know, since a read elsewhere asks just one.
-  Version agreed_{};
   bool ack_due_ = true;
   bool ack_can_wait_ = false;
   bool gap_ = false;

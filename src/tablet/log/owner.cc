@@ -115,6 +115,7 @@ void Owner::OnAck(NodeId from, const Ack& ack) {
     follower->acked = ack.through;
     follower->sent = std::max(follower->sent, ack.through);
     follower->waiting_since = now;
+    if (Planted("owner.tells_of_a_commit_that_is_only_due")) LearnEverywhere(AckedByAll());
   }
   if (ack.wants_commit) {
     follower->wants_commit = true;
@@ -152,6 +153,12 @@ Version Owner::AckedByAll() const {
   return everywhere;
 }
 
+std::shared_ptr<const std::atomic<Version>> Owner::WatchCommit() {
+  if (watched_commit_ == nullptr)
+    watched_commit_ = std::make_shared<std::atomic<Version>>(commit());
+  return watched_commit_;
+}
+
 void Owner::Commit() {
   const Version everywhere = CommitDue();
   const bool is_acked = everywhere == AckedByAll();
@@ -167,6 +174,7 @@ void Owner::Commit() {
   const bool was_full = !CanOrder();
   const size_t bytes_before = log().bytes();
   CommitThrough(everywhere);
+  if (watched_commit_ != nullptr) *watched_commit_ = commit();
   if (!is_acked) unacked_bytes_ += bytes_before - log().bytes();
   if (log().empty() && !BackupsHaveReaders()) guarded_after_ = {};
   if (starting) AnnounceStart();

@@ -3,8 +3,10 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include "tablet/log/admission.h"
@@ -32,8 +34,9 @@ class Owner final : public Replica {
   // The entry's version must be Next(last()).
   void Order(Entry entry) { Add(std::move(entry)); }
   void Hurry() override { hurried_ = last(); }
+  // Shows commit() to any thread, and keeps its last value after the seal.
+  std::shared_ptr<const std::atomic<Version>> WatchCommit();
 
-  Version Everywhere() const override { return HasStarted() ? CommitDue() : Version{}; }
   void LearnEverywhere(Version version) override;
   bool Consider(NodeId /*from*/, const CommitQuery& /*query*/) override { return HasStarted(); }
 
@@ -86,9 +89,10 @@ class Owner final : public Replica {
   absl::InlinedVector<Follower, 3> followers_;
   Admission admission_;
   Version hurried_{};
-  // What the backups have found to be committed. Until they have all acknowledged it, the room that
-  // they told of may not allow for so many bytes.
-  Version learnt_{};
+  // Null until someone watches.
+  std::shared_ptr<std::atomic<Version>> watched_commit_;
+  // Until the backups have all acknowledged what they found to be committed, the room that they
+  // told of may not allow for so many bytes.
   size_t unacked_bytes_ = 0;
   // What the map said of this epoch when it had that version.
   MapVersion map_checked_ = 0;

@@ -18,11 +18,23 @@ constexpr size_t kReservedBytesStep = 4096;
 
 constexpr Duration kReadersCountFor = 5s;
 
+// Another shard's `last_write` may have come from a file of format 1, as an inherited entry's own
+// version. So a copy is taken there only if it shows that it has the write.
+bool ShowsThatItHas(const Copy& copy, Version last_write) {
+  return last_write <= copy.through || SequenceOf(last_write) == 0 ||
+         EpochOf(last_write) == Epoch{} ||
+         std::ranges::binary_search(copy.pending, last_write, {}, &Entry::version) ||
+         Planted("format1.entries_pass_for_commit_points");
+}
+
 // Takes a sealed copy to the commit point of the chosen log. It may have missed any number of
 // epochs, if its slot had no write in them.
 bool CarryOn(Copy& copy, Version commit, Version last_write, TabletEvents& events) {
-  if (copy.CatchUp(commit, events)) return true;
-  if (last_write >= commit || !copy.CatchUp(last_write, events)) return false;
+  if (copy.CatchUp(ProvenCommit::OfLog(commit), events)) return true;
+  if (last_write >= commit || !ShowsThatItHas(copy, last_write) ||
+      !copy.CatchUp(ProvenCommit::OfLog(last_write), events)) {
+    return false;
+  }
   Mark("copy.missed_no_write");
   copy.through = commit;
   return true;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdint>
@@ -64,7 +65,9 @@ class Replica {
   // caller touches the replica.
   virtual void Hurry() = 0;
   // Every member is known to have the entries up to this. Nothing until the epoch starts.
-  virtual Version Everywhere() const = 0;
+  // This is what a member may tell others, who then show those entries. So an owner's
+  // acknowledgements have no part in it: until Flush() has applied an entry, it may read past it.
+  Version Everywhere() const { return std::max({commit_, learnt_, agreed_}); }
   // Another member knows as much, so Flush() may apply them. The caller touches the replica.
   virtual void LearnEverywhere(Version version) = 0;
   // Whether Everywhere() then covers all that any member had applied when the query was sent.
@@ -84,7 +87,8 @@ class Replica {
   // Installs the chosen log in the slots, which must all be sealed.
   Replica(Context& context, SlotTable& slots, const Install& install);
 
-  // The commit point that the messages so far allow.
+  // The commit point that the messages so far allow. It may be turns until that is applied, so it
+  // must go into no message and no reply.
   virtual Version CommitDue() const = 0;
 
   void Add(Entry entry);
@@ -100,6 +104,11 @@ class Replica {
   // If set, the entries after this are guarded: the owner does not read past them, so the backups
   // may find without it that they have committed.
   Version guarded_after_{};
+  // What other members have said is everywhere. At an owner, only guarded entries can be news.
+  Version learnt_{};
+  // A backup has told the other that both have so much. It applies that only when a second member
+  // is sure to know, since a read elsewhere asks just one.
+  Version agreed_{};
 
  private:
   friend class Replicas;

@@ -9,7 +9,10 @@
 namespace gimbal {
 
 Version Copy::Reach() const {
-  if (!lacks_tail) return std::min(EndOf(installed), ceiling);
+  return lacks_tail ? ReachAfterACrash() : std::min(EndOf(installed), ceiling);
+}
+
+Version Copy::ReachAfterACrash() const {
   // The pending entries on a disk have no holes, and include all that the epoch inherited.
   const Version end = pending.empty() ? through : pending.back().version;
   return std::min(std::max(StartOf(installed), end), ceiling);
@@ -26,7 +29,7 @@ void Copy::LimitTo(const Void& given_up, TabletEvents& events) {
   // A void that has shrunk does not say which entries were given up, so a salvage takes them all.
   if (ceiling == Version{} && IsVoid()) return;
   pending.erase(std::ranges::upper_bound(pending, ceiling, {}, &Entry::version), pending.end());
-  CatchUp(cut, events);
+  CatchUp(ProvenCommit::OfLog(cut), events);
 }
 
 void Copy::RememberDeletions() {
@@ -62,7 +65,8 @@ void Copy::Store(const Entry& entry) {
 
 void Copy::Apply(const Entry& entry, TabletEvents& events) {
   Store(entry);
-  events.OnCommitted(entry.slot, entry.version);
+  events.OnCommitted(entry.slot, entry.version,
+                     ProvenCommit::OfEntry(entry.version, EpochOf(entry.version)));
 }
 
 void Copy::ApplyInherited(std::span<const Entry> entries, Epoch epoch, TabletEvents& events) {
@@ -71,10 +75,13 @@ void Copy::ApplyInherited(std::span<const Entry> entries, Epoch epoch, TabletEve
   if (Planted("copy.last_write_is_no_commit_point")) all.version = entries.back().version;
   for (const Entry& entry : entries) all.records += entry.records;
   Store(all);
-  for (const Entry& entry : entries) events.OnCommitted(slot, entry.version);
+  for (const Entry& entry : entries) {
+    events.OnCommitted(slot, entry.version, ProvenCommit::OfEntry(entry.version, epoch));
+  }
 }
 
-bool Copy::CatchUp(Version commit, TabletEvents& events) {
+bool Copy::CatchUp(ProvenCommit point, TabletEvents& events) {
+  const Version commit = point.version();
   if (IsVoid()) return false;
   if (commit <= through) return true;
   if (commit > ceiling || (frozen && !Planted("loss.frozen_copies_go_on"))) return false;

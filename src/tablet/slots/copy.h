@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/proven_commit.h"
 #include "base/time.h"
 #include "store/slot_store.h"
 #include "tablet/context.h"
@@ -138,6 +139,8 @@ struct alignas(kCacheLineBytes) Copy {
 
   // The latest commit point that CatchUp() can take a sealed copy to.
   Version Reach() const;
+  // The same once it has been loaded after a crash, when only its entries speak for it.
+  Version ReachAfterACrash() const;
 
   // For a sealed copy from before that recovery: takes it to the cut if it can, and never beyond.
   void LimitTo(const Void& given_up, TabletEvents& events);
@@ -154,7 +157,7 @@ struct alignas(kCacheLineBytes) Copy {
     if (watcher != nullptr) watcher->OnAdvanced(*this);
   }
 
-  // Stores a committed entry.
+  // Stores an entry that has committed in its own epoch.
   void Apply(const Entry& entry, TabletEvents& events);
   // Stores the slot's entries that committed together at the start of an epoch, as one write. Their
   // own versions are no commit points: a member of their epoch may lack them.
@@ -163,7 +166,7 @@ struct alignas(kCacheLineBytes) Copy {
   // For a sealed copy: applies its pending entries up to a commit point. False if it missed the
   // epoch of that point, in which case it may lack entries, and hold abandoned ones; or if it is
   // void, or frozen before that point.
-  bool CatchUp(Version commit, TabletEvents& events);
+  bool CatchUp(ProvenCommit point, TabletEvents& events);
 
   // Apply(), but it tells no waiting request.
   void Store(const Entry& entry);

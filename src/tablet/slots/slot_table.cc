@@ -47,10 +47,10 @@ Version SlotState::CommitOf(const Copy& of) const {
   return is_members ? std::max(of.through, replica->commit()) : of.through;
 }
 
-bool SlotState::Reaches(Copy& of, Version commit, TabletEvents& events) const {
-  if (replica == nullptr || &of != copy.get()) return of.CatchUp(commit, events);
-  if (!replica->IsOwner()) replica->CommitThrough(commit);
-  return CommitOf(of) >= commit;
+bool SlotState::TakeTo(Copy& one, ProvenCommit point, TabletEvents& events) const {
+  if (replica == nullptr || &one != copy.get()) return one.CatchUp(point, events);
+  if (!replica->IsOwner()) replica->CommitThrough(point.version());
+  return CommitOf(one) >= point.version();
 }
 
 Copy& SlotTable::StartCopy(Slot slot, Version commit, Version last_write, WallMs as_of) {
@@ -115,7 +115,8 @@ bool SlotTable::FoldIntoOlder(Slot slot, bool is_the_only_way) {
   // A member's `through` stands still from its install. A donor leaves out the records that are
   // later than what its copy claims, so a disk that was told too little would lose those keys.
   const Version commit = slots_[slot].CommitOf(newer);
-  if (older.through > commit || !older.CatchUp(newer.since, context_.events)) return false;
+  if (older.through > commit || !older.CatchUp(ProvenCommit::OfLog(newer.since), context_.events))
+    return false;
   Mark("copy.folded_into_an_older_one");
   // As one entry, so that the disk has all of it or none.
   Entry changes{.slot = slot, .version = commit};
@@ -142,7 +143,7 @@ bool SlotTable::FoldIntoOlder(Slot slot, bool is_the_only_way) {
 bool SlotTable::BeginToAbsorbOlder(Slot slot) {
   Copy& newer = *slots_[slot].copy;
   Copy& older = *newer.CompleteOlder();
-  if (!older.CatchUp(newer.since, context_.events)) return false;
+  if (!older.CatchUp(ProvenCommit::OfLog(newer.since), context_.events)) return false;
   Mark("copy.absorbed_an_older_one");
   newer.absorbed = std::move(older.records);
   FreeIf(newer.older, [id = older.id](const Copy& copy) { return copy.id == id; });

@@ -36,8 +36,8 @@ struct alignas(kCacheLineBytes) SlotState {
   void Publish() { shared.Publish(replica, copy->records.get(), copy->IsComplete()); }
   // How far one of this slot's copies goes at present.
   Version CommitOf(const Copy& of) const;
-  // Takes one of them as far as a version that has committed, if it can.
-  bool Reaches(Copy& of, Version commit, TabletEvents& events) const;
+  // Takes one of them as far as that point, if it can.
+  bool TakeTo(Copy& one, ProvenCommit point, TabletEvents& events) const;
 };
 
 // Everything that a shard holds, by slot. Splits and merges are simple because nothing lasting

@@ -35,7 +35,7 @@ class OverlappingCopies : public testing::Test, Clock, Outbox, TabletEvents {
   Instant Now() const override { return Instant{1h}; }
   WallMs WallNow() const override { return 1; }
   void Send(NodeId, const Message&) override {}
-  void OnCommitted(Slot, Version) override {}
+  void OnCommitted(Slot, Version, ProvenCommit) override {}
   void OnKeyPulled(Slot, uint64_t) override {}
   void OnChanged(SlotRange) override {}
   void OnNews() override {}
