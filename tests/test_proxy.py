@@ -275,6 +275,23 @@ def test_large_replies_wait_for_a_client_that_sends_all_before_it_reads(cluster)
     assert process.peak_resident_bytes() < 128 * MIB
 
 
+def test_pops_wait_for_a_client_that_has_not_taken_the_earlier_values(new_cluster):
+    cluster = new_cluster(servers=3, memory="1G", disks=False)
+    process = cluster.add_proxy("--timeout-ms", 50_000)
+    client, proxy, keys = cluster.client(), cluster.connect("p1"), [f"k{i}" for i in range(300)]
+    assert {client.call("SET", key, key.ljust(MIB)) for key in keys} == {"OK"}
+    proxy.socket.sendall(b"".join(encode("GETDEL", key) for key in keys))
+    wait_until(lambda: metric(process, "commands_total") >= 300 and metric(process, "requests_in_flight") == 0,
+               "the proxy to send all that it will")
+    assert [proxy.read().strip() for _ in keys] == keys
+
+
+def test_no_two_clients_have_one_id_though_they_are_on_different_threads(cluster):
+    cluster.add_proxy("--threads", 2)
+    clients = [cluster.connect("p1") for _ in range(16)]
+    assert len({client.call("CLIENT", "ID") for client in clients}) == len(clients)
+
+
 def test_every_command_at_its_largest_harms_nobody_else(new_cluster):
     cluster = new_cluster(servers=3, memory="1G", disks=False)
     process = cluster.add_proxy("--memory", "256M")

@@ -111,7 +111,7 @@ bool Client::MultiGet(std::span<const std::string_view> keys, Duration budget, M
   return true;
 }
 
-bool Client::Call(Words command, Callback done, Timeout timeout) {
+bool Client::Call(Words command, Callback done, Timeout timeout, HasRoom has_room) {
   Router& router = parts_->router;
   Operation operation{
       .verb = Verb::kAskServer, .key = FirstKeyOf(command), .timeout = timeout, .words = command};
@@ -134,13 +134,20 @@ bool Client::Call(Words command, Callback done, Timeout timeout) {
     case CommandKind::kScan:
       return ScanCluster(router, command, timeout, std::move(done));
     case CommandKind::kCountKeys:
-      return CountClustersKeys(router, timeout, std::move(done));
+      if (command.size() == 1) return CountClustersKeys(router, timeout, std::move(done));
+      operation.refusal = "ERR wrong number of arguments for 'dbsize' command";
+      break;
     case CommandKind::kFlush:
-      return FlushCluster(router, timeout, nullptr, std::move(done));
+      if (command.size() == 1 ||
+          (command.size() == 2 && (Is(command[1], "sync") || Is(command[1], "async")))) {
+        return FlushCluster(router, timeout, nullptr, std::move(done));
+      }
+      operation.refusal = "ERR syntax error";
+      break;
     case CommandKind::kWaitAof:
       return WaitAof(router.writes(), command, nullptr, std::move(done));
   }
-  return router.Submit(operation, std::move(done));
+  return router.Submit(operation, std::move(done), std::move(has_room));
 }
 
 bool Client::Flush(TimeLeft time_left, Callback done) {
@@ -171,7 +178,8 @@ Transaction& Transaction::Add(Words command) {
   return *this;
 }
 
-bool Client::Execute(const Transaction& transaction, Callback done, Timeout timeout) {
+bool Client::Execute(const Transaction& transaction, Callback done, Timeout timeout,
+                     HasRoom has_room) {
   const std::string key = transaction.key_.value_or("");
   const std::string watches = std::to_string(transaction.watched_.size() / 2);
   std::vector<std::string_view> words{"TRANSACT", key, watches};
@@ -179,13 +187,15 @@ bool Client::Execute(const Transaction& transaction, Callback done, Timeout time
   words.insert(words.end(), transaction.commands_.begin(), transaction.commands_.end());
   const Verb reading = transaction.watched_.empty() ? Verb::kRead : Verb::kAskOwner;
   const Verb verb = transaction.writes_ ? Verb::kWrite : reading;
-  return parts_->router.Submit({.verb = verb, .key = key, .timeout = timeout, .words = words},
-                               [done = std::move(done)](Result result) {
-                                 if (result.outcome == Outcome::kNotFound) {
-                                   result.outcome = Outcome::kConflict;
-                                 }
-                                 done(result);
-                               });
+  return parts_->router.Submit(
+      {.verb = verb, .key = key, .timeout = timeout, .words = words},
+      [done = std::move(done)](Result result) {
+        if (result.outcome == Outcome::kNotFound) {
+          result.outcome = Outcome::kConflict;
+        }
+        done(result);
+      },
+      std::move(has_room));
 }
 
 void Client::Poll(Duration wait) {

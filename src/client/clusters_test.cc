@@ -54,6 +54,38 @@ TEST_F(ClustersTest, NothingRunsAtAnAddressThatHasPassedToAnotherCluster) {
   EXPECT_EQ(client_->counters().cluster_changes, 0);
 }
 
+TEST_F(ClustersTest, NoAnswerIsBelievedFromAnAddressThatDoesNotGiveTheTag) {
+  for (const char* reply : {"-ERR unknown command\r\n", "+OK\r\n", ":8\r\n", "-NOAUTH\r\n"}) {
+    shards_[1].strangers_reply = reply;
+    Form(7, 10, {1, 0});
+    Connect({.timeout = 100ms});
+    EXPECT_EQ(Await(client_->Get("k", Keep())).outcome, Outcome::kTimedOut) << reply;
+    EXPECT_EQ(Set().outcome, Outcome::kTimedOut) << reply;
+    EXPECT_THAT(shards_[1].received, testing::Each(testing::StartsWith("GET"))) << reply;
+  }
+}
+
+TEST_F(ClustersTest, TimeWithoutPollsIsNotTheClustersSilence) {
+  Form(7, 10, {1});
+  shards_[0].own_map = shards_[1].own_map;
+  Connect();
+  RunUntil([&] { return shards_[0].connections() == 0; });
+  Form(8, 2, {2, 0});
+  // Its own server hangs up until the seed has been asked, whose answer then lies unread.
+  shards_[1].cluster = 0;
+  shards_[1].DropConnections();
+  shards_[0].paused = true;
+  const size_t readings = shards_[0].clock_readings;
+  const bool accepted = client_->Get("k", Keep());
+  RunUntil([&] { return shards_[0].clock_readings > readings; });
+  shards_[1].cluster = 7;
+  shards_[0].paused = false;
+  shards_[0].Serve(map_);
+  std::this_thread::sleep_for(1100ms);
+  EXPECT_EQ(Await(accepted).value, "1");
+  EXPECT_EQ(client_->counters().cluster_changes, 0);
+}
+
 // It would be sent the password, and would delay the next map if it were silent.
 TEST_F(ClustersTest, AServerThatHasLeftTheMapIsNotDialledAgain) {
   Form(7, 10, {0, 1});

@@ -101,7 +101,7 @@ class Environment {
   WallMs wall_now() const { return clock_.WallNow(); }
   // For seeds and names. It may be slow.
   virtual uint64_t Entropy() = 0;
-  // It changes in the child of a fork().
+  // It changes on both sides of a fork().
   virtual uint64_t forks() const { return 0; }
 
   virtual std::unique_ptr<Stream> NewStream(Stream::Listener& listener) = 0;

@@ -104,6 +104,8 @@ class FakeShard {
   std::string usual;
   bool paused = false;
   int cluster = 0;
+  // If not empty, it says this to GIMBAL CLUSTER and goes on, as some other program would.
+  std::string strangers_reply;
   std::string zone;
   // If not empty, it is given in place of the map that all the shards have.
   std::string own_map;
@@ -137,6 +139,10 @@ class FakeShard {
       return;
     }
     if (words.elements.size() == 3 && words.elements[1].text == "CLUSTER") {
+      if (!strangers_reply.empty()) {
+        connection.output += strangers_reply;
+        return;
+      }
       connection.refused = words.elements[2].text != std::to_string(cluster);
       connection.output +=
           connection.refused ? "-WRONGCLUSTER\r\n" : fmt::format(":{}\r\n", cluster);

@@ -289,6 +289,18 @@ TEST_F(ClientTest, AForkedChildHasItsOwnNamesAndConnections) {
   EXPECT_NE(shards_[0].received[1], shards_[0].received[2]);
 }
 
+// The child may have sent it.
+TEST_F(ClientTest, AWriteThatWasUnsentAtAForkIsUncertainInTheParent) {
+  client_.emplace(Options{.seeds = {shards_[0].address()}, .timeout = 20ms});
+  shards_[0].paused = true;
+  EXPECT_EQ(Set().outcome, Outcome::kTimedOut);
+  const bool accepted = client_->Set("k", "v", Keep());
+  const pid_t child = fork();
+  if (child == 0) _exit(0);
+  ASSERT_EQ(waitpid(child, nullptr, 0), child);
+  EXPECT_EQ(Await(accepted).outcome, Outcome::kUncertain);
+}
+
 TEST_F(ClientTest, AWriteIsNotRepeatedAfterALongSuspension) {
   SetMembers({0});
   Connect();

@@ -111,6 +111,7 @@ struct Request {
   Environment::Alarm alarm;
   std::string encoded;
   Client::Callback done;
+  Client::HasRoom has_room;
   // Those that were asked and have not answered. The request is kept until they all have.
   std::vector<Remote*> awaited;
 

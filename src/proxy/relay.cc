@@ -24,7 +24,8 @@ constexpr int kRetryHintMs = 50;
 // A queued request with an empty name is a reply that the proxy has made already.
 bool IsAnsweredAhead(Args request) { return request[0].empty(); }
 
-bool SendExec(Args args, Duration timeout, client::Client& cluster, client::Client::Callback done) {
+bool SendExec(Args args, Duration timeout, client::Client& cluster, client::Client::Callback done,
+              client::Client::HasRoom has_room) {
   const ExecArguments exec = ExecArguments::Of(args);
   client::Transaction transaction;
   for (size_t i = 0; i < exec.watched.size(); i += 2) {
@@ -34,7 +35,7 @@ bool SendExec(Args args, Duration timeout, client::Client& cluster, client::Clie
     if (!IsAnsweredAhead(request)) transaction.Add(request);
     return true;
   });
-  return cluster.Execute(transaction, std::move(done), timeout);
+  return cluster.Execute(transaction, std::move(done), timeout, std::move(has_room));
 }
 
 void WriteValue(const client::Reply& value, Reply& reply) {
@@ -144,10 +145,12 @@ size_t BytesOf(const client::Reply& value) {
 }  // namespace
 
 bool SendToCluster(const RelayedRequest& request, Duration timeout, client::Client& cluster,
-                   client::Client::Callback done) {
+                   client::Client::Callback done, client::Client::HasRoom has_room) {
   const Args args = request.args.args();
-  if (request.form == Form::kExec) return SendExec(args, timeout, cluster, std::move(done));
-  if (request.form != Form::kWatch) return cluster.Call(args, std::move(done), timeout);
+  if (request.form == Form::kExec)
+    return SendExec(args, timeout, cluster, std::move(done), std::move(has_room));
+  if (request.form != Form::kWatch)
+    return cluster.Call(args, std::move(done), timeout, std::move(has_room));
   std::vector<std::string_view> words(args.begin(), args.end());
   words[0] = "STAMP";
   return cluster.Call(words, std::move(done), timeout);

@@ -12,7 +12,7 @@ namespace gimbal::proxy {
 
 // Returns false if the library has no room for it.
 bool SendToCluster(const RelayedRequest& request, Duration timeout, client::Client& cluster,
-                   client::Client::Callback done);
+                   client::Client::Callback done, client::Client::HasRoom has_room);
 
 // In the protocol of `reply`. A request that timed out gets TRYAGAIN, and never nil.
 void WriteResult(const RelayedRequest& request, const client::Result& result, Reply& reply);

@@ -18,7 +18,7 @@ struct RelayedRequest {
   enum class State : uint8_t {
     kBlocked,    // It waits for earlier requests of its connection.
     kSent,       // The library has it.
-    kPostponed,  // A read whose reply found no room. It is sent again when it is first in line.
+    kPostponed,  // Its reply found no room. It is sent again when it is first in line.
     kAnswered,
   };
 
@@ -59,6 +59,8 @@ struct RelayedRequest {
   // Also set for reads that are not sent as plain ones: SCAN, DBSIZE, and an EXEC with no write.
   bool has_read_deadline = false;
   bool is_sweep = false;
+  // It is under way, and its server has said that it is large.
+  bool has_reserved_reply = false;
   // A scan by a user who may see only some keys.
   bool hides_keys = false;
   // The session's round in which it was parsed or, once it is, sent.

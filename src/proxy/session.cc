@@ -26,9 +26,12 @@ constexpr size_t kRequestsMax = 512;
 constexpr size_t kRequestsMaxInACrowd = 8;
 // No more requests are read while a session holds this much. One of any size is let past.
 constexpr size_t kBufferedBytesMax = 1 * kMiB;
-// The size of a read's reply is not known until it comes. Beyond this, a large one is dropped, and
-// is fetched again when the client has taken what is before it.
+// The size of a reply is not known until it comes. Beyond this, a read's large one is dropped, and
+// is fetched again when the client has taken what is before it. A write's cannot be dropped, so
+// a write that its server finds large is put off before it runs.
 constexpr size_t kRepliesBytesMax = 8 * kMiB;
+// What is set aside for the reply of such a write: the largest value.
+constexpr size_t kLargeReplyBytes = 1 * kMiB;
 constexpr size_t kSmallBytesMax = 4 * kKiB;
 // Closed connections cannot be evicted, so while they hold more than this, large requests are
 // turned away.
@@ -56,7 +59,8 @@ bool IsSameRead(const RelayedRequest& one, const RelayedRequest& other) {
 }  // namespace
 
 Session::Session(SessionServices& services, Link& link) : services_(services), link_(&link) {
-  client_.id = ++services_.traffic.sessions_opened;
+  ++services_.traffic.sessions_opened;
+  client_.id = ++services_.commands.shared().last_client_id;
   client_.rights = services_.commands.FirstRights();
   client_.may_span_slots = true;
   client_.address = link.PeerAddress();
@@ -352,13 +356,26 @@ bool Session::Submit(RelayedRequest& request) {
     return services_.cluster.WaitAof(writes_, request.args.args(), time_left, done);
   }
   if (kind != client::CommandKind::kFlush) {
-    return SendToCluster(request, timeout, services_.cluster, done);
+    const auto has_room = [this, &request] { return link_ != nullptr && ReserveReply(request); };
+    return SendToCluster(request, timeout, services_.cluster, done, has_room);
   }
-  // Each part has the timeout, but none may outlast the client's deadline or the proxy.
   const auto time_left = [this, timeout, too_old_at = request.too_old_at] {
-    return std::min(timeout, std::min(too_old_at, services_.answer_by) - services_.clock.Now());
+    return std::min(timeout, TimeLeftForFlush(too_old_at));
   };
-  return services_.cluster.Flush(time_left, done);
+  return services_.flush.Join(time_left, done);
+}
+
+void Session::NoteEndOfInput() {
+  if (!std::exchange(client_.input_ended, true)) input_ended_at_ = services_.clock.Now();
+}
+
+// A flush must outlast neither its client, nor that one's deadline, nor the proxy. A client that
+// has hung up looks like one that has closed only its sending half, so it gets one more timeout.
+Duration Session::TimeLeftForFlush(Instant too_old_at) const {
+  if (link_ == nullptr) return {};
+  const Instant left_by =
+      client_.input_ended ? input_ended_at_ + services_.timeouts.request : Instant::max();
+  return std::min({too_old_at, left_by, services_.answer_by}) - services_.clock.Now();
 }
 
 // WAITAOF has its own timeout, but must outlast neither its client nor the proxy.
@@ -372,6 +389,7 @@ void Session::OnResult(RelayedRequest& request, const client::Result& result) {
   const auto waiting = static_cast<int64_t>(services_.sessions_in_flight);
   services_.sessions_in_flight -= --in_flight_ == 0;
   if (link_ == nullptr) return;
+  reserved_replies_ -= std::exchange(request.has_reserved_reply, false);
   writes_.Add(result);
   const size_t reply_bytes = ReplyBytesOf(result);
   expected_reply_bytes_ = std::max(reply_bytes, expected_reply_bytes_ / 2);
@@ -395,10 +413,23 @@ void Session::OnResult(RelayedRequest& request, const client::Result& result) {
   link_->Wake();
 }
 
+bool Session::HasRoomForLargeReply(const RelayedRequest& request) const {
+  const size_t ahead =
+      &request == &requests_.front() ? 0 : bytes_ + reserved_replies_ * kLargeReplyBytes;
+  return ahead + link_->Unsent() < kRepliesBytesMax;
+}
+
+bool Session::ReserveReply(RelayedRequest& request) {
+  if (request.is_read || request.has_reserved_reply) return true;
+  request.has_reserved_reply = HasRoomForLargeReply(request);
+  reserved_replies_ += request.has_reserved_reply;
+  return request.has_reserved_reply;
+}
+
 bool Session::HasRoomForReply(const RelayedRequest& request, const client::Result& result) const {
-  if (!request.is_read || bytes_ + link_->Unsent() < kRepliesBytesMax) return true;
-  if (&request == &requests_.front() && link_->Unsent() < kRepliesBytesMax) return true;
-  return ReplyBytesOf(result) <= kSmallBytesMax;
+  if (result.outcome == Outcome::kRefused && result.error == client::Client::kNoRoom) return false;
+  return !request.is_read || HasRoomForLargeReply(request) ||
+         ReplyBytesOf(result) <= kSmallBytesMax;
 }
 
 RelayedRequest* Session::Finish(RelayedRequest& request, uint64_t sent_in_round,

@@ -14,6 +14,7 @@
 #include "proxy/key_order.h"
 #include "proxy/pauses.h"
 #include "proxy/relayed_request.h"
+#include "proxy/shared_flush.h"
 #include "proxy/split_request.h"
 
 namespace gimbal::proxy {
@@ -50,6 +51,7 @@ struct SessionServices {
   // Of the requests that the library still holds for connections that have closed.
   size_t orphaned_bytes = 0;
   Pauses pauses;
+  SharedFlush flush{cluster};
   // Those that have requests in the library.
   size_t sessions_in_flight = 0;
   // Those that wait for RunCostlyCommand(), in order.
@@ -123,7 +125,7 @@ class Session {
   bool HasOpenTransaction() const { return client_.multi.bytes > 0; }
 
   // The client has closed the connection, or its sending half.
-  void NoteEndOfInput() { client_.input_ended = true; }
+  void NoteEndOfInput();
   // The connection is over. Requests that have not been sent never will be.
   void Close();
   bool HasRequestsInFlight() const { return in_flight_ > 0; }
@@ -166,8 +168,11 @@ class Session {
   void StopOthersIfRefused(const RelayedRequest& request, std::string_view reply);
   // Returns false if the library has no room for it.
   bool Submit(RelayedRequest& request);
+  Duration TimeLeftForFlush(Instant too_old_at) const;
   Duration TimeLeftForDisks(Instant began) const;
   void OnResult(RelayedRequest& request, const client::Result& result);
+  bool HasRoomForLargeReply(const RelayedRequest& request) const;
+  bool ReserveReply(RelayedRequest& request);
   bool HasRoomForReply(const RelayedRequest& request, const client::Result& result) const;
   // Returns the next request that may have the same result, if there is one.
   RelayedRequest* Finish(RelayedRequest& request, uint64_t sent_in_round,
@@ -198,6 +203,7 @@ class Session {
   // its replies, or its own large replies and sweeps were under way.
   Duration excused_{};
   std::optional<Instant> output_stuck_since_;
+  Instant input_ended_at_;
 
   std::deque<RelayedRequest> requests_;
   KeyOrder order_;
@@ -216,6 +222,8 @@ class Session {
   size_t expected_reply_bytes_ = size_t{64} * 1024;
   // The sum of the requests' `bytes`.
   size_t bytes_ = 0;
+  // The requests with `has_reserved_reply`.
+  size_t reserved_replies_ = 0;
 
   SplitRequest split_;
   // Of the parts that have left the front of `requests_`, until the last has.

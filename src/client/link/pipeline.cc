@@ -12,6 +12,7 @@
 namespace gimbal::client {
 namespace {
 
+constexpr std::string_view kWrongCluster = "WRONGCLUSTER";
 constexpr std::string_view kPing = "*1\r\n$4\r\nPING\r\n";
 constexpr std::string_view kMultiplex = "*2\r\n$6\r\nGIMBAL\r\n$9\r\nMULTIPLEX\r\n";
 
@@ -218,10 +219,7 @@ bool Pipeline::Deliver(std::string_view& input, Duration age) {
     if (status == RespRead::Status::kMalformed) return false;
     if (status == RespRead::Status::kIncomplete) break;
     const Attempt& attempt = awaited_[index];
-    if (attempt.kind == Kind::kCluster && reply_.text.starts_with("WRONGCLUSTER")) {
-      refusal_ = reply_.text;
-      return false;
-    }
+    if (!MayBeBelieved(attempt.kind)) return false;
     if (reply_.type == RespValue::Type::kError) {
       if (attempt.kind == Kind::kLogin) login_error_ = reply_.text;
       if (!login_error_.empty() && reply_.text.starts_with("NOAUTH")) reply_.text = login_error_;
@@ -232,6 +230,23 @@ bool Pipeline::Deliver(std::string_view& input, Duration age) {
   if (timed_sent) remote_.speed().NoteRoundTrip(std::max(now - age - *timed_sent, 0ns), now);
   if (takes_ != Takes::kLarge) remote_.speed().NoteWaitingSince(WaitingSince());
   return true;
+}
+
+// Only the cluster's own tag proves who has the address. One that refuses the login cannot give
+// it, so its errors are passed on, and nothing else.
+bool Pipeline::MayBeBelieved(Kind kind) {
+  if (kind == Kind::kCluster) {
+    is_unproven_ = reply_.type != RespValue::Type::kInteger || reply_.integer != settings_.cluster;
+  }
+  if (!is_unproven_ ||
+      (reply_.type == RespValue::Type::kError && reply_.text.starts_with("NOAUTH"))) {
+    return true;
+  }
+  refusal_ = reply_.text.starts_with(kWrongCluster)
+                 ? ""
+                 : "it is not known to be a server of this cluster: ";
+  refusal_ += reply_.type == RespValue::Type::kError ? reply_.text : "it did not give its tag";
+  return false;
 }
 
 RespRead::Status Pipeline::ReadReply(std::string_view& input, size_t& index) {
@@ -284,7 +299,7 @@ Instant Pipeline::WaitingSince() const {
 
 void Pipeline::Reset() {
   stream_->Close();
-  opened_ = false;
+  opened_ = is_unproven_ = false;
   login_error_.clear();
   window_ = {};
   clock_ = {};
@@ -301,7 +316,7 @@ void Pipeline::Reset() {
 
 void Pipeline::Fail() {
   // A server that refuses the connection runs nothing that was sent on it.
-  const bool sent = stream_->has_sent() && refusal_.empty();
+  const bool sent = stream_->has_sent() && !refusal_.starts_with(kWrongCluster);
   if (refusal_.empty()) refusal_ = stream_->error();
   remote_.NoteBroken(std::exchange(refusal_, {}));
   Reset();

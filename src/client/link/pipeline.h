@@ -97,6 +97,7 @@ class Pipeline final : Stream::Listener, Environment::Flushable {
   void QueueWrite(Request& request, Instant now);
   bool MayRelease();
   bool Deliver(std::string_view& input, Duration age);
+  bool MayBeBelieved(Kind kind);
   // Takes the next reply off the input into `reply_`, with its request's place in `awaited_`.
   RespRead::Status ReadReply(std::string_view& input, size_t& index);
   void OnAnswered(size_t index, Instant now);
@@ -110,6 +111,8 @@ class Pipeline final : Stream::Listener, Environment::Flushable {
   const Takes takes_;
   const std::unique_ptr<Stream> stream_;
   bool opened_ = false;
+  // It has answered GIMBAL CLUSTER, and not with the tag.
+  bool is_unproven_ = false;
   bool flush_due_ = false;
   SendWindow window_;
   Environment::Alarm window_opens_;

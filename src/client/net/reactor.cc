@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <random>
 #include <utility>
 
@@ -26,10 +27,16 @@ const Clock& RealClock() {
   return *clock;
 }
 
-uint64_t CountForks() {
+struct Forks {
+  std::atomic<uint64_t> all = 0;
   // It is written only while the child has a single thread.
-  static uint64_t forks = 0;
-  [[maybe_unused]] static const int counting = pthread_atfork(nullptr, nullptr, [] { ++forks; });
+  uint64_t as_child = 0;
+};
+
+const Forks& CountForks() {
+  static Forks forks;
+  [[maybe_unused]] static const int counting =
+      pthread_atfork([] { ++forks.all; }, nullptr, [] { ++forks.as_child; });
   return forks;
 }
 
@@ -38,7 +45,7 @@ uint64_t CountForks() {
 Reactor::Reactor()
     : Environment(RealClock()),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
-      forks_seen_(CountForks()),
+      forks_seen_(CountForks().as_child),
       read_buffer_(kReadBufferBytes) {}
 
 Reactor::~Reactor() { close(epoll_); }
@@ -50,7 +57,7 @@ uint64_t Reactor::Entropy() {
   return std::uniform_int_distribution<uint64_t>()(device);
 }
 
-uint64_t Reactor::forks() const { return CountForks(); }
+uint64_t Reactor::forks() const { return CountForks().all; }
 
 std::unique_ptr<Stream> Reactor::NewStream(Stream::Listener& listener) {
   return std::make_unique<SocketStream>(*this, listener);
@@ -59,7 +66,8 @@ std::unique_ptr<Stream> Reactor::NewStream(Stream::Listener& listener) {
 size_t Reactor::CountAddresses(const std::string& host) { return resolver_.FindAll({host}).size(); }
 
 bool Reactor::LeaveParent() {
-  if (std::exchange(forks_seen_, forks()) == forks()) return false;
+  const uint64_t forks = CountForks().as_child;
+  if (std::exchange(forks_seen_, forks) == forks) return false;
   // The number stays, since the caller may have kept it.
   const int own = epoll_create1(EPOLL_CLOEXEC);
   if (dup3(own, epoll_, O_CLOEXEC) < 0) close(std::exchange(epoll_, -1));

@@ -1,6 +1,7 @@
 #include "client/routing/map_loader.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace gimbal::client {
 namespace {
@@ -19,6 +20,8 @@ constexpr Duration kMapSourceSilenceMax = 5ms;
 constexpr int kMapAttemptsPerSeed = 4;
 // A seed's address can pass to another cluster too, so its own cluster has this long to answer.
 constexpr Duration kStartAfreshAfter = 1s;
+// A load is attended to this often, unless the caller does not poll or the process is paused.
+constexpr Duration kAttentionGapMax = 2 * kUnpaidPause;
 
 // The next in turn that the request does not await, and that is responsive if any is.
 Remote* NextMapSource(std::span<Remote* const> all, size_t& turn, const Request& request,
@@ -85,8 +88,7 @@ void MapLoader::Load() {
     return next_load_.Set(asked_at_ + kUnpaidPause);
   }
   is_loading_ = true;
-  asked_at_ = now;
-  attempts_ = 0;
+  BeginToWait(now);
   Request& request = requests_.Acquire(environment_, static_cast<Request::Owner&>(*this));
   request.verb = Verb::kLoadMap;
   request.began = now;
@@ -97,7 +99,14 @@ void MapLoader::Load() {
   Ask(request, now);
 }
 
+void MapLoader::BeginToWait(Instant now) {
+  asked_at_ = attended_at_ = now;
+  waited_ = {};
+  attempts_ = 0;
+}
+
 void MapLoader::Ask(Request& request, Instant now) {
+  waited_ += std::min(now - std::exchange(attended_at_, now), kAttentionGapMax);
   const Instant overdue_at = request.began + kSilenceMax * std::ssize(request.awaited);
   if (Remote* source =
           now >= overdue_at || TakeFromBudget() ? ChooseSource(request, now) : nullptr) {
@@ -113,7 +122,7 @@ void MapLoader::Ask(Request& request, Instant now) {
 Remote* MapLoader::ChooseSource(const Request& request, Instant now) {
   const auto seed = [&] { return NextMapSource(remotes_.Seeds(), seed_turn_, request, now); };
   // A seed costs a connection and a whole map, which servers that are only busy must be spared.
-  const bool may_be_lost = request.awaited.empty() || now - asked_at_ >= kStartAfreshAfter / 2;
+  const bool may_be_lost = request.awaited.empty() || waited_ >= kStartAfreshAfter / 2;
   Remote* source = may_be_lost && ++attempts_ % kMapAttemptsPerSeed == 0 ? seed() : nullptr;
   if (source == nullptr) source = NextMapSource(remotes_.current(), server_turn_, request, now);
   return source != nullptr ? source : seed();
@@ -135,10 +144,7 @@ void MapLoader::OnReply(Request& request, Remote& from, const RespValue& reply,
   if (policy_.paces_maps()) pace_.NoteReply(reply, now);
   const bool is_put_off = reply.text.starts_with("TRYAGAIN");
   // The cluster is there, so its seeds are not needed, and must not lead to another.
-  if (is_put_off && !from.IsSeed()) {
-    asked_at_ = now;
-    attempts_ = 0;
-  }
+  if (is_put_off && !from.IsSeed()) BeginToWait(now);
   if (!StillWanted(request, from, requests_)) return;
   if (Take(reply, from)) return Finish(request, policy_.MapLifetime(routes_));
   troubles_.latest = reply.text.empty() ? from.address() + " has no current map" : reply.text;
@@ -158,8 +164,8 @@ void MapLoader::Retry(Request& request, std::optional<Duration> hint) {
 }
 
 bool MapLoader::Take(const RespValue& reply, const Remote& from) {
-  const bool may_start_afresh = from.IsSeed() && !policy_.keeps_to_first_cluster() &&
-                                environment_.now() - asked_at_ >= kStartAfreshAfter;
+  const bool may_start_afresh =
+      from.IsSeed() && !policy_.keeps_to_first_cluster() && waited_ >= kStartAfreshAfter;
   const int64_t cluster = remotes_.cluster();
   if (!policy_.LoadMap(reply, routes_, may_start_afresh)) return false;
   troubles_.counters.cluster_changes += cluster != 0 && cluster != remotes_.cluster();

@@ -44,6 +44,7 @@ class MapLoader final : Request::Owner {
   void OnBroken(Request& request, Remote& from, bool sent) override;
 
   bool TakeFromBudget();
+  void BeginToWait(Instant now);
   void Ask(Request& request, Instant now);
   Remote* ChooseSource(const Request& request, Instant now);
   void Retry(Request& request, std::optional<Duration> hint);
@@ -62,9 +63,12 @@ class MapLoader final : Request::Owner {
   // The first and the latest of a run of calls to LoadSoon().
   Instant trouble_began_at_;
   Instant troubled_at_;
-  // These two are of the latest load. They begin again when a server of the cluster puts it off.
+  // These are of the latest load. They begin again when a server of the cluster puts it off.
   Instant asked_at_;
   int attempts_ = 0;
+  // The time until `attended_at_` in which the cluster's answer could have been heard.
+  Duration waited_{};
+  Instant attended_at_;
   // Whose turn it is among the servers of the map, and among the seeds.
   size_t server_turn_;
   size_t seed_turn_;

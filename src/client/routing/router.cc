@@ -65,12 +65,13 @@ Router::Router(Environment& environment, Options options, std::unique_ptr<Routin
   maps_.Load();
 }
 
-bool Router::Submit(const Operation& operation, Client::Callback done) {
+bool Router::Submit(const Operation& operation, Client::Callback done, Client::HasRoom has_room) {
   if (room() == 0) return false;
   ++unfinished_;
   const Instant now = environment_.now();
   Request& request = Start(operation, now);
   request.done = std::move(done);
+  request.has_room = std::move(has_room);
   request.progress.refusal = IsTooLarge(request.encoded) ? kTooLarge : operation.refusal;
   if (!request.progress.refusal.empty()) {
     // No callback runs inside the call that gave it.
@@ -149,8 +150,6 @@ Remote* Router::Choose(const Request& request, Instant now) {
 
 // Whatever happens, it leaves the request's alarm set.
 void Router::SendTo(Request& request, Remote* remote, bool asking, Instant now) {
-  // In the child of a fork(), the parent may have gone on with it.
-  request.progress.maybe_applied |= request.progress.forks != environment_.forks();
   if (request.progress.is_unrepeatable && request.progress.maybe_applied) {
     request.deadline = now;
     return request.alarm.Set(now);
@@ -168,7 +167,13 @@ void Router::SendTo(Request& request, Remote* remote, bool asking, Instant now) 
   request.alarm.Set(std::min(now + policy_->Patience(request), request.deadline));
 }
 
+// Either side of a fork() may go on with a request that was begun before it.
+void Router::NoteForks(Request& request) const {
+  request.progress.maybe_applied |= request.progress.forks != environment_.forks();
+}
+
 void Router::OnAlarm(Request& request) {
+  NoteForks(request);
   const Instant now = environment_.now();
   if (!request.progress.refusal.empty()) {
     return Finish(request, {.outcome = Outcome::kRefused, .error = request.progress.refusal});
@@ -207,6 +212,7 @@ void Router::OnReply(Request& request, Remote& from, const RespValue& reply, Dur
   policy_->OnAnswered(request, from, round_trip);
   const bool is_of_latest_attempt = request.awaited.back() == &from;
   if (!StillWanted(request, from, requests_)) return;
+  NoteForks(request);
   if (is_of_latest_attempt) request.progress.attempt_expires_at = {};
   if (request.settles && environment_.now() < request.progress.attempt_expires_at) {
     request.progress.maybe_applied = true;
@@ -237,6 +243,11 @@ bool Router::HandleError(Request& request, Remote& from, std::string_view error)
   }
   // Several servers may have been asked before it was known to be large.
   if (code == "LARGE" && options_.large_apart) {
+    const bool has_not_run = request.awaited.empty() && !request.progress.maybe_applied;
+    if (has_not_run && request.has_room && !request.has_room()) {
+      Finish(request, {.outcome = Outcome::kRefused, .error = Client::kNoRoom});
+      return true;
+    }
     request.is_large = true;
     if (request.awaited.empty()) request.alarm.Set(environment_.now());
     return true;

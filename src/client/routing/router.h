@@ -23,7 +23,7 @@ class Router final : Request::Owner, Environment::Flushable {
   Router(Environment& environment, Options options, std::unique_ptr<RoutingPolicy> policy = {});
 
   // False if there is no room; `done` is then never called.
-  bool Submit(const Operation& operation, Client::Callback done);
+  bool Submit(const Operation& operation, Client::Callback done, Client::HasRoom has_room = {});
   // What is submitted from now on need not share connections with what came before.
   void StartBatch() { ++batch_; }
   void AfterFork() { remotes_.AfterFork(); }
@@ -54,6 +54,7 @@ class Router final : Request::Owner, Environment::Flushable {
   void SendTo(Request& request, Remote* remote, bool asking, Instant now);
   bool HandleError(Request& request, Remote& from, std::string_view error);
   void Redirect(Request& request, Remote& from, std::string_view error);
+  void NoteForks(Request& request) const;
   void NoteTrouble(Request& request, std::string_view trouble);
   void Retry(Request& request, Remote* failed_at, std::optional<Duration> hint = {});
   void TimeOut(Request& request, Instant now);

@@ -184,8 +184,10 @@ class ScanOwnedSlots final : public Procedure {
     }
     if (steps_ > 0 && last.error.empty()) page_.AcceptRound();
     const auto slot = static_cast<Slot>(page_.slot());
-    if (slot <= last_ && !EndsThePage(last) && !page_.IsFull() &&
-        (steps_ == 0 || node_.Map().FindTablet(slot)->Owner().server == node_.Self().server)) {
+    // The first step is taken however late it is, so that a reply is progress or an error.
+    if (slot <= last_ && !page_.IsFull() &&
+        (steps_ == 0 || (!EndsThePage(last) &&
+                         node_.Map().FindTablet(slot)->Owner().server == node_.Self().server))) {
       ++steps_;
       return page_.BeginRound(node_, last_);
     }

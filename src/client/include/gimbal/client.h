@@ -220,11 +220,17 @@ class Client {
   [[nodiscard]] bool HashIncrement(std::string_view key, std::string_view field, int64_t by,
                                    Callback done);
 
+  // With Options::large_apart: asked when a server has found a request large, and has not run it.
+  // If it says no, the request ends as kRefused with this error.
+  using HasRoom = std::function<bool()>;
+  static constexpr std::string_view kNoRoom = "LARGE the caller has no room for the reply";
+
   // Any command of docs/commands.md, with its answer in Result::reply. A write is applied once,
   // like those above. SCAN, DBSIZE and FLUSHALL cover the whole cluster, in steps that each have
   // the timeout. Other commands without keys go to one shard. Those that would change a connection,
   // such as MULTI and HELLO, are refused.
-  [[nodiscard]] bool Call(Words command, Callback done, Timeout timeout = {});
+  [[nodiscard]] bool Call(Words command, Callback done, Timeout timeout = {},
+                          HasRoom has_room = {});
   [[nodiscard]] bool Call(std::initializer_list<std::string_view> command, Callback done) {
     return Call(Words(command), std::move(done));
   }
@@ -243,7 +249,8 @@ class Client {
   [[nodiscard]] bool Stamp(std::string_view key, Callback done);
   // Result::reply has an element for each command; kConflict if a watched key has changed. It is
   // applied once.
-  [[nodiscard]] bool Execute(const Transaction& transaction, Callback done, Timeout timeout = {});
+  [[nodiscard]] bool Execute(const Transaction& transaction, Callback done, Timeout timeout = {},
+                             HasRoom has_room = {});
 
   // Does what is ready; if nothing is, it first waits up to `wait` for something.
   void Poll(std::chrono::nanoseconds wait = {});
