@@ -27,8 +27,10 @@ struct Gathering {
     results[index] = {.outcome = result.outcome};
     (found ? results[index].value : results[index].error) = texts[index];
     if (--awaited > 0) return;
+    // Also if the callback throws.
+    const auto release = [](Gathering* self) { self->pool->Release(*self); };
+    const std::unique_ptr<Gathering, decltype(release)> held(this);
     std::exchange(done, nullptr)(results);
-    pool->Release(*this);
   }
 };
 
@@ -203,6 +205,7 @@ void Client::Poll(Duration wait) {
   parts_->router.environment().Poll(wait);
   parts_->router.StartBatch();
   parts_->disk_waits.remove_if([](const DiskWait& wait) { return wait.IsFinished(); });
+  parts_->router.RethrowAny();
 }
 
 int Client::descriptor() const {

@@ -127,7 +127,7 @@ void DiskWait::EndRound() {
 }
 
 void DiskWait::Finish(const Result& result) {
-  done_(result);
+  router_.Tell(done_, result);
   done_ = nullptr;
 }
 

@@ -102,6 +102,7 @@ class FakeShard {
   // Replies for the next data commands; after those, `usual`.
   std::deque<std::string> script;
   std::string usual;
+  std::string scan_reply;
   bool paused = false;
   int cluster = 0;
   // If not empty, it says this to GIMBAL CLUSTER and goes on, as some other program would.
@@ -175,6 +176,8 @@ class FakeShard {
 
   std::string ReplyTo(const RespValue& words, const std::string& map) {
     const std::string_view name = words.elements[0].text;
+    if (!scan_reply.empty() && name == "GIMBAL" && words.elements[1].text == "SCAN")
+      return scan_reply;
     if (name == "CLUSTER" || name == "GIMBAL") return map;
     if (name == "READONLY" || name == "CLIENT" || name == "PING") return "+OK\r\n";
     std::string& command = received.emplace_back();

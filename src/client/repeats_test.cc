@@ -289,6 +289,18 @@ TEST_F(ClientTest, AForkedChildHasItsOwnNamesAndConnections) {
   EXPECT_NE(shards_[0].received[1], shards_[0].received[2]);
 }
 
+TEST_F(ClientTest, ACallbackThatThrowsCostsNoOtherRequestItsReply) {
+  SetStockOwner(0);
+  Connect({.policy = Policy::kStock, .timeout = 30s});
+  shards_[0].script = {"$1\r\na\r\n", "$1\r\nb\r\n", "$1\r\nc\r\n"};
+  std::string second;
+  ASSERT_TRUE(client_->Get("a", [](const Result&) { throw std::range_error("a"); }));
+  ASSERT_TRUE(client_->Get("b", [&](const Result& result) { second = result.value; }));
+  EXPECT_THROW(RunUntil([] { return false; }), std::range_error);
+  EXPECT_EQ(Get("c"), "c");
+  EXPECT_EQ(second, "b");
+}
+
 // The child may have sent it.
 TEST_F(ClientTest, AWriteThatWasUnsentAtAForkIsUncertainInTheParent) {
   client_.emplace(Options{.seeds = {shards_[0].address()}, .timeout = 20ms});

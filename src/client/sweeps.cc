@@ -129,6 +129,8 @@ class Flush : public std::enable_shared_from_this<Flush> {
   bool NoteOutcome(const Result& result) {
     if (result.outcome != Outcome::kOk || result.reply->elements.size() < 2) {
       error_ = "only some keys may have been deleted: " + std::string(result.error);
+    } else if (generation_ != router_.generation()) {
+      error_ = "the flush is left to the parent of this process";
     } else if (time_left_ && time_left_() <= Duration{}) {
       error_ = "only some keys may have been deleted: its time has run out";
     }
@@ -145,6 +147,7 @@ class Flush : public std::enable_shared_from_this<Flush> {
   Router& router_;
   const Client::Timeout timeout_;
   const Client::TimeLeft time_left_;
+  const uint64_t generation_ = router_.generation();
   const Client::Callback done_;
   Slot next_slot_ = 0;
   size_t in_flight_ = 0;

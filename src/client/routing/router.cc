@@ -1,5 +1,7 @@
 #include "client/routing/router.h"
 
+#include <cxxabi.h>
+
 #include <algorithm>
 #include <span>
 #include <stdexcept>
@@ -308,6 +310,21 @@ void Router::Retry(Request& request, Remote* failed_at, std::optional<Duration> 
   maps_.LoadSoon();
 }
 
+void Router::Tell(const Client::Callback& done, const Result& result) {
+  try {
+    done(result);
+  } catch (const abi::__forced_unwind&) {
+    // A thread that is cancelled must go on unwinding.
+    throw;
+  } catch (...) {
+    if (!thrown_) thrown_ = std::current_exception();
+  }
+}
+
+void Router::RethrowAny() {
+  if (thrown_) std::rethrow_exception(std::exchange(thrown_, nullptr));
+}
+
 void Router::Finish(Request& request, Result result) {
   request.alarm.Cancel();
   request.progress.finished = true;
@@ -324,7 +341,7 @@ void Router::Finish(Request& request, Result result) {
     writes_.Add(result);
   }
   --unfinished_;
-  std::exchange(request.done, nullptr)(result);
+  Tell(std::exchange(request.done, nullptr), result);
   if (request.encoded.capacity() > kKeptBytesMax) std::string().swap(request.encoded);
   if (request.awaited.empty()) requests_.Release(request);
 }

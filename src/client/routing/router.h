@@ -1,5 +1,6 @@
 #pragma once
 
+#include <exception>
 #include <memory>
 #include <string>
 #include <vector>
@@ -26,7 +27,16 @@ class Router final : Request::Owner, Environment::Flushable {
   bool Submit(const Operation& operation, Client::Callback done, Client::HasRoom has_room = {});
   // What is submitted from now on need not share connections with what came before.
   void StartBatch() { ++batch_; }
-  void AfterFork() { remotes_.AfterFork(); }
+  void AfterFork() {
+    ++generation_;
+    remotes_.AfterFork();
+  }
+  // It changes only in the child of a fork().
+  uint64_t generation() const { return generation_; }
+  // Every callback runs through this, since an exception must not leave replies half read.
+  void Tell(const Client::Callback& done, const Result& result);
+  // The first that a callback has thrown since the last call.
+  void RethrowAny();
 
   bool ready() const { return routes_.loaded(); }
   size_t unfinished() const { return unfinished_; }
@@ -68,6 +78,8 @@ class Router final : Request::Owner, Environment::Flushable {
   Troubles troubles_;
   MapLoader maps_;
   ObjectPool<Request> requests_;
+  uint64_t generation_ = 0;
+  std::exception_ptr thrown_;
   // Submitted since the last flush, for the policy to place together.
   std::vector<Request*> new_reads_;
   bool flush_due_ = false;
