@@ -26,13 +26,6 @@ constexpr size_t kRequestsMax = 512;
 constexpr size_t kRequestsMaxInACrowd = 8;
 // No more requests are read while a session holds this much. One of any size is let past.
 constexpr size_t kBufferedBytesMax = 1 * kMiB;
-// The size of a reply is not known until it comes. Beyond this, a read's large one is dropped, and
-// is fetched again when the client has taken what is before it. A write's cannot be dropped, so
-// a write that its server finds large is put off before it runs.
-constexpr size_t kRepliesBytesMax = 8 * kMiB;
-// What is set aside for the reply of such a write: the largest value.
-constexpr size_t kLargeReplyBytes = 1 * kMiB;
-constexpr size_t kSmallBytesMax = 4 * kKiB;
 // Closed connections cannot be evicted, so while they hold more than this, large requests are
 // turned away.
 constexpr size_t kOrphanedBytesMax = 16 * kMiB;
@@ -365,26 +358,6 @@ bool Session::Submit(RelayedRequest& request) {
   return services_.flush.Join(time_left, done);
 }
 
-void Session::NoteEndOfInput() {
-  if (!std::exchange(client_.input_ended, true)) input_ended_at_ = services_.clock.Now();
-}
-
-// A flush must outlast neither its client, nor that one's deadline, nor the proxy. A client that
-// has hung up looks like one that has closed only its sending half, so it gets one more timeout.
-Duration Session::TimeLeftForFlush(Instant too_old_at) const {
-  if (link_ == nullptr) return {};
-  const Instant left_by =
-      client_.input_ended ? input_ended_at_ + services_.timeouts.request : Instant::max();
-  return std::min({too_old_at, left_by, services_.answer_by}) - services_.clock.Now();
-}
-
-// WAITAOF has its own timeout, but must outlast neither its client nor the proxy.
-Duration Session::TimeLeftForDisks(Instant began) const {
-  if (link_ == nullptr) return {};
-  const Instant end = client_.input_ended ? began + kDiskWaitAfterHangUp : Instant::max();
-  return std::min(end, services_.answer_by) - services_.clock.Now();
-}
-
 void Session::OnResult(RelayedRequest& request, const client::Result& result) {
   const auto waiting = static_cast<int64_t>(services_.sessions_in_flight);
   services_.sessions_in_flight -= --in_flight_ == 0;
@@ -411,25 +384,6 @@ void Session::OnResult(RelayedRequest& request, const client::Result& result) {
   }
   Settle();
   link_->Wake();
-}
-
-bool Session::HasRoomForLargeReply(const RelayedRequest& request) const {
-  const size_t ahead =
-      &request == &requests_.front() ? 0 : bytes_ + reserved_replies_ * kLargeReplyBytes;
-  return ahead + link_->Unsent() < kRepliesBytesMax;
-}
-
-bool Session::ReserveReply(RelayedRequest& request) {
-  if (request.is_read || request.has_reserved_reply) return true;
-  request.has_reserved_reply = HasRoomForLargeReply(request);
-  reserved_replies_ += request.has_reserved_reply;
-  return request.has_reserved_reply;
-}
-
-bool Session::HasRoomForReply(const RelayedRequest& request, const client::Result& result) const {
-  if (result.outcome == Outcome::kRefused && result.error == client::Client::kNoRoom) return false;
-  return !request.is_read || HasRoomForLargeReply(request) ||
-         ReplyBytesOf(result) <= kSmallBytesMax;
 }
 
 RelayedRequest* Session::Finish(RelayedRequest& request, uint64_t sent_in_round,

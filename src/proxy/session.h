@@ -136,6 +136,9 @@ class Session {
  private:
   using Form = RelayedRequest::Form;
 
+  // Of a request, or a reply.
+  static constexpr size_t kSmallBytesMax = 4096;
+
   // When some input was read, and `excused_` then. It may be parsed much later.
   struct Arrival {
     Instant at;
