@@ -34,6 +34,32 @@ We built only the last. A server is expected back for ten minutes after it was l
 as it loses those tablets' older keys. The status is not healthy, and no server is ready. A tablet that refused before the SIGTERM goes on refusing.
 The coordinator goes by its note of draining servers, so one that was drained and then ended counts as restarting too, unless the drain was forced.
 
+## Log members
+
+Those ten minutes, and the time from a machine's return until a tablet's turn to be parted, still acknowledged writes on two machines. After a reboot, the crash of the other two lost 2,000 of 2,000.
+So we built the third row of the first table after all, for just these cases. Its fragments are not useless, as we had thought: they are read while the slot is lost, and go to the salvage file.
+
+| where the fourth member lives | |
+|---|---|
+| In `members`, for every planner to see | The tablet never settles, so a leaver never exits and the balancer never parts it. About twenty places would have to leave the member out. Judged by reading. |
+| In a new field that servers read | A new format, and 0.2.0's servers would go on acknowledging on two machines. Judged by reading. |
+| **Apart in the draft, and as a last stand-in in the recorded map** (`ledger/log_members`) | Planners and servers stay as they were. |
+
+`KeepWritesOnThreeMachines` runs before each batch is recorded, and corrects the tablet instead of aborting, so no planner can break the rule or end a coordinator by it.
+Servers take every member of a settled epoch for complete, so they are told that such an epoch has settled only by the next, which is proposed at once if donors wait.
+
+A log member's records and tombstones are bounded by dropping it at 95% of its server's budget; the tablet then refuses. After a crash it refuses at once, as before, since nobody is expected back.
+What a dropped log member had is then on two machines, like the tablet's older keys.
+
+**What failed.** With the memory swarms forced onto three machines, one tablet used 3,675 epochs in 38 s. A donor had room for it, since it held most of it; seated as the log member it stopped reporting that copy, seemed full, and was dropped.
+A seated donor is now judged only by the 95%, and a refusal lasts for at least a second.
+
+**What is left.** If what remains of the third machine is smaller than the data, no placement puts all the older keys on three machines. Only refusing them beforehand could, which would halve what three machines of two servers hold, and guards against a third crash.
+A machine that is cut off from another counts as down: all members of a tablet must reach each other, so the only other choice is to refuse every write for one broken link. The status says so.
+
+**The cost.** A fourth copy of each write, and up to three more epochs for a tablet; neither was measured. A machine that returns takes part in every write at once, so its next fault holds up every tablet.
+A rolling restart above 45% full now refuses writes if they bring the neighbour to 95%. A coordinator of 0.2.0 does not know how to end a log member's wait.
+
 ## Tests
 
 The fixture `PlannedStop` and `tests/test_three_machines.py` cover restarts. For crashes, `TabletsRefuseWritesFromTheMapThatPutsThemOnTwoBesideAFullThird` and the story `no-write-lands-on-two-machines-beside-a-full-third` show it; the planted bug is `write.lands_on_two_machines`.

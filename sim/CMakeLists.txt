@@ -54,6 +54,8 @@ else()
            swarm-sigterm-memory:840
            swarm-sigterm-with-disks:840
            swarm-since:840
+           swarm-three-machines:200
+           swarm-three-machines-with-disks:60
            swarm-waves:600
            swarm-waves-sigterm-memory:200
            swarm-waves-with-disks:100

@@ -50,6 +50,11 @@ std::vector<Case> AllCases() {
   all.push_back(SwarmCase("swarm-planned-restarts",
                           {.disks = true, .sigterms = true, .planned_restarts = true}));
   all.push_back(SwarmCase("swarm-sigterm-memory", {.memory = true, .sigterms = true}));
+  all.push_back(
+      SwarmCase("swarm-three-machines", {.waves = true, .sigterms = true, .three_machines = true}));
+  all.push_back(SwarmCase(
+      "swarm-three-machines-with-disks",
+      {.disks = true, .sigterms = true, .planned_restarts = true, .three_machines = true}));
   all.push_back(SwarmCase("swarm-clocks", {.clocks = true}));
   all.push_back(SwarmCase("swarm-limping", {.limps = true}));
   all.push_back(SwarmCase("swarm-collections", {.collections = true}));

@@ -34,6 +34,8 @@ struct SwarmOptions {
   bool proxies = false;
   // Planned restarts take the place of the SIGTERMs that come with the faults.
   bool planned_restarts = false;
+  // The servers are on three machines, of which the last has only one or two.
+  bool three_machines = false;
 };
 
 // A run whose cluster, load, moves and faults are all drawn from its seed.

@@ -18,6 +18,7 @@ Shape DrawShape(Random& random, const SwarmOptions& options) {
     shape.memory_budget = random.OneOf<uint64_t>({4 << 20, 4 << 20, 8 << 20});
     shape.disks = random.Chance(0.05);
   }
+  if (options.three_machines) shape.servers_per_machine = (shape.servers + 2) / 3;
   return shape;
 }
 

@@ -332,77 +332,6 @@ void ARepairThatBarelyFitsEnds(Story& s) {
   s.AwaitSettled();
 }
 
-// Two servers make up the third machine, so between them they hold all the data.
-Ballast FillTheThirdMachineTo(Story& s, double share) {
-  std::vector<Slot> slots;
-  for (size_t slot = Story::kSlots.last + 1; slot < kSlotCount; slot += 40) slots.push_back(slot);
-  Ballast ballast(s, slots, 4000);
-  ballast.FillTo(0.55 * share);
-  const auto held = [&] {
-    return s.cluster.server(8).pool().Committed() + s.cluster.server(9).pool().Committed();
-  };
-  while (static_cast<double>(held()) < 2 * share * kBudget) {
-    ballast.FillTo(ballast.Fullness() + 0.001);
-  }
-  s.RunFor(2s);
-  return ballast;
-}
-
-void AwaitThreeMachines(Story& s) {
-  s.Await("the copies to be on three machines", [&] {
-    const ClusterMap& map = s.cluster.map();
-    return s.cluster.IsSettled() && std::ranges::all_of(map.tablets(), [&](const Tablet& tablet) {
-             return map.IsOnThreeMachines(tablet);
-           });
-  });
-}
-
-void AMachinesLastServerGivesUpItsRoomToKeepCopiesApart(Story& s) {
-  Ballast ballast = FillTheThirdMachineTo(s, 0.48);
-  s.faults.Crash(s.cluster.server(9));
-  AwaitThreeMachines(s);
-  ballast.ExpectIntact();
-  ExpectWithinBudgets(s);
-}
-
-void AMachineThatCannotHoldEveryCopyKeepsItsRoomToServe(Story& s) {
-  Ballast ballast = FillTheThirdMachineTo(s, 0.55);
-  s.faults.Crash(s.cluster.server(9));
-  s.AwaitSettled();
-  const MemoryPool& pool = s.cluster.server(8).pool();
-  Expect(!s.RunUntil([&] { return pool.Room() < kBudget / 20; }, 8s), "the server has filled up");
-}
-
-void NoWriteLandsOnTwoMachinesBesideAFullThird(Story& s) {
-  Ballast ballast = FillTheThirdMachineTo(s, 0.55);
-  s.faults.Crash(s.cluster.server(9));
-  s.AwaitSettled();
-  const std::span<const Tablet> tablets = s.cluster.map().tablets();
-  const auto sharing = std::ranges::find_if(tablets, [&](const Tablet& tablet) {
-    return s.cluster.map().CountMachines(tablet.members) < kCopies &&
-           !tablet.slots.Overlaps(Story::kSlots) && !ballast.KeysIn(tablet.slots, 1).empty();
-  });
-  Expect(sharing != tablets.end(), "every copy fits on the third machine");
-  const std::string key = ballast.KeysIn(sharing->slots, 1).front();
-  s.See(s.console.Send({"SET", key, "new"}), "-OOM command not allowed: no third machine");
-  ballast.ExpectIntact();
-  ballast.Forget(key);
-  s.See(s.console.Send({"DEL", key}), ":1");
-  s.faults.EndAll();
-  AwaitThreeMachines(s);
-  s.See(s.console.Send({"SET", key, "new"}), "+OK");
-}
-
-void ANearlyFullMachineGetsAllItsCopiesBack(Story& s) {
-  Ballast ballast = FillTheThirdMachineTo(s, 0.95);
-  for (const ServerNumber number : {8, 9}) s.faults.Crash(s.cluster.server(number));
-  s.AwaitSettled();
-  s.faults.EndAll();
-  AwaitThreeMachines(s);
-  s.Await("the probe to pass", [&] { return s.cluster.server(8).IsReady(); });
-  ballast.ExpectIntact();
-}
-
 // Fillers without room are the only ones besides the owner that know of the deletions.
 void FullFillersKeepTheWritesThatPausedMembersMissed(Story& s) {
   constexpr int kKeys = 2000;
@@ -439,8 +368,6 @@ std::vector<Script> ProgressStories() {
   small_with_disks.disks = true;
   Shape with_disks_that_keep_up = small_with_disks;
   with_disks_that_keep_up.backlog_bytes = 64 * kMiB;
-  Shape three_machines = small;
-  three_machines.servers_per_machine = 4;
   return {
       {"a-member-catches-up-a-large-slot-in-place", AMemberCatchesUpALargeSlotInPlace<>, small},
       {"an-interrupted-catch-up-ends-in-a-fold", AnInterruptedCatchUpEndsInAFold, small},
@@ -449,14 +376,6 @@ std::vector<Script> ProgressStories() {
       {"an-interrupted-catch-up-ends-in-place", AnInterruptedCatchUpEndsInPlace, small},
       {"an-interrupted-catch-up-with-disks-ends-in-place", AnInterruptedCatchUpEndsInPlace,
        small_with_disks},
-      {"a-machines-last-server-gives-up-its-room-to-keep-copies-apart",
-       AMachinesLastServerGivesUpItsRoomToKeepCopiesApart, three_machines},
-      {"a-machine-that-cannot-hold-every-copy-keeps-its-room-to-serve",
-       AMachineThatCannotHoldEveryCopyKeepsItsRoomToServe, three_machines},
-      {"no-write-lands-on-two-machines-beside-a-full-third",
-       NoWriteLandsOnTwoMachinesBesideAFullThird, three_machines},
-      {"a-nearly-full-machine-gets-all-its-copies-back", ANearlyFullMachineGetsAllItsCopiesBack,
-       three_machines},
       {"a-member-with-a-disk-catches-up-a-large-slot-in-place", AMemberCatchesUpALargeSlotInPlace<>,
        with_disks_that_keep_up},
       {"a-member-keeps-its-old-copy-while-the-other-disks-are-behind",

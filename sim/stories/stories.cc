@@ -49,11 +49,12 @@ std::vector<Case> Stories() {
         GapStories(),     PaceStories(),     AbsenceStories(),     VoidStories(),
         CutStories(),     LuaStories(),      CollectionStories(),  IslandStories(),
         SalvageStories(), DeathStories(),    ClockStories(),       SnapshotStories(),
-        SweepStories(),   ThreadStories(),   DealingStories(),     SilenceStories()}) {
+        SweepStories(),   ThreadStories(),   DealingStories(),     SilenceStories(),
+        MachineStories()}) {
     for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
   }
-  for (const auto& scripts :
-       {StandInStories(), PlannedAbsenceStories(), RefusalStories(), InheritanceStories()}) {
+  for (const auto& scripts : {StandInStories(), PlannedAbsenceStories(), RefusalStories(),
+                              InheritanceStories(), MachineStories()}) {
     for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
   }
   for (const Script& script : ClaimStories()) cases.push_back(CaseOf("story", script));

@@ -29,6 +29,7 @@ std::vector<Script> RebuildStories();
 std::vector<Script> RewriteStories();
 std::vector<Script> MemoryStories();
 std::vector<Script> ProgressStories();
+std::vector<Script> MachineStories();
 std::vector<Script> RoomStories();
 std::vector<Script> RepeatStories();
 std::vector<Script> ReturnStories();

@@ -52,6 +52,8 @@ struct ServerStatus {
   bool silent = false;
   // It reports, but cannot be reached at the address that it announces.
   bool unreachable = false;
+  // The servers to which its links are broken. For their tablets it counts as down.
+  std::vector<std::string> cut_off_from;
   // It still has the map from before a rebuild.
   bool lacks_rebuilt_map = false;
   // By its first shard.

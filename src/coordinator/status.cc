@@ -168,6 +168,10 @@ ServerStatus DescribeServer(const Context& context, const ServerInfo& info) {
   if (heard == nullptr || status.info.state == ServerState::kDown) return status;
   status.silent = IsSilent(context, info.id);
   status.unreachable = context.detector.IsUnreachable(info.id);
+  for (const ServerId peer : context.detector.CutOffFrom(info.id)) {
+    if (context.map().IsLive(peer)) status.cut_off_from.push_back(context.Server(peer).name);
+  }
+  std::ranges::sort(status.cut_off_from);
   status.lacks_rebuilt_map =
       heard->map_version > 0 && heard->cluster == context.map().former_cluster();
   status.limping = context.detector.IsLimping(info.id);

@@ -72,7 +72,7 @@ void Term::Decide() {
   orders_.Review();
   moves_.Review(ledger_.map().version(), balancer_.HandoversThatWait());
   balancer_.Review();
-  NoteFullThirdMachines(context_, roster_);
+  KeepWritesOnThreeMachines(context_, roster_);
   outlook_.Review();
   coverage_.Review();
 
@@ -131,6 +131,7 @@ void Term::ReviewAmnesia() {
 void Term::Record(size_t heard) {
   ledger_.Advance();
   if (!ledger_.Idle()) return;
+  if (draft_.HasBatch() && amnesia_.empty()) KeepWritesOnThreeMachines(context_, roster_);
   operations_.WriteNotes();
   coverage_.NoteLosses();
   const bool has_batch = draft_.HasBatch() && amnesia_.empty();

@@ -178,6 +178,9 @@ struct Tablet {
   Nodes stand_ins;
   // Absentees that are members again, and so lack only what they missed.
   Nodes returned;
+  // Only in the coordinator's draft, and never sent (see coordinator/ledger/log_members.h): at most
+  // one shard, which takes the log to a third machine while the copies are on two.
+  Nodes log_members;
 
   GIMBAL_FIELDS(slots, epoch, members, started, history, settled, filling, donors, absentees,
                 operation, next_members, rate_max, voids, recovery, frozen, third_machine_is_full,

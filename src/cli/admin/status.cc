@@ -27,6 +27,9 @@ std::string ShowServers(const Json& servers) {
     if (server.value("limping", false)) state += ", limping";
     if (server.value("silent", false)) state += ", silent";
     if (server.value("unreachable", false)) state += ", unreachable";
+    if (const Json peers = server.value("cut_off_from", Json()); !peers.empty()) {
+      state += ", cut off from " + ShowNames(peers);
+    }
     if (server.value("lacks_rebuilt_map", false)) state += ", lacks the rebuilt map";
     rows.push_back({server["name"], server["address"], state, ShowCount(server["slots_owned"]),
                     ShowCount(server["records"]),

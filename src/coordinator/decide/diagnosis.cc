@@ -20,7 +20,11 @@ constexpr size_t kDoublingsMax = 8;
 std::string Diagnose(const Context& context, const Tablet& tablet) {
   if (!HasEpochsLeft(tablet) || tablet.frozen) return "";
   const Nodes live = context.Live(tablet.members);
-  if (live.empty()) return "";
+  if (live.empty()) {
+    const Nodes left = context.Live(tablet.log_members);
+    return !left.empty() && context.reports.Hears(left.front().server) ? "its members are down"
+                                                                       : "";
+  }
   // As when the power comes back: the rest are about to be found dead too.
   const auto is_unheard = [&](NodeId node) { return !context.reports.Hears(node.server); };
   if (live.size() < tablet.members.size() && std::ranges::all_of(live, is_unheard) &&

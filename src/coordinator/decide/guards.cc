@@ -27,10 +27,10 @@ void CheckLineage(const Context& context, const Tablet& old, const Tablet& next)
   CHECK(std::ranges::count(next.history, old.epoch, &Membership::epoch) > 0);
   const auto is_kept = [&](NodeId holder) {
     // A server that has been restarted gives its place to its heir.
-    return Includes(next.members, holder) || Includes(next.donors, holder) ||
+    return Includes(AllInTheLog(next), holder) || Includes(next.donors, holder) ||
            !context.IsRunning(holder.server);
   };
-  CHECK(std::ranges::all_of(old.members, is_kept));
+  CHECK(std::ranges::all_of(AllInTheLog(old), is_kept));
   CHECK(next.settled == old.epoch || std::ranges::all_of(old.donors, is_kept) ||
         Planted("coordinator.forgets_lineage"));
 }
@@ -52,7 +52,8 @@ void CheckSuccessor(const Context& context, const Change& change, const Tablet& 
         Planted("loss.voids_end_with_the_recovery"));
 
   if (next.epoch == old.epoch) {
-    CHECK(next.slots == old.slots && next.members == old.members);
+    CHECK(next.slots == old.slots && next.members == old.members &&
+          next.log_members == old.log_members);
     CHECK(next.started >= old.started && next.settled >= old.settled);
     CHECK(next.IsSettled() || next.donors.size() == old.donors.size());
     return;

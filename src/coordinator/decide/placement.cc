@@ -225,7 +225,7 @@ bool Placement::StrainsPeers(const Nodes& members) const {
 
 NodeId Placement::ChooseShard(ServerId server, const Tablet& old, const Nodes& partners,
                               double work_share) const {
-  if (const auto member = NodeOn(old.members, server)) return *member;
+  if (const auto member = NodeOn(AllInTheLog(old), server)) return *member;
   if (const auto donor = NodeOn(old.donors, server)) return *donor;
   if (const auto holder = HolderOn(context_, server, old.slots)) return *holder;
   const std::vector<Share::Shard>& shards = census_.Of(server).shards;

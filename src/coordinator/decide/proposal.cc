@@ -34,6 +34,12 @@ Nodes OwnedBy(NodeId owner, const Nodes& nodes) {
   return result;
 }
 
+Nodes AllInTheLog(const Tablet& tablet) {
+  Nodes all = tablet.members;
+  all.insert(all.end(), tablet.log_members.begin(), tablet.log_members.end());
+  return all;
+}
+
 Nodes BestThree(const ClusterMap& map, const Nodes& members) {
   if (members.size() <= kCopies) return members;
   Nodes best;
@@ -64,7 +70,7 @@ Tablet Propose(const Tablet& old, SlotRange slots, const Nodes& members) {
     next.voids.push_back(given_up);
   }
 
-  next.history.push_back({old.slots, old.epoch, old.members});
+  next.history.push_back({old.slots, old.epoch, AllInTheLog(old)});
   for (const Membership& earlier : old.history) {
     if (Planted("coordinator.forgets_history")) break;
     if (earlier.slots.Overlaps(slots)) next.history.push_back(earlier);
@@ -86,6 +92,10 @@ Tablet Propose(const Tablet& old, SlotRange slots, const Nodes& members) {
   if (!Planted("coordinator.forgets_lineage")) next.donors = old.donors;
   for (const NodeId member : old.members) {
     if (!Includes(members, member) && !Includes(next.donors, member)) next.donors.push_back(member);
+  }
+  for (const NodeId node : NotIn(members, old.log_members)) {
+    Nodes& role = NodeOn(members, node.server) ? next.donors : next.log_members;
+    if (!Includes(role, node)) role.push_back(node);
   }
   for (const NodeId absentee : old.absentees) {
     (Includes(members, absentee) ? next.returned : next.absentees).push_back(absentee);
@@ -132,7 +142,7 @@ Tablet ProposeMerge(std::span<const Tablet> parts) {
                 .settled = kEpochMax};
   for (const Tablet& part : parts) {
     CHECK(HasEpochsLeft(part) && part.IsSettled() && part.Owner() == merged.Owner());
-    CHECK(std::ranges::is_permutation(part.members, merged.members));
+    CHECK(std::ranges::is_permutation(part.members, merged.members) && part.log_members.empty());
     merged.epoch = std::max(merged.epoch, Next(part.epoch));
     merged.settled = std::min(merged.settled, part.settled);
     merged.third_machine_is_full |= part.third_machine_is_full;

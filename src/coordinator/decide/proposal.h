@@ -22,6 +22,8 @@ Nodes NotIn(const Nodes& others, Nodes nodes);
 // Puts `owner` first, adding it if need be.
 Nodes OwnedBy(NodeId owner, const Nodes& nodes);
 
+// Its members, and then its log members.
+Nodes AllInTheLog(const Tablet& tablet);
 // Without the extra members of a move that takes two steps: the first, and the earliest two that
 // put them on the most machines. A move lists its complete members first.
 Nodes BestThree(const ClusterMap& map, const Nodes& members);
@@ -60,7 +62,7 @@ Tablet CarryOn(const Tablet& old, SlotRange slots);
 // between them on as they were.
 std::vector<Tablet> WithRemainders(const Tablet& old, const std::vector<Tablet>& pieces);
 
-// The parts must be adjacent and settled, with the same members.
+// The parts must be adjacent and settled, with the same members and no log members.
 Tablet ProposeMerge(std::span<const Tablet> parts);
 
 }  // namespace gimbal::coordination

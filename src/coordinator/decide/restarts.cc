@@ -148,7 +148,10 @@ void SeatHeirs(const Context& context) {
   std::vector<Tablet> changed;
   for (const Tablet& tablet : context.map().tablets()) {
     Tablet seated = tablet;
-    bool needs_epoch = Substitute(heirs, seated.members);
+    Nodes in_log = AllInTheLog(tablet);
+    bool needs_epoch = Substitute(heirs, in_log);
+    seated.members.assign(in_log.begin(), in_log.begin() + tablet.members.size());
+    seated.log_members = NotIn(seated.members, in_log);
     for (Membership& earlier : seated.history) needs_epoch |= Substitute(heirs, earlier.members);
     Substitute(heirs, seated.filling);
     Substitute(heirs, seated.absentees);

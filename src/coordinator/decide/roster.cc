@@ -318,7 +318,7 @@ void Roster::RemoveTheForgotten() {
   if (forgotten.empty()) return;
   // Those in a history are members or donors too.
   for (const Tablet& tablet : context_.map().tablets()) {
-    for (const NodeId node : tablet.members) forgotten.erase(node.server);
+    for (const NodeId node : AllInTheLog(tablet)) forgotten.erase(node.server);
     for (const NodeId node : tablet.donors) forgotten.erase(node.server);
     for (const NodeId node : tablet.next_members) forgotten.erase(node.server);
   }

@@ -102,7 +102,14 @@ Tablet Settled(const Context& context, const Tablet& tablet) {
                        .members = tablet.members,
                        .started = true,
                        .settled = tablet.epoch,
-                       .voids = may_shrink ? Shrunk(tablet.voids, tablet.slots) : tablet.voids};
+                       .voids = may_shrink ? Shrunk(tablet.voids, tablet.slots) : tablet.voids,
+                       .third_machine_is_full = tablet.third_machine_is_full,
+                       .log_members = tablet.log_members};
+  // Servers learn that an epoch with a log member has settled only from the next.
+  if (!tablet.log_members.empty() && !tablet.donors.empty() && tablet.next_members.empty() &&
+      HasEpochsLeft(tablet)) {
+    return CarryOn(settled, tablet.slots);
+  }
   if (tablet.next_members.empty() || !HasEpochsLeft(tablet)) return settled;
   Tablet next = tablet.IsQueued() ? settled : Propose(settled, tablet.slots, tablet.next_members);
   next.operation = tablet.operation;

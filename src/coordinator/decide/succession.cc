@@ -38,7 +38,7 @@ size_t MachinesWithin(const Context& context, const Tablet& tablet, const Nodes&
 // has another server to take its place.
 std::vector<Nodes> SurvivorsByPreference(const Context& context, const Tablet& tablet) {
   const Nodes live = context.Live(tablet.members);
-  if (live.empty()) return {Nodes()};
+  if (live.empty()) return {context.Live(tablet.log_members)};
   std::vector<Nodes> sets;
   for (size_t mask = 1; mask < size_t{1} << live.size(); ++mask) {
     Nodes set;

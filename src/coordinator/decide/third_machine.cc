@@ -1,21 +1,31 @@
 #include "coordinator/decide/third_machine.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <set>
 #include <string_view>
+#include <tuple>
 #include <vector>
 
-#include "coordinator/decide/memory_account.h"
+#include "base/marks.h"
 #include "coordinator/decide/operations.h"
+#include "coordinator/decide/placement.h"
+#include "coordinator/decide/proposal.h"
 
 namespace gimbal::coordination {
 namespace {
 
+// A log member's records and tombstones have no other bound. This one leaves the server's other
+// tablets room to serve.
+constexpr double kFullnessForTheLog = 0.95;
+// Dropping a log member frees the very room that it lacked, and each return would take an epoch.
+constexpr Duration kRefusalMin = 1s;
+
 // The servers that are up, which leaves out those that drain. None unless they are on three
 // machines or more, and some of them share one.
-std::vector<const ServerInfo*> ServersIfCopiesCanShare(const ClusterMap& map) {
-  std::vector<const ServerInfo*> up;
+Servers ServersIfCopiesCanShare(const ClusterMap& map) {
+  Servers up;
   std::set<std::string_view> hosts;
   size_t live = 0;
   for (const auto& [id, server] : map.servers()) {
@@ -24,7 +34,7 @@ std::vector<const ServerInfo*> ServersIfCopiesCanShare(const ClusterMap& map) {
     up.push_back(&server);
     hosts.insert(server.host);
   }
-  return hosts.size() >= kCopies && hosts.size() < live ? up : decltype(up)();
+  return hosts.size() >= kCopies && hosts.size() < live ? up : Servers();
 }
 
 bool HasCopyOn(const Context& context, const Tablet& tablet, std::string_view host) {
@@ -32,51 +42,182 @@ bool HasCopyOn(const Context& context, const Tablet& tablet, std::string_view ho
                              [&](NodeId node) { return context.Server(node.server).host == host; });
 }
 
-bool AwaitsARestart(const Context& context, const Roster& roster, const Tablet& tablet) {
-  if (tablet.third_machine_is_full) return false;
-  return std::ranges::any_of(context.map().servers(), [&](const auto& entry) {
-    return roster.IsRestarting(entry.first) && !HasCopyOn(context, tablet, entry.second.host);
-  });
+// False if it has not reported yet.
+bool WouldExceed(const Context& context, ServerId id, double fullness, uint64_t more = 0) {
+  const Reports::Server* heard = context.reports.Find(id);
+  return heard != nullptr && static_cast<double>(heard->memory_committed + more) >
+                                 fullness * static_cast<double>(context.Server(id).memory_budget);
 }
 
-// It asks for as much room as an ordinary copy needs. A tablet that has that is about to be parted,
-// whereas one that would only just fit may never be.
-bool AreOtherMachinesFull(const Context& context, const MemoryAccount& memory, const Tablet& tablet,
-                          const std::vector<const ServerInfo*>& servers) {
-  bool all_have_reported = true;
-  for (const ServerInfo* server : servers) {
-    if (HasCopyOn(context, tablet, server->host)) continue;
-    if (context.reports.Find(server->id) == nullptr) {
-      all_have_reported = false;
-    } else if (memory.RoomAfter(server->id, tablet.slots) >= 0) {
-      return false;
+Tablet ProposeLogMembers(const Tablet& old, const Nodes& wanted) {
+  const Nodes dropped = NotIn(old.donors, NotIn(wanted, old.log_members));
+  // A tablet with donors cannot wait for a wave.
+  Tablet next = old.IsQueued() && !dropped.empty() ? Propose(old, old.slots, old.members)
+                                                   : CarryOn(old, old.slots);
+  next.log_members = wanted;
+  next.donors.insert(next.donors.end(), dropped.begin(), dropped.end());
+  return next;
+}
+
+class ThirdMachines {
+ public:
+  ThirdMachines(const Context& context, const Roster& roster) : context_(context), roster_(roster) {
+    for (const ServerInfo* server : up_) {
+      for (const ServerId peer : context.detector.CutOffFrom(server->id)) {
+        if (context.map().IsLive(peer)) broken_.emplace(server->id, context.Server(peer).host);
+      }
     }
   }
-  // A new coordinator goes by the word of the last until it has the figures.
-  return all_have_reported || tablet.third_machine_is_full;
-}
+
+  // The tablet as it must be, if it is not.
+  std::optional<Tablet> Correct(const Tablet& tablet) {
+    const Servers others = ServersThatAddAMachine(tablet);
+    if (others.empty() && tablet.log_members.empty() && !tablet.third_machine_is_full) return {};
+    const bool is_full = !others.empty() && MustRefuse(tablet, others);
+    const Nodes wanted = !MayGetAnEpoch(tablet) ? tablet.log_members
+                         : is_full              ? Nodes()
+                                                : ChooseLogMembers(tablet, others);
+    if (wanted == tablet.log_members && is_full == tablet.third_machine_is_full) return {};
+    Tablet next = wanted == tablet.log_members ? tablet : ProposeLogMembers(tablet, wanted);
+    next.third_machine_is_full = is_full;
+    return next;
+  }
+
+ private:
+  // Two broken links to one machine stand for all: trying each would stop the writes each time.
+  bool IsCutOff(ServerId id, const Tablet& tablet) const {
+    return std::ranges::any_of(tablet.members, [&](NodeId member) {
+      return context_.detector.IsBroken(id, member.server) ||
+             broken_.count({id, context_.Server(member.server).host}) > 1;
+    });
+  }
+
+  // None if it is on three.
+  Servers ServersThatAddAMachine(const Tablet& tablet) const {
+    if (up_.empty() || context_.map().CountMachines(tablet.members) >= kCopies) return {};
+    Servers others = up_;
+    std::erase_if(others, [&](const ServerInfo* server) {
+      return HasCopyOn(context_, tablet, server->host) || IsCutOff(server->id, tablet);
+    });
+    return others;
+  }
+
+  // Any other acknowledges nothing until a repair or a recovery has given it one.
+  bool MayGetAnEpoch(const Tablet& tablet) const {
+    const auto runs = [&](NodeId member) { return context_.IsRunning(member.server); };
+    return HasEpochsLeft(tablet) && !tablet.frozen && std::ranges::all_of(tablet.members, runs);
+  }
+
+  bool AwaitsARestart(const Tablet& tablet) const {
+    return std::ranges::any_of(context_.map().servers(), [&](const auto& entry) {
+      return roster_.IsRestarting(entry.first) && !HasCopyOn(context_, tablet, entry.second.host);
+    });
+  }
+
+  // It asks for as much room as an ordinary copy needs. A tablet that has that is about to be
+  // parted, whereas one that would only just fit may never be.
+  bool MustRefuse(const Tablet& tablet, const Servers& others) {
+    if (tablet.third_machine_is_full && context_.draft.Age(tablet) < kRefusalMin) return true;
+    for (const NodeId seated : tablet.log_members) {
+      // Once seated it no longer reports the copy that it holds, and so seems to lack room for it.
+      if (Includes(tablet.donors, seated) && MayTakeTheLog(seated.server, tablet)) return false;
+    }
+    bool all_have_reported = true;
+    bool the_log_fits = false;
+    for (const ServerInfo* server : others) {
+      if (context_.reports.Find(server->id) == nullptr) {
+        all_have_reported = false;
+      } else if (memory().RoomAfter(server->id, tablet.slots) >= 0) {
+        return false;
+      }
+      the_log_fits |= !WouldExceed(context_, server->id, kFullnessForTheLog);
+    }
+    // A new coordinator goes by the word of the last until it has the figures.
+    return tablet.third_machine_is_full ||
+           (all_have_reported && !(the_log_fits && AwaitsARestart(tablet)));
+  }
+
+  bool MayTakeTheLog(ServerId id, const Tablet& tablet) const {
+    return context_.Server(id).state == ServerState::kUp && !IsCutOff(id, tablet) &&
+           !WouldExceed(context_, id, kFullnessForTheLog);
+  }
+
+  Nodes ChooseLogMembers(const Tablet& tablet, Servers others) {
+    if (Planted("coordinator.seats_no_log_member")) return {};
+    const bool is_apart = context_.map().CountMachines(tablet.members) >= kCopies;
+    for (const NodeId seated : tablet.log_members) {
+      // It has the third machine's only copy of some writes until the new one there is complete.
+      const bool is_needed =
+          is_apart ? !tablet.IsSettled()
+                   : !HasCopyOn(context_, tablet, context_.Server(seated.server).host);
+      if (is_needed && MayTakeTheLog(seated.server, tablet)) return {seated};
+    }
+    const FailureDetector& detector = context_.detector;
+    std::erase_if(others, [&](const ServerInfo* server) {
+      const ServerId id = server->id;
+      const bool is_silent = detector.IsAccused(id) && detector.CountBroken(id) == 0;
+      return is_silent || !context_.IsWilling(id) || !MayTakeTheLog(id, tablet);
+    });
+    if (others.empty()) return {};
+    const ServerId best =
+        std::ranges::min(others, {}, [&](const ServerInfo* server) {
+          return std::tuple(detector.IsShaky(server->id), detector.IsLimping(server->id),
+                            given_[server->id] - memory().Room(server->id));
+        })->id;
+    given_[best] += memory().SizeOf(tablet.slots);
+    Mark("coordinator.seated_a_log_member");
+    if (!placement_) placement_.emplace(context_);
+    return {placement_->BackupShard(best, tablet)};
+  }
+
+  const MemoryAccount& memory() { return memory_ ? *memory_ : memory_.emplace(context_); }
+
+  const Context& context_;
+  const Roster& roster_;
+  const Servers up_ = ServersIfCopiesCanShare(context_.map());
+  // For each broken link of a server, the host at its other end.
+  std::multiset<std::pair<ServerId, std::string_view>> broken_;
+  // The sizes of the tablets whose logs it has just been given.
+  std::map<ServerId, double> given_;
+  // Most rounds need neither.
+  std::optional<MemoryAccount> memory_;
+  std::optional<Placement> placement_;
+};
 
 }  // namespace
 
-void NoteFullThirdMachines(const Context& context, const Roster& roster) {
-  const ClusterMap& map = context.map();
-  const std::vector<const ServerInfo*> servers = ServersIfCopiesCanShare(map);
-  std::optional<MemoryAccount> memory;
-  std::vector<Tablet> changed;
-  for (const Tablet& tablet : map.tablets()) {
-    const bool shares = !servers.empty() && map.CountMachines(tablet.members) < kCopies;
-    if (shares && !memory) memory.emplace(context);
-    const bool is_full = shares && AreOtherMachinesFull(context, *memory, tablet, servers) &&
-                         !AwaitsARestart(context, roster, tablet);
-    if (is_full == tablet.third_machine_is_full) continue;
-    changed.emplace_back(tablet).third_machine_is_full = is_full;
+void KeepWritesOnThreeMachines(const Context& context, const Roster& roster) {
+  ThirdMachines machines(context, roster);
+  // Only a repair may take a tablet from its move.
+  Change carried_on{.urgency = Urgency::kVital};
+  Change taken{{}, Urgency::kVital, Cause::kRepair, "its member on a third machine had to go"};
+  size_t refusing = 0;
+  size_t seated = 0;
+  for (const Tablet& old : context.map().tablets()) {
+    std::optional<Tablet> next = machines.Correct(old);
+    if (!next) continue;
+    refusing += next->third_machine_is_full && !old.third_machine_is_full ? 1 : 0;
+    seated += NotIn(old.log_members, next->log_members).size();
+    (next->cause == old.cause ? carried_on : taken).tablets.push_back(*std::move(next));
   }
-  if (changed.empty()) return;
-  if (const auto count = std::ranges::count(changed, true, &Tablet::third_machine_is_full)) {
+  if (refusing > 0) {
     context.events.Add("repair", "{} tablets refuse writes: no third machine has room for them",
-                       count);
+                       refusing);
   }
-  context.operations->Write({std::move(changed)});
+  if (seated > 0) {
+    context.events.Add("repair", "{} tablets on two machines send their new writes to a third",
+                       seated);
+  }
+  context.operations->Write(std::move(carried_on));
+  context.operations->Write(std::move(taken));
+}
+
+bool CouldBeParted(const Context& context, const Tablet& tablet) {
+  return !tablet.log_members.empty() &&
+         context.map().CountMachines(FinalMembers(tablet)) < kCopies &&
+         context.reports.Hears(tablet.log_members.front().server) &&
+         !WouldExceed(context, tablet.log_members.front().server, kFullnessForAnyCopy,
+                      context.load.Of(tablet.slots).memory_bytes);
 }
 
 }  // namespace gimbal::coordination

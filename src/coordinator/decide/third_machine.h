@@ -5,11 +5,17 @@
 
 namespace gimbal::coordination {
 
-// Sets Tablet::third_machine_is_full where a tablet's copies share a machine, a third machine has a
-// server that is up, and no such server has room for the tablet. Clears it everywhere else.
-// A machine that only waits for a planned restart sets none, so that a rolling one fails no write.
+// Invariant: while servers on three machines are up and reach each other, no recorded map lets a
+// write be acknowledged on two. Call this before each batch is taken, so that it holds whatever the
+// planners have chosen. See journal/writes-beside-a-full-third-machine.md.
 //
-// Call it last in a round, so that the map which brings a tablet to two machines also says this.
-void NoteFullThirdMachines(const Context& context, const Roster& roster);
+// A tablet whose members share a machine gets one of these:
+// - a log member on a third, if its copy can soon go there: a server there has room for it, or one
+//   that was told to stop is expected back;
+// - Tablet::third_machine_is_full otherwise, or if not even the new writes have room there.
+void KeepWritesOnThreeMachines(const Context& context, const Roster& roster);
+
+// Its members share a machine, and its log member's server has room for a whole copy.
+bool CouldBeParted(const Context& context, const Tablet& tablet);
 
 }  // namespace gimbal::coordination

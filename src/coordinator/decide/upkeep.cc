@@ -44,7 +44,8 @@ void MergeTablets(const Context& context) {
   const std::span<const Tablet> tablets = context.map().tablets();
   const size_t slots_max = MergedSlotsMax(context);
   const auto may_merge = [&](const Tablet& tablet) {
-    return context.IsAtRest(tablet) && context.draft.Age(tablet) >= kRestBeforeMerge;
+    return context.IsAtRest(tablet) && tablet.log_members.empty() &&
+           context.draft.Age(tablet) >= kRestBeforeMerge;
   };
 
   std::vector<Tablet> merged;

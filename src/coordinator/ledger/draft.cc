@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/marks.h"
+#include "coordinator/ledger/log_members.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -30,6 +31,10 @@ Draft::Draft(const Clock& clock, const ClusterMap& recorded, uint64_t random)
       next_version_(taken_version_ + 1) {
   if (recorded.version() > 0 && !Planted("coordinator.skips_no_versions")) {
     next_version_ += kSkippedByATerm + random % kSkippedByATerm;
+  }
+  if (std::vector<Tablet> apart = WithLogMembersApart(recorded); !apart.empty()) {
+    Apply({.tablets = std::move(apart)}, map_.balancer_on());
+    changes_ = {};
   }
   for (const Tablet& tablet : map_.tablets()) {
     proposed_at_[tablet.slots.first] = clock_.Now();
@@ -122,6 +127,7 @@ Batch Draft::TakeBatch() {
       batch.update = map_.Snapshot();
       batch.update->to = next_version_;
     }
+    std::ranges::for_each(batch.update->tablets, MergeLogMembers);
     // The versions that a rebuild passes over are those of the disks.
     if (next_version_ > taken_version_ + 1 && !std::exchange(is_rebuilt_, false)) {
       batch.update->skipped.push_back({taken_version_, next_version_});

@@ -93,7 +93,7 @@ class Planner {
  private:
   absl::Status PlanTablet(const Tablet& old) {
     const SlotRange slots = old.slots.Intersect(request_.slots);
-    const bool has_shard = NodeOn(old.members, target_.id) || NodeOn(old.donors, target_.id);
+    const bool has_shard = NodeOn(AllInTheLog(old), target_.id) || NodeOn(old.donors, target_.id);
     const size_t slots_per_shard = DivideUp(request_.slots.Size(), target_.shards);
     const size_t parts = has_shard ? 1 : DivideUp(slots.Size(), slots_per_shard);
 
@@ -141,7 +141,7 @@ class Planner {
     NodeId owner = placement_.OwnerShard(target_.id, old);
     slots_given_.resize(target_.shards);
     const auto least = std::ranges::min_element(slots_given_);
-    const bool free = !Includes(old.members, owner) && !Includes(old.donors, owner);
+    const bool free = !Includes(AllInTheLog(old), owner) && !Includes(old.donors, owner);
     if (free && *least < slots_given_[owner.shard]) owner.shard = least - slots_given_.begin();
     slots_given_[owner.shard] += slots.Size();
     return owner;

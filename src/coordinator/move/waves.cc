@@ -9,6 +9,7 @@
 #include "base/marks.h"
 #include "coordinator/decide/operations.h"
 #include "coordinator/decide/proposal.h"
+#include "coordinator/decide/third_machine.h"
 #include "coordinator/move/move_plan.h"
 
 namespace gimbal::coordination {
@@ -233,6 +234,7 @@ bool IsFilling(const Context& context, const Tablet& tablet) {
 
 bool IsAwaited(const Context& context, const Tablet& tablet) {
   if (Planted("coordinator.ignores_priorities")) return false;
+  if (CouldBeParted(context, tablet)) return true;
   const auto waits = [&](NodeId holder) {
     if (context.Server(holder.server).state != ServerState::kDraining) return false;
     const Cause cause = context.IsLeaving(holder.server) ? Cause::kDeparture : Cause::kDrain;

@@ -31,7 +31,8 @@ double BytesLeft(const Context& context, const Tablet& tablet);
 // Some member has not reported a complete copy.
 bool IsFilling(const Context& context, const Tablet& tablet);
 // Another drain, or a cause of higher priority, waits for it to arrive: a server that holds it is
-// drained, or about to stop. Neither a cap, nor a pause, nor other tablets then hold it back.
+// drained, or about to stop; or its copies could be parted. Neither a cap, nor a pause, nor other
+// tablets then hold it back.
 bool IsAwaited(const Context& context, const Tablet& tablet);
 
 }  // namespace gimbal::coordination

@@ -4,69 +4,12 @@
 #include <algorithm>
 #include <array>
 
-#include "coordinator/tests/rig.h"
+#include "coordinator/tests/machines_rig.h"
 
 namespace gimbal::coordination {
 namespace {
 
 using namespace testing;
-
-class Machines : public Rig {
- protected:
-  // A letter for each server names its machine.
-  void FormOn(std::string_view machines, size_t coordinators = 1) {
-    for (size_t i = 0; i < machines.size(); ++i) hosts_[fmt::format("s{}", i + 1)] = machines[i];
-    Form(machines.size(), coordinators);
-  }
-  // For six servers, which each hold half of the slots.
-  void FillTo(double share) { memory_budget_ = kSlotCount * bytes_per_slot_ / 2 / share; }
-
-  absl::Status Drain(const std::string& name, bool force = false) {
-    return Call([&](auto done) { admin().Drain(name, force, done); });
-  }
-
-  size_t SlotsSharing() {
-    size_t slots = 0;
-    for (const Tablet& tablet : map().tablets()) {
-      std::set<std::string> hosts;
-      for (const NodeId member : tablet.members) hosts.insert(servers_[member.server].info.host);
-      if (hosts.size() < kCopies) slots += tablet.slots.Size();
-    }
-    return slots;
-  }
-
-  size_t SlotsRefusingWrites() {
-    size_t slots = 0;
-    for (const Tablet& tablet : map().tablets()) {
-      slots += tablet.third_machine_is_full ? tablet.slots.Size() : 0;
-    }
-    return slots;
-  }
-
-  // Adds a server that never completes a copy, on the machine of that one.
-  void AddBeside(const std::string& neighbour, const std::string& name) {
-    hosts_[name] = hosts_[neighbour];
-    AddServer(name).fills = false;
-    Run(1s);
-  }
-
-  // Of the members that stay when a move ends.
-  bool EverSharesWithin(Duration duration) {
-    return RunUntil(
-        [&] {
-          return std::ranges::any_of(map().tablets(), [&](const Tablet& tablet) {
-            const Nodes& next = tablet.next_members;
-            return map().CountMachines(next.empty() ? tablet.members : next) < kCopies;
-          });
-        },
-        duration);
-  }
-
-  void ExpectNeverHealthyWhileSharing(Duration duration) {
-    EXPECT_FALSE(
-        RunUntil([&] { return SlotsSharing() > 0 && admin().Status().healthy; }, duration));
-  }
-};
 
 TEST_F(Machines, OneOrTwoAreHealthy) {
   FormOn("aaaa");
@@ -135,89 +78,6 @@ TEST_F(Machines, WhatDoesNotFitApartIsToldAndIsPartedWhenThereIsRoom) {
   AddServer("s6");
   EXPECT_TRUE(Heals());
   EXPECT_EQ(SlotsSharing(), 0);
-}
-
-TEST_F(Machines, TabletsRefuseWritesFromTheMapThatPutsThemOnTwoBesideAFullThird) {
-  FillTo(0.6);
-  FormOn("aabbcc", 2);
-  Run(1s);
-  const auto accepts_on_two = [&] { return SlotsRefusingWrites() != SlotsSharing(); };
-  Kill("s6");
-  EXPECT_FALSE(RunUntil(accepts_on_two, 10s));
-  EXPECT_GT(SlotsRefusingWrites(), 0);
-  Active()->running = false;
-  Run(2s);
-  EXPECT_FALSE(RunUntil(accepts_on_two, 2s));
-  AddServer("s6");
-  EXPECT_TRUE(Heals());
-  EXPECT_EQ(SlotsRefusingWrites(), 0);
-}
-
-class PlannedStop : public Machines {
- protected:
-  void SetUp() override {
-    FillTo(0.6);
-    FormOn("aabbcc", 2);
-    Run(1s);
-    server("s6").leaving = true;
-    ASSERT_FALSE(RefusesWithin(5s));
-    Kill("s6");
-    ASSERT_FALSE(RefusesWithin(5s));
-    ASSERT_GT(SlotsSharing(), 0);
-  }
-
-  bool RefusesWithin(Duration time) {
-    return RunUntil([&] { return SlotsRefusingWrites() > 0; }, time);
-  }
-};
-
-TEST_F(PlannedStop, CostsNoWriteUnderTheNextCoordinatorEitherButALaterCrashDoes) {
-  Active()->running = false;
-  Run(2s);
-  EXPECT_FALSE(RefusesWithin(5s));
-  AddServer("s6");
-  EXPECT_FALSE(RefusesWithin(10s));
-  ASSERT_TRUE(Heals());
-  Kill("s6");
-  EXPECT_TRUE(RefusesWithin(10s));
-}
-
-TEST_F(PlannedStop, CostsWritesIfTheServerStaysAway) {
-  EXPECT_FALSE(RefusesWithin(9min));
-  EXPECT_TRUE(RefusesWithin(1min));
-}
-
-TEST_F(Machines, WritesGoOnOnceAFullThirdIsDown) {
-  FillTo(0.6);
-  FormOn("aabbcc");
-  Kill("s6");
-  ASSERT_TRUE(RunUntil([&] { return SlotsRefusingWrites() > 0; }, 10s));
-  Kill("s5");
-  EXPECT_TRUE(RunUntil([&] { return SlotsRefusingWrites() == 0; }, 2s));
-}
-
-TEST_F(Machines, WritesGoOnOnceAFullThirdIsGivenUp) {
-  FillTo(0.6);
-  FormOn("aabbcc");
-  Kill("s6");
-  Run(10s);
-  ASSERT_GT(SlotsRefusingWrites(), 0);
-  memory_budget_ *= 4;
-  AddBeside("s1", "s7");
-  AddBeside("s3", "s8");
-  ASSERT_TRUE(Drain("s5", /*force=*/true).ok());
-  EXPECT_TRUE(RunUntil([&] { return SlotsRefusingWrites() == 0; }, 2s));
-}
-
-TEST_F(Machines, NoWriteIsRefusedWhileOneReboots) {
-  FormOn("aabbcc");
-  const auto refuses = [&] { return SlotsRefusingWrites() > 0; };
-  Kill("s5");
-  Kill("s6");
-  EXPECT_FALSE(RunUntil(refuses, 5s));
-  AddServer("s5");
-  AddServer("s6");
-  EXPECT_FALSE(RunUntil(refuses, 10s));
 }
 
 class FilledNeighbour : public Machines {

@@ -33,6 +33,8 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     size_t slots_filled = 0;
     // It does not complete the tablet that has this slot.
     std::optional<Slot> never_fills;
+    // What it holds as a log member.
+    uint64_t bytes_of_logs = 0;
     bool starts = true;
     bool freeing = false;
     bool worn = false;

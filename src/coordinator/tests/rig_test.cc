@@ -19,6 +19,11 @@ Duration CpuTimeOfThisThread() {
   return time.tv_sec * 1s + time.tv_nsec * 1ns;
 }
 
+bool IsALogMember(const Tablet& tablet, NodeId node) {
+  return tablet.members.size() > kCopies && node == tablet.members.back() &&
+         Includes(tablet.stand_ins, node);
+}
+
 }  // namespace
 
 void Rig::Process::Read(const std::string& prefix, ReadDone done) {
@@ -199,11 +204,11 @@ void Rig::SendReports(Server& server) {
        .interval = now_ - std::exchange(server.reported_at, now_),
        .swept_ago = {server.scanned ? std::optional(Duration{}) : std::nullopt,
                      server.flushed ? std::optional(Duration{}) : std::nullopt}});
-  uint64_t memory = 0;
+  uint64_t memory = server.bytes_of_logs;
   for (const Tablet* own : TabletsOf(server)) {
     const Tablet& tablet = *own;
     const auto node = std::ranges::find(tablet.members, server.info.id, &NodeId::server);
-    memory += tablet.slots.Size() * bytes_per_slot_;
+    if (!IsALogMember(tablet, *node)) memory += tablet.slots.Size() * bytes_per_slot_;
     Describe(server, tablet, *node, reports[node->shard]);
     if (!load_due || *node != tablet.Owner()) continue;
     LoadReport load{.period = kLoadInterval};
@@ -283,15 +288,15 @@ void Rig::Describe(const Server& server, const Tablet& tablet, NodeId node, Repo
   ReplicaStatus status{.tablet = {tablet.slots, tablet.epoch}, .worn = server.worn};
   status.started = node == tablet.Owner();
   const size_t to_fill = Includes(tablet.filling, node) ? tablet.slots.Size() : 0;
-  const bool fills =
-      server.fills && !(server.never_fills && tablet.slots.Contains(*server.never_fills));
+  const bool fills = server.fills && !IsALogMember(tablet, node) &&
+                     !(server.never_fills && tablet.slots.Contains(*server.never_fills));
   status.filled.bytes = fills ? to_fill * bytes_per_slot_ : 0;
   status.slots_incomplete = fills ? 0 : to_fill - std::min(to_fill, server.slots_filled);
   report.replicas.push_back(status);
-  if (status.slots_incomplete == 0) return;
+  if (status.slots_incomplete == 0 || IsALogMember(tablet, node)) return;
   uint64_t slots_held = 0;
   for (const Tablet& any : MapOf(server).tablets()) {
-    if (Includes(any.members, node)) slots_held += any.slots.Size();
+    if (Includes(any.members, node) && !IsALogMember(any, node)) slots_held += any.slots.Size();
   }
   report.copy_sizes.push_back(
       {.tablet = status.tablet,

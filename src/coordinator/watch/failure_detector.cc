@@ -387,6 +387,14 @@ bool FailureDetector::AnyBroken(const Nodes& nodes) const {
   return false;
 }
 
+std::vector<ServerId> FailureDetector::CutOffFrom(ServerId id) const {
+  std::vector<ServerId> ends;
+  for (const auto& [one, other] : broken_) {
+    if (one == id || other == id) ends.push_back(one == id ? other : one);
+  }
+  return ends;
+}
+
 size_t FailureDetector::CountBroken(ServerId id) const {
   return std::ranges::count_if(
       broken_, [&](const auto& link) { return link.first == id || link.second == id; });

@@ -53,6 +53,8 @@ class FailureDetector {
   bool AnyBroken(const Nodes& nodes) const;
   bool IsAnyBroken() const { return !broken_.empty(); }
   size_t CountBroken(ServerId id) const;
+  // The other ends of its broken links.
+  std::vector<ServerId> CutOffFrom(ServerId id) const;
 
  private:
   using Link = std::pair<ServerId, ServerId>;

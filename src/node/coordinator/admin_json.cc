@@ -52,6 +52,7 @@ void to_json(Json& json, const ServerStatus& server) {
           {"limping", server.limping},
           {"silent", server.silent},
           {"unreachable", server.unreachable},
+          {"cut_off_from", server.cut_off_from},
           {"lacks_rebuilt_map", server.lacks_rebuilt_map},
           {"zone", info.zone},
           {"threads", info.shards},

@@ -1,0 +1,161 @@
+// What becomes of writes while copies share a machine.
+
+#include <gmock/gmock.h>
+
+#include "coordinator/tests/machines_rig.h"
+
+namespace gimbal::coordination {
+namespace {
+
+using namespace testing;
+
+TEST_F(Machines, TabletsRefuseWritesFromTheMapThatPutsThemOnTwoBesideAFullThird) {
+  FillTo(0.6);
+  FormOn("aabbcc", 2);
+  Run(1s);
+  const auto accepts_on_two = [&] { return SlotsRefusingWrites() != SlotsSharing(); };
+  Kill("s6");
+  EXPECT_FALSE(RunUntil(accepts_on_two, 10s));
+  EXPECT_GT(SlotsRefusingWrites(), 0);
+  Active()->running = false;
+  Run(2s);
+  EXPECT_FALSE(RunUntil(accepts_on_two, 2s));
+  AddServer("s6");
+  EXPECT_TRUE(Heals());
+  EXPECT_EQ(SlotsRefusingWrites(), 0);
+}
+
+class PlannedStop : public Machines {
+ protected:
+  void SetUp() override {
+    FillTo(0.6);
+    FormOn("aabbcc", 2);
+    Run(1s);
+    server("s6").leaving = true;
+    ASSERT_FALSE(RefusesWithin(5s));
+    Kill("s6");
+    ASSERT_FALSE(RefusesWithin(5s));
+    ASSERT_GT(SlotsSharing(), 0);
+  }
+
+  bool RefusesWithin(Duration time) {
+    return RunUntil([&] { return SlotsRefusingWrites() > 0; }, time);
+  }
+};
+
+TEST_F(PlannedStop, CostsNoWriteUnderTheNextCoordinatorEitherButALaterCrashDoes) {
+  Active()->running = false;
+  Run(2s);
+  EXPECT_FALSE(RefusesWithin(5s));
+  AddServer("s6");
+  EXPECT_FALSE(RefusesWithin(10s));
+  ASSERT_TRUE(Heals());
+  Kill("s6");
+  EXPECT_TRUE(RefusesWithin(10s));
+}
+
+TEST_F(Machines, APlannedStopOnAFullThirdPutsNoWriteOnTwo) {
+  FillTo(0.6);
+  FormOn("aabbcc", 2);
+  server("s6").leaving = true;
+  EXPECT_FALSE(WritesOnTwoOfThreeWithin(5s));
+  EXPECT_EQ(StatusOf("s6").copies, 0);
+  Kill("s6");
+  Active()->running = false;
+  EXPECT_FALSE(WritesOnTwoOfThreeWithin(15s));
+  EXPECT_EQ(SlotsRefusingWrites(), 0);
+  const MapVersion version = map().version();
+  Run(3s);
+  EXPECT_EQ(map().version(), version);
+  AddServer("s6");
+  EXPECT_FALSE(WritesOnTwoOfThreeWithin(10s));
+  EXPECT_TRUE(Healthy());
+}
+
+TEST_F(PlannedStop, CostsWritesOnceTheyHaveFilledTheThirdMachine) {
+  server("s5").bytes_of_logs = memory_budget_ / 10;
+  EXPECT_FALSE(WritesOnTwoOfThreeWithin(1s));
+  EXPECT_EQ(SlotsRefusingWrites(), SlotsSharing());
+}
+
+TEST_F(PlannedStop, OutlastsTheCrashOfItsLogMember) {
+  Kill("s5");
+  EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s5"}); }, 2s));
+  EXPECT_EQ(SlotsRefusingWrites(), 0);
+}
+
+TEST_F(Machines, ARebootedOneGetsEveryWriteFromTheMapThatAdmitsIt) {
+  FormOn("aabbcc");
+  Kill("s5");
+  Kill("s6");
+  Run(5s);
+  AddServer("s5").fills = false;
+  EXPECT_FALSE(WritesOnTwoOfThreeWithin(5s));
+  server("s5").fills = true;
+  EXPECT_FALSE(WritesOnTwoOfThreeWithin(10s));
+  EXPECT_TRUE(Healthy());
+}
+
+TEST_F(Machines, OneThatIsCutOffCountsAsDownAndTheStatusSaysSo) {
+  FormOn("aabbc");
+  Cut("s1", "s5");
+  Cut("s2", "s5");
+  Run(3s);
+  EXPECT_GT(SlotsSharing(), 0);
+  EXPECT_EQ(SlotsRefusingWrites(), 0);
+  EXPECT_THAT(StatusOf("s5").cut_off_from, ElementsAre("s1", "s2"));
+  MendCuts();
+  ASSERT_TRUE(RunUntil([&] { return StatusOf("s5").cut_off_from.empty(); }));
+  Run(20ms);
+  EXPECT_FALSE(WritesOnTwoOfThreeWithin(15s));
+  EXPECT_TRUE(Healthy());
+}
+
+TEST_F(Machines, APausedMoveDoesNotKeepCopiesFromBeingParted) {
+  FormOn("aabb");
+  ASSERT_TRUE(StartMove({.slots = {0, 99}, .to = Outsider(0), .waves = 2, .paused = true}).ok());
+  AddServer("s5");
+  EXPECT_FALSE(WritesOnTwoOfThreeWithin(10s));
+  EXPECT_EQ(SlotsSharing(), 0);
+}
+
+TEST_F(PlannedStop, CostsWritesIfTheServerStaysAway) {
+  EXPECT_FALSE(RefusesWithin(9min));
+  EXPECT_TRUE(RefusesWithin(1min));
+}
+
+TEST_F(Machines, WritesGoOnOnceAFullThirdIsDown) {
+  FillTo(0.6);
+  FormOn("aabbcc");
+  Kill("s6");
+  ASSERT_TRUE(RunUntil([&] { return SlotsRefusingWrites() > 0; }, 10s));
+  Kill("s5");
+  EXPECT_TRUE(RunUntil([&] { return SlotsRefusingWrites() == 0; }, 2s));
+}
+
+TEST_F(Machines, WritesGoOnOnceAFullThirdIsGivenUp) {
+  FillTo(0.6);
+  FormOn("aabbcc");
+  Kill("s6");
+  Run(10s);
+  ASSERT_GT(SlotsRefusingWrites(), 0);
+  memory_budget_ *= 4;
+  AddBeside("s1", "s7");
+  AddBeside("s3", "s8");
+  ASSERT_TRUE(Drain("s5", /*force=*/true).ok());
+  EXPECT_TRUE(RunUntil([&] { return SlotsRefusingWrites() == 0; }, 2s));
+}
+
+TEST_F(Machines, NoWriteIsRefusedWhileOneReboots) {
+  FormOn("aabbcc");
+  const auto refuses = [&] { return SlotsRefusingWrites() > 0; };
+  Kill("s5");
+  Kill("s6");
+  EXPECT_FALSE(RunUntil(refuses, 5s));
+  AddServer("s5");
+  AddServer("s6");
+  EXPECT_FALSE(RunUntil(refuses, 10s));
+}
+
+}  // namespace
+}  // namespace gimbal::coordination
