@@ -187,6 +187,27 @@ def test_patterns_hold_for_a_script_that_only_the_owner_knows(new_door):
         assert way(door.log_in("team"), door.own, (*script, "GET", door.own)) == "ours"
 
 
+def test_a_name_repeats_nobody_elses_outcome(new_door):
+    door = new_door()
+    anyone, team = door.at_owner(), door.log_in("team")
+    assert anyone.call("ONCE", 2, 1, 0, "GETSET", door.foreign, "new") == "theirs"
+    for request in [("ONCE", 2, 1, 0, "GETSET", door.own, "x"),
+                    ("SETV", door.own, "x", "ONCE", 2, 1),
+                    ("EVAL", CALL, 1, door.own, "DELV", door.own, "ONCE", 2, 1)]:
+        assert ("this ONCE name" if door.takes_writes else "MOVED") in team.call(*request)
+    assert anyone.call("MGET", door.own, door.foreign) == ["ours", "new"]
+
+
+def test_a_users_limit_on_cost(new_door):
+    door = new_door()
+    large, link = key_in(door.slot, "set"), door.at_owner()
+    for first in range(0, 20_000, 5000):
+        assert link.call("SADD", large, *range(first, first + 5000)) == 5000
+    assert_guarded(door, [("cheap", ("SINTERCARD", 2, large, large), "max-cost-ms")])
+    endless = ("EVAL_RO", "while true do end", 1, door.own)
+    assert escapes(door, "cheap", endless, "max-cost-ms") == []
+
+
 def test_matching_patterns_is_work_like_any_other(new_door):
     door = new_door()
     # Each key alone would pass.

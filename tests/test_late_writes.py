@@ -123,7 +123,7 @@ class KnowsOnce(OwnsEverySlot):
     """Notes whether each write had a name. A write gets the next of `replies`."""
 
     def write(self, words):
-        self.server.names.append(words[2] if words[0] == "ONCE" else None)
+        self.server.names.append(counted_from_one(words[2]) if words[0] == "ONCE" else None)
         return next(self.server.replies, "+OK")
 
 
@@ -139,6 +139,11 @@ def import_with_replies(tmp_path, commands, replies, info=""):
         finally:
             server.shutdown()
     return server.names, result
+
+
+def counted_from_one(name):
+    sequence, born = name.split("@")
+    return f"{int(sequence) - 184 * 10**17}@{born}"
 
 
 def sequences(names):

@@ -6,6 +6,7 @@
 // outcome which it has forgotten. For those, the times here decide only how often that happens.
 // A bare name is safe only while its outcome is kept.
 
+#include <cstdint>
 #include <string_view>
 
 #include "base/time.h"
@@ -52,6 +53,14 @@ static_assert(kTimeoutMax + kTimeErrorMax + kLatenessMax < kLifetime);
 static_assert(kTimeoutMax + kTimeErrorMax + kAttemptLifetime < kLifetime);
 static_assert(kTimeoutOfATool <= kTimeoutMax);
 static_assert(kTimeErrorMax < kBornAheadMax);
+
+// The library numbers its own writes from here. Its client ids are random and are shown to nobody,
+// so no other request can have such a name, and the outcome needs no record of what made it.
+inline constexpr uint64_t kPrivateSequencesFrom = 18'400'000'000'000'000'000U;
+inline constexpr uint64_t kPrivateSequenceCount = 10'000'000'000'000'000;
+constexpr bool IsPrivate(uint64_t sequence) {
+  return sequence - kPrivateSequencesFrom < kPrivateSequenceCount;
+}
 
 inline constexpr char kBornMark = '@';
 

@@ -224,9 +224,9 @@ TEST_F(ClientTest, AWriteKeepsItsNameThroughEveryKindOfRetry) {
 
   const auto& received = shards_[0].received;
   ASSERT_EQ(received.size(), 5);
-  EXPECT_THAT(received[0], MatchesRegex("SETV k v ONCE [0-9]+ 1@[0-9]+"));
+  EXPECT_THAT(received[0], MatchesRegex("SETV k v ONCE [0-9]+ 1840{16}1@[0-9]+"));
   EXPECT_EQ(std::ranges::count(received, received[0]), 4);
-  EXPECT_THAT(received[4], MatchesRegex("SETV k v IFVERSION 3 PX 50 ONCE [0-9]+ 2@[0-9]+"));
+  EXPECT_THAT(received[4], MatchesRegex("SETV k v IFVERSION 3 PX 50 ONCE [0-9]+ 1840{16}2@[0-9]+"));
 }
 
 TEST_F(ClientTest, ARepeatedWriteClaimsNoMoreThanWasKnownAtItsFirstAttempt) {
@@ -238,8 +238,8 @@ TEST_F(ClientTest, ARepeatedWriteClaimsNoMoreThanWasKnownAtItsFirstAttempt) {
   EXPECT_EQ(Set().version, 91);
   EXPECT_EQ(Set().version, 91);
   EXPECT_THAT(shards_[3].received,
-              testing::ElementsAre(MatchesRegex(".* ONCE [0-9]+ 1@[0-9]+ SINCE 50"),
-                                   MatchesRegex(".* ONCE [0-9]+ 2@[0-9]+ SINCE 90")));
+              testing::ElementsAre(MatchesRegex(".* ONCE [0-9]+ 1840{16}1@[0-9]+ SINCE 50"),
+                                   MatchesRegex(".* ONCE [0-9]+ 1840{16}2@[0-9]+ SINCE 90")));
 }
 
 TEST_F(ClientTest, AWriteStuckAtAPausedOwnerGoesToItsSuccessor) {
@@ -326,7 +326,7 @@ TEST_F(ClientTest, AnyWriteIsRepeatedUnderTheSameName) {
   EXPECT_EQ(count, 42);
   const std::vector<std::string>& sent = shards_[0].received;
   ASSERT_THAT(sent, testing::SizeIs(3));
-  EXPECT_THAT(sent[0], MatchesRegex("ONCE [0-9]+ 1@[0-9]+ 0 HINCRBY h f -2"));
+  EXPECT_THAT(sent[0], MatchesRegex("ONCE [0-9]+ 1840{16}1@[0-9]+ 0 HINCRBY h f -2"));
   EXPECT_THAT(sent, testing::Each(sent[0]));
 }
 

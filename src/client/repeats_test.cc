@@ -80,7 +80,8 @@ TEST_F(ClientTest, ANameGetsAnotherDateOnlyIfNoAttemptMayHaveRun) {
   shards_[0].script = {Refusal(once::kTooOld, 77), Refusal(once::kTooNew, 88)};
   EXPECT_EQ(Set().version, 5);
   EXPECT_THAT(std::exchange(shards_[0].received, {}),
-              ElementsAre(testing::_, testing::EndsWith(" 1@77"), testing::EndsWith(" 1@88")));
+              ElementsAre(testing::_, testing::EndsWith(" 18400000000000000001@77"),
+                          testing::EndsWith(" 18400000000000000001@88")));
 
   for (const std::string_view why : {once::kTooOld, once::kTooNew}) {
     shards_[0].script = {std::string(FakeShard::kHangUp), Refusal(why, 77)};

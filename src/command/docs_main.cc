@@ -34,6 +34,9 @@ Every write to a key, by any command, gives it a higher version than it ever had
 `born` is the Unix time in milliseconds at the first attempt, and is the same in every repeat. A repeat
 within 60 s returns the first outcome and changes nothing, across moves and crashes. `CONFLICT` is an outcome; the other errors are not.
 
+A request with other commands or keys than the one that first had the name gets `ERR`, and is not run; its other arguments are not compared. That takes a second record, of 50 bytes.
+The 10^16 values of `seq` from 18400000000000000000 on are not checked: they are reserved for the proxy, the C++ client and the tools, whose ids are random and secret.
+
 A later repeat gets either that outcome or `UNCERTAIN`, and never runs again, however late it is. A request with no outcome also gets `UNCERTAIN` if `born` is over
 about 70 s behind the servers' `TIME`, and `ERR` if it is over 60 s ahead. Both errors end with a time that a *new* request may have.
 Without `@born`, a repeat that arrives over 60 s after the first attempt may run again.

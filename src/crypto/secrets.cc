@@ -1,6 +1,7 @@
 #include "crypto/secrets.h"
 
 #include <openssl/crypto.h>
+#include <openssl/evp.h>
 #include <openssl/hmac.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
@@ -19,20 +20,22 @@ const unsigned char* BytesOf(std::string_view text) {
 
 unsigned char* RoomIn(std::string& text) { return reinterpret_cast<unsigned char*>(text.data()); }
 
-std::array<unsigned char, SHA256_DIGEST_LENGTH> Digest(std::string_view text) {
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  CHECK(SHA256(BytesOf(text), text.size(), digest.data()) != nullptr);
+}  // namespace
+
+std::string Sha256(std::string_view text) {
+  // To look it up takes longer than to hash a short text, and takes a lock.
+  static const EVP_MD* const kMethod = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  CHECK(EVP_Digest(text.data(), text.size(), RoomIn(digest), nullptr, kMethod, nullptr) == 1);
   return digest;
 }
-
-}  // namespace
 
 bool SecretsMatch(std::string_view given, std::string_view expected) {
   // It may be megabytes long. One byte more than the secret is enough to tell them apart, and the
   // floor keeps the length of any usual secret from showing in the time taken.
   constexpr size_t kComparedBytesMin = 256;
   given = given.substr(0, std::max(expected.size() + 1, kComparedBytesMin));
-  return CRYPTO_memcmp(Digest(given).data(), Digest(expected).data(), SHA256_DIGEST_LENGTH) == 0;
+  return CRYPTO_memcmp(Sha256(given).data(), Sha256(expected).data(), SHA256_DIGEST_LENGTH) == 0;
 }
 
 std::string Sign(std::string_view secret, std::string_view text) {

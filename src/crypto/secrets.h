@@ -12,6 +12,8 @@ bool SecretsMatch(std::string_view given, std::string_view expected);
 // Returns the HMAC-SHA-256 of the text.
 std::string Sign(std::string_view secret, std::string_view text);
 
+std::string Sha256(std::string_view text);
+
 // This is how Redis names a script. It is not for secrets.
 std::string Sha1InHex(std::string_view text);
 

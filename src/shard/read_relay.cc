@@ -1,5 +1,6 @@
 #include "shard/read_relay.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/marks.h"
@@ -51,7 +52,8 @@ Wait ReadRelay::Send(const Request& request) {
                                                   *request.call.route.slot,
                                                   {args.begin(), args.end()},
                                                   request.call.protocol == Protocol::kResp3,
-                                                  is_small});
+                                                  is_small,
+                                                  request.call.route.cost_max_ms});
   return ForRelayedReply(id);
 }
 
@@ -101,6 +103,7 @@ void ReadRelay::OnRead(NodeId from, const RelayedRead& read) {
     if (error.empty()) reply.Error("ERR only a read of keys can be relayed");
     return outbox_.Send(from, RelayedReply{read.id, error});
   }
+  call.route.cost_max_ms = std::min<int64_t>(read.cost_max_ms, kRequestWorkMax / 1ms);
   call.route.clock_doubted_at = services_.standstills.Check(now);
   if (address_ == nullptr) {
     address_ = std::make_shared<ReturnAddress>(services_.self.shard, static_cast<Requester&>(*this),

@@ -8,6 +8,7 @@
 #include "base/marks.h"
 #include "command/collection/head.h"
 #include "command/collection/upkeep.h"
+#include "command/data/once_name.h"
 #include "tablet/disk_counts.h"
 
 namespace gimbal {
@@ -411,7 +412,7 @@ Demand SlotTransaction::MemoryDemand() {
       ++replaced_records;
     } else {
       added_bytes += writes_[i].size() + kRecordOverheadBytes;
-      ++added_records;
+      added_records += OutcomeKey::IsOfAPrint(record.key) ? 0 : 1;
     }
   }
   return {added_bytes - std::min(added_bytes, freed_bytes), added_records <= replaced_records};

@@ -19,7 +19,9 @@ struct RelayedRead {
   bool is_resp3 = false;
   // It is refused if it is costly or has a long reply.
   bool small_only = false;
-  GIMBAL_FIELDS(id, slot, args, is_resp3, small_only)
+  // Its user's limit, or 0. Since format 7.
+  uint8_t cost_max_ms = 0;
+  GIMBAL_FIELDS(id, slot, args, is_resp3, small_only, cost_max_ms)
 
   bool Valid() const { return slot < kSlotCount && !args.empty(); }
 };

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/marks.h"
+#include "base/once.h"
 #include "client/environment.h"
 #include "client/resp_writer.h"
 #include "client/routing/policy.h"
@@ -51,7 +52,7 @@ class NamingPolicy : public RoutingPolicy {
  private:
   Environment& environment_;
   uint64_t client_ = 0;
-  uint64_t sequence_ = 0;
+  uint64_t sequence_ = once::kPrivateSequencesFrom;
   // Environment::forks() when `client_` was drawn.
   std::optional<uint64_t> named_at_forks_;
 };

@@ -27,7 +27,18 @@ class OutcomeKey {
         KeySpace::kOnce};
   }
 
+  // Beside the outcome, which is left as format 6 reads it, is a record of its RequestPrint.
+  Key OfPrint() {
+    words_[2] = 0;
+    return {{reinterpret_cast<const char*>(words_.data()), kPrintKeyBytes}, KeySpace::kOnce};
+  }
+  static bool IsOfAPrint(const Key& key) {
+    return key.space == KeySpace::kOnce && key.bytes.size() == kPrintKeyBytes;
+  }
+
  private:
+  static constexpr size_t kPrintKeyBytes = sizeof(OnceId) + 1;
+
   std::array<uint64_t, 3> words_;
 };
 

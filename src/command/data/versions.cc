@@ -8,6 +8,7 @@
 #include "command/arguments.h"
 #include "command/data/handlers.h"
 #include "command/data/once_name.h"
+#include "command/data/request_print.h"
 #include "command/data/values.h"
 #include "store/outcome_floor.h"
 
@@ -17,6 +18,11 @@ namespace {
 constexpr uint64_t kVersionMax = uint64_t{1} << 53;
 
 constexpr WallMs kOutcomeLifeMs = once::kLifetime / 1ms;
+
+constexpr std::string_view kReplyExpired =
+    "UNCERTAIN the request was applied, but its reply has expired";
+constexpr std::string_view kNameIsTaken =
+    "ERR this ONCE name was used for another command or key: draw client ids at random";
 
 struct WriteOptions {
   // The version that the key must have; 0, from NX, for an absent key.
@@ -72,21 +78,40 @@ std::string_view ParseOptions(Args words, bool has_value, WriteOptions& options)
   return {};
 }
 
-// Returns false if the request has no outcome yet.
-bool RepeatOutcome(OutcomeKey key, Version since, Transaction& transaction, Reply& reply) {
-  for (uint64_t part = 0;; ++part) {
-    const std::optional<Record> record = transaction.GetSince(key.OfPart(part), since);
-    if (!record && part == 0) return false;
-    if (!record) {
-      reply.Discard();
-      reply.Error("UNCERTAIN the request was applied, but its reply has expired");
-      return true;
-    }
+// Returns the error, if the outcome that begins with this record may not answer the request.
+std::string_view CheckMaker(OutcomeKey key, const Record& outcome, const RequestPrint& print,
+                            Version since, Transaction& transaction) {
+  const std::optional<Record> stored = transaction.GetSince(key.OfPrint(), since);
+  if (!stored) {
+    // Format 6 stored none. Under the floor, it may also have been erased a moment ago.
+    const OutcomeFloor floor = OutcomeFloor::In(transaction.GetSince(OutcomeFloor::kKey, since));
+    return floor.Covers(outcome) ? "UNCERTAIN the outcome under this name has expired" : "";
+  }
+  const RequestPrint::Match match = print.CompareWith(stored->value);
+  if (match == RequestPrint::Match::kOtherRequest) return kNameIsTaken;
+  // It may be a true repeat, by a user whose patterns have been changed.
+  return match == RequestPrint::Match::kSame
+             ? ""
+             : "UNCERTAIN a script has run under this name, for a user with other key patterns";
+}
+
+// SETV and DELV may be inside a request that has an outcome of its own. If they could repeat any
+// reply, replies would nest without a limit.
+bool CouldAnswer(std::string_view outcome, Args request) {
+  return outcome.starts_with(':') || outcome.starts_with("-CONFLICT") ||
+         !(IsWord(request[0], "setv") || IsWord(request[0], "delv"));
+}
+
+void RepeatOutcome(OutcomeKey key, std::optional<Record> record, Version since,
+                   Transaction& transaction, Reply& reply) {
+  for (uint64_t part = 1; record; record = transaction.GetSince(key.OfPart(part++), since)) {
     // OOM would say that the write was not applied.
     transaction.meter().AllowReply(record->value.size());
     reply.Raw(record->value);
-    if (record->value.size() < kValueBytesMax) return true;
+    if (record->value.size() < kValueBytesMax) return;
   }
+  reply.Discard();
+  reply.Error(kReplyExpired);
 }
 
 // For a request that has no outcome. Returns false after an error.
@@ -103,9 +128,11 @@ bool MayRunAsNew(WallMs born, Version since, Transaction& transaction, Reply& re
   return false;
 }
 
-void StoreOutcome(OutcomeKey key, WallMs born, std::string_view outcome, Transaction& transaction) {
+void StoreOutcome(OutcomeKey key, WallMs born, std::string_view outcome,
+                  const std::optional<RequestPrint>& print, Transaction& transaction) {
   if (Planted("once.outcome_ignores_its_date")) born = 0;
   const WallMs expires_at = std::max(born, transaction.Now()) + kOutcomeLifeMs;
+  if (print) transaction.Put(key.OfPrint(), ValueType::kString, print->bytes(), expires_at);
   for (uint64_t part = 0; part * kValueBytesMax <= outcome.size(); ++part) {
     transaction.Put(key.OfPart(part), ValueType::kString,
                     outcome.substr(part * kValueBytesMax, kValueBytesMax), expires_at);
@@ -120,16 +147,24 @@ bool IsOutcome(std::string_view reply) {
 // Runs `write`, which replies, unless the request has an outcome already. The outcome commits
 // together with the write. It is in RESP2, which a repeat on any connection can read.
 template <typename Write>
-void RunOnce(const WriteOptions& options, Transaction& transaction, Reply& reply, Write write) {
+void RunOnce(Args request, const WriteOptions& options, Transaction& transaction, Reply& reply,
+             Write write) {
   if (!options.once) return write(reply);
-  const OutcomeKey key(*options.once);
+  OutcomeKey key(*options.once);
+  std::optional<RequestPrint> print;
+  if (!once::IsPrivate((*options.once)[1])) print.emplace(request, transaction.meter());
   // A version that is yet to come is from some other cluster, and says nothing.
   Version since = options.since < transaction.WriteVersion() ? options.since : Version{};
   if (since != Version{} && Planted("once.since_spares_every_pull")) {
     since = transaction.WriteVersion();
   }
   Reply outcome = reply.ContinuedInResp2();
-  if (RepeatOutcome(key, since, transaction, outcome)) return;
+  if (const std::optional<Record> first = transaction.GetSince(key.OfPart(0), since)) {
+    if (!CouldAnswer(first->value, request)) return outcome.Error(kNameIsTaken);
+    const std::string_view error = print ? CheckMaker(key, *first, *print, since, transaction) : "";
+    return error.empty() ? RepeatOutcome(key, first, since, transaction, outcome)
+                         : outcome.Error(error);
+  }
   if (options.born && !MayRunAsNew(*options.born, since, transaction, outcome)) return;
   const size_t savepoint = transaction.Savepoint();
   write(outcome);
@@ -137,7 +172,7 @@ void RunOnce(const WriteOptions& options, Transaction& transaction, Reply& reply
   const bool wrote =
       transaction.Savepoint() > savepoint && !Planted("once.forgets_a_scripts_error");
   if (!wrote && !IsOutcome(outcome.Written())) return;
-  StoreOutcome(key, options.born.value_or(0), outcome.Written(), transaction);
+  StoreOutcome(key, options.born.value_or(0), outcome.Written(), print, transaction);
 }
 
 Version VersionOf(std::string_view key, Transaction& transaction) {
@@ -171,7 +206,7 @@ void SetV(Args args, Transaction& transaction, Reply& reply) {
     deadline = PositiveDeadline(*options.time, "setv", transaction.LatestNow(), reply);
   if (!deadline) return;
 
-  RunOnce(options, transaction, reply, [&](Reply& outcome) {
+  RunOnce(args, options, transaction, reply, [&](Reply& outcome) {
     if (options.expected) {
       const Version current = VersionOf(args[1], transaction);
       if (current != *options.expected) return ReplyConflict(current, outcome);
@@ -186,7 +221,7 @@ void DelV(Args args, Transaction& transaction, Reply& reply) {
   const std::string_view error = ParseOptions(args.subspan(2), /*has_value=*/false, options);
   if (!error.empty()) return reply.Error(error);
 
-  RunOnce(options, transaction, reply, [&](Reply& outcome) {
+  RunOnce(args, options, transaction, reply, [&](Reply& outcome) {
     const Version current = VersionOf(args[1], transaction);
     if (options.expected && current != *options.expected) return ReplyConflict(current, outcome);
     if (current == Version{}) return outcome.Integer(0);
@@ -202,7 +237,7 @@ void Once(Args args, Transaction& transaction, Reply& reply) {
   if (!error.empty()) return reply.Error(error);
 
   const Args request = args.subspan(kOnceWords);
-  RunOnce(options, transaction, reply,
+  RunOnce(request, options, transaction, reply,
           [&](Reply& outcome) { FindCommand(request[0])->on_slot(request, transaction, outcome); });
 }
 

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/once.h"
+#include "command/data/once_name.h"
 #include "command/fake_node.h"
 
 namespace gimbal {
@@ -80,6 +82,59 @@ TEST(Once, WhatItCarriesIsCheckedAndAnErrorIsNotKept) {
   }
   EXPECT_THAT(node("once 1 1 0 del k other"), testing::StartsWith("-CROSSSLOT"));
   EXPECT_EQ(node("once 1 1 0 del k"), ":1\r\n");
+}
+
+TEST(Once, AnOutcomeAnswersOnlyTheCommandsAndKeysThatMadeIt) {
+  const std::array lines{"once 1 1 0 getset {t}a x",
+                         "once 1 1 0 getset {t}b x",
+                         "once 1 1 0 set {t}a x",
+                         "once 1 1 0 del {t}a {t}b",
+                         "once 1 1 0 del {t}a{t}b",
+                         "once 1 1 0 transact t 0 2 del {t}a",
+                         "once 1 1 0 transact t 0 2 del {t}b",
+                         "once 1 1 0 eval return 1 {t}a",
+                         "setv {t}a x once 1 1",
+                         "setv {t}b x once 1 1",
+                         "delv {t}a once 1 1"};
+  for (const char* first : lines) {
+    FakeNode node;
+    const std::string outcome = node(first);
+    for (const char* other : lines) {
+      if (other == first) continue;
+      EXPECT_THAT(node(other), testing::StartsWith("-ERR this ONCE name"))
+          << first << ", " << other;
+    }
+    EXPECT_EQ(node(first), outcome);
+    EXPECT_EQ(node.commits, 1);
+  }
+}
+
+TEST(Once, AScriptsOutcomeIsNotShownUnderOtherPatterns) {
+  FakeNode node;
+  node("set {t}secret s");
+  const char* line = R"x(once 1 1 0 eval "return redis.call('get', '{t}secret')" 1 {t}shared)x";
+  EXPECT_EQ(node(line), "$1\r\ns\r\n");
+  node.client.user =
+      std::make_unique<User>(User{.may_run_scripts = true, .key_patterns = {"{t}shared"}});
+  EXPECT_THAT(node(line), testing::StartsWith("-UNCERTAIN"));
+}
+
+TEST(Once, OutcomesPassToAndFromFormat6) {
+  FakeNode node;
+  node.Run([](Args, Transaction& transaction, Reply& reply) {
+    transaction.Put(OutcomeKey({7, 1}).OfPart(0), ValueType::kString, ":5\r\n", 2'000'000);
+    reply.Ok();
+  });
+  EXPECT_EQ(node("once 7 1 0 incr n\nonce 7 2 0 incr n"), ":5\r\n:1\r\n");
+  EXPECT_EQ(node.FindStored(OutcomeKey({7, 2}).OfPart(0))->value, ":1\r\n");
+}
+
+TEST(Once, TheLibrarysNamesTakeOneRecordAndCannotNestReplies) {
+  FakeNode node;
+  const std::string name = "once 7 " + std::to_string(once::kPrivateSequencesFrom);
+  EXPECT_EQ(node(name + " 0 transact k 0 2 incr k"), "*1\r\n:1\r\n");
+  EXPECT_FALSE(node.FindStored(OutcomeKey({7, once::kPrivateSequencesFrom}).OfPrint()));
+  EXPECT_THAT(node("setv k v " + name), testing::StartsWith("-ERR this ONCE name"));
 }
 
 }  // namespace

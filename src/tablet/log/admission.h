@@ -15,7 +15,7 @@ namespace gimbal {
 struct Demand {
   // The most that storing it can add, index included.
   size_t bytes = 0;
-  // It only deletes stored keys, with at most one ONCE record for each.
+  // It only deletes stored keys, with at most one ONCE outcome for each.
   bool deletes = false;
   // How much of `bytes` every member gets back, from the records that it replaces.
   size_t replaced = 0;

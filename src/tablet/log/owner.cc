@@ -14,10 +14,10 @@ constexpr Duration kReminderInterval = 40ms;
 // So much is worth its packets, and must not wait while it fills the log.
 constexpr size_t kUnhurriedBytesMax = 16 * 1024;
 
-// All tablets together may overdraw by a 256th of the budget, and each by a few ONCE records.
+// All tablets together may overdraw by a 128th of the budget, and each by a few ONCE records.
 size_t OverdraftMax(const MemoryPool& pool, SlotRange slots) {
-  constexpr size_t kBudgetShare = 256;
-  constexpr size_t kBytesMin = 256;
+  constexpr size_t kBudgetShare = 128;
+  constexpr size_t kBytesMin = 512;
   return std::max(pool.Budget() / kBudgetShare * slots.Size() / kSlotCount, kBytesMin);
 }
 
