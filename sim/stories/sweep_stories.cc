@@ -203,6 +203,20 @@ void SweepsGoOnWithoutACoordinator(Story& s) {
   s.Saw("map.confirmed_by_witnesses");
 }
 
+// Any one of them may have had the coordinator's last map.
+void ASweepWithoutACoordinatorAsksEveryServer(Story& s) {
+  SlotInTransit slot(s);
+  NodeId last;
+  for (const auto& [id, server] : s.cluster.map().servers()) {
+    if (id != slot.giver.server) last = {id, 0};
+  }
+  s.faults.CrashEveryCoordinator();
+  auto answers = s.Lose<MapChecked>(From(last));
+  s.See(slot.Page(slot.giver), "-TRYAGAIN");
+  answers.Lift();
+  slot.SeeListed(slot.giver);
+}
+
 void AFlushEmptiesASlotThatMovesToANodeItHasPassed(Story& s) {
   SlotInTransit slot(s);
   slot.MovePastAFlush();
@@ -272,6 +286,9 @@ std::vector<Script> SweepStories() {
       {"a-node-sweeps-the-slots-of-its-predecessor", ANodeSweepsTheSlotsOfItsPredecessor},
       {"a-restarted-node-covers-what-it-had-lost", ARestartedNodeCoversWhatItHadLost},
       {"sweeps-go-on-without-a-coordinator", SweepsGoOnWithoutACoordinator},
+      {"a-sweep-without-a-coordinator-asks-every-server",
+       ASweepWithoutACoordinatorAsksEveryServer,
+       {.servers = 19}},
       {"a-flush-empties-a-slot-that-moves-to-a-node-it-has-passed",
        AFlushEmptiesASlotThatMovesToANodeItHasPassed},
       {"a-flush-that-gives-up-deletes-nothing-later", AFlushDeletesNothingAfterItsReply<true>},

@@ -11,8 +11,6 @@ namespace {
 // However many sweeps begin here, they cost a coordinator no more than one message in this time.
 constexpr Duration kMapCheckSpacing = 2ms;
 constexpr Duration kCoordinatorsAreSilentAfter = 100ms;
-// Each takes a connection. In a larger cluster these stand for the rest, whose pings spread a map.
-constexpr size_t kWitnessesMax = 16;
 
 }  // namespace
 
@@ -56,7 +54,6 @@ std::vector<NodeId> MapConfirmer::Witnesses() const {
   for (const auto& [id, server] : context_.map.servers()) {
     if (id == context_.self.server || !context_.map.IsLive(id)) continue;
     witnesses.push_back({id, static_cast<uint16_t>(context_.self.shard % server.shards)});
-    if (witnesses.size() == kWitnessesMax) break;
   }
   return witnesses;
 }
