@@ -58,6 +58,7 @@ been paused or has received the slot lately keeps it for longer.
 | `TRYAGAIN <ms> <why>` | ask again after that long | no |
 | `ERR`, `WRONGTYPE`, `CROSSSLOT`, `OOM`, `NOAUTH` | refused | no |
 | `CLUSTERDOWN` | more than two copies were lost; an operator must act | no |
+| `APPLIED <error>` | a script wrote, and then returned that error | yes |
 | `UNCERTAIN`, or a broken connection | repeat it with the same `ONCE` | perhaps |
 )";
 

@@ -80,7 +80,8 @@ void ReplaceNumberWithText(lua_State* lua, int index) {
   lua_replace(lua, index);
 }
 
-void RunRequest(Args args, const Environment& environment, Reply& reply) {
+void RunRequest(Args args, Sandbox& sandbox, Reply& reply) {
+  const Environment& environment = sandbox.environment();
   if (args.size() == 1 && IsWord(args[0], "time")) {
     const Transaction* transaction = environment.transaction;
     return ReplyTime(transaction == nullptr ? environment.time : transaction->LatestNow(),
@@ -99,7 +100,11 @@ void RunRequest(Args args, const Environment& environment, Reply& reply) {
   if (route.writes && !environment.may_write) {
     return reply.Error("ERR Write commands are not allowed from read-only scripts.");
   }
+  const size_t savepoint = environment.transaction->Savepoint();
   route.command->on_slot(args, *environment.transaction, reply);
+  // A read, or a write that fails, may have deleted what it found expired.
+  sandbox.has_written |= route.writes && !reply.Written().starts_with('-') &&
+                         environment.transaction->Savepoint() > savepoint;
   if (environment.transaction->WrittenBytes() > kRequestBytesMax) throw WorkMeter::Exhausted{};
 }
 
@@ -115,7 +120,7 @@ void RunArguments(lua_State* lua, Reply& reply) {
   if (args.empty()) {
     return reply.Error("ERR Please specify at least one argument for this redis lib call");
   }
-  RunRequest(args, Sandbox::Of(lua).environment(), reply);
+  RunRequest(args, Sandbox::Of(lua), reply);
 }
 
 template <bool kRaisesErrors>

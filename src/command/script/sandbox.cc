@@ -292,6 +292,7 @@ std::optional<std::string> Sandbox::Run(std::string_view source, const Environme
   out_of_memory_ = false;
   error_line_ = 0;
   protocol = Protocol::kResp2;
+  has_written = false;
   random_state = static_cast<uint64_t>(environment.clock.WallNow()) << 20 ^ ++runs_ ^
                  static_cast<uint64_t>(next_processor_check_at_.time_since_epoch().count());
   instructions_per_hook_ = 0;

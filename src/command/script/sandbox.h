@@ -83,6 +83,8 @@ class Sandbox {
   uint64_t random_state = 0;
   // From redis.setresp(), likewise.
   Protocol protocol = Protocol::kResp2;
+  // One of its commands that write has changed something, likewise.
+  bool has_written = false;
 
  private:
   struct OutOfMemory {};

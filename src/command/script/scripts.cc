@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/marks.h"
+#include "base/once.h"
 #include "command/arguments.h"
 #include "command/script/libraries.h"
 #include "command/script/sandbox.h"
@@ -30,6 +31,21 @@ using script::Sandbox;
 constexpr std::array<std::string_view, 11> kClustersErrorCodes = {
     "MOVED",    "ASK",      "TRYAGAIN", "UNCERTAIN", "CLUSTERDOWN", "LOADING",
     "CONFLICT", "NOSCRIPT", "NOAUTH",   "LARGE",     "OOM"};
+
+// These, too, tell a client that nothing was written.
+constexpr std::array<std::string_view, 5> kRefusalCodes = {"ERR", "WRONGTYPE", "CROSSSLOT",
+                                                           "NOPERM", "EXECABORT"};
+
+// What must stand before a script's error, so that it promises nothing false.
+std::string_view PrefixFor(std::string_view error, bool keeps_writes) {
+  // The reply will have a space in place of each line break.
+  const std::string_view first_word = error.substr(0, error.find_first_of(" \r\n"));
+  const auto is_first = [&](std::string_view code) { return IsWord(first_word, code); };
+  const bool is_reserved =
+      std::ranges::any_of(kClustersErrorCodes, is_first) || error.starts_with(once::kTooNew);
+  if (!keeps_writes) return is_reserved ? "ERR " : "";
+  return is_reserved || std::ranges::any_of(kRefusalCodes, is_first) ? "APPLIED " : "";
+}
 
 // Each thread has its own sandbox, because one shard's thread may run a read for another's.
 std::optional<std::string> RunInSandbox(std::string_view source, const Environment& environment,
@@ -96,11 +112,13 @@ void RunScript(Args args, Environment environment, Reply& outer) {
   const size_t savepoint = transaction != nullptr ? transaction->Savepoint() : 0;
   Reply reply = outer.Continued(&environment.meter);
 
+  bool keeps_writes = false;
   std::optional<std::string> error = RunInSandbox(source, environment, [&](lua_State* lua) {
     SetList(lua, "KEYS", args.subspan(3, keys));
     SetList(lua, "ARGV", args.subspan(3 + keys));
     lua_call(lua, 0, 1);
     script::WriteResult(lua, reply);
+    keeps_writes = Sandbox::Of(lua).has_written;
   });
   if (error && transaction != nullptr && !Planted("script.keeps_writes_after_an_error")) {
     transaction->RollBackTo(savepoint);
@@ -110,12 +128,8 @@ void RunScript(Args args, Environment environment, Reply& outer) {
   if (!error && written.starts_with('-')) error = written.substr(1, written.size() - 3);
   if (!error) return;
 
-  // The reply will have a space in place of each line break.
-  const auto first_word = std::string_view(*error).substr(0, error->find_first_of(" \r\n"));
-  const bool is_reserved = std::ranges::any_of(
-      kClustersErrorCodes, [&](std::string_view code) { return IsWord(first_word, code); });
   reply.Discard();
-  reply.Error(is_reserved ? "ERR " + *error : *error);
+  reply.Error(std::string(PrefixFor(*error, keeps_writes)) + *error);
 }
 
 void RunOnSlot(Args args, Transaction& transaction, bool may_write, Reply& reply) {

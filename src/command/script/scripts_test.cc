@@ -55,6 +55,24 @@ TEST_F(ScriptTest, AnErrorThatItReturnsKeepsItsWrites) {
   EXPECT_EQ(node_("get k"), "$1\r\n2\r\n");
 }
 
+TEST_F(ScriptTest, AnErrorThatComesWithWritesDoesNotSayThatNothingWasApplied) {
+  for (const std::string error :
+       {"redis.pcall('incrby', 'k', 'x')", "redis.pcall('lpush', 'k', 1)",
+        "redis.pcall('setv', 'k', 1, 'nx')", "redis.pcall('setv', 'k', 1, 'once', 1, '1@9000000')",
+        "redis.error_reply('limited')", "{err = 'TRYAGAIN 5'}"}) {
+    node_("set k 1");
+    EXPECT_THAT(Eval("redis.call('incr', 'k') return " + error), StartsWith("-APPLIED ")) << error;
+    EXPECT_THAT(Eval("redis.call('del', '{k}absent') return " + error), Not(HasSubstr("APPLIED")));
+    EXPECT_THAT(Eval("redis.call('incr', 'k') error(" + error + ")"), Not(HasSubstr("APPLIED")));
+    EXPECT_EQ(node_("get k"), "$1\r\n2\r\n");
+  }
+}
+
+TEST_F(ScriptTest, TheRefusalOfAnInnerNameIsNotTakenForThatOfItsOwn) {
+  EXPECT_THAT(Eval("return redis.pcall('setv', 'k', 1, 'once', 1, '1@9000000')"),
+              StartsWith("-ERR ERR the time in ONCE"));
+}
+
 // As in Redis 7.2 and later. 7.0 gives 17 digits.
 TEST_F(ScriptTest, ANumberIsPassedInItsShortestForm) {
   for (const auto& [number, text] :
