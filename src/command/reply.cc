@@ -44,12 +44,13 @@ void Reply::Double(std::string_view digits) {
   out_.append(",").append(digits).append("\r\n");
 }
 
-void Reply::Text(std::string_view text) {
+void Reply::Text(std::string_view text, std::string_view format) {
   if (!Resp3()) return Bulk(text);
-  constexpr std::string_view kFormat = "txt:";
-  Header('=', std::ssize(kFormat) + std::ssize(text));
+  std::string head = "   :";
+  format.copy(head.data(), head.size() - 1);
+  Header('=', std::ssize(head) + std::ssize(text));
   Charge(text.size());
-  out_.append(kFormat).append(text).append("\r\n");
+  out_.append(head).append(text).append("\r\n");
 }
 
 void Reply::Nil() { Raw(Resp3() ? "_\r\n" : "$-1\r\n"); }

@@ -27,7 +27,7 @@ class Reply {
   void Double(std::string_view digits);
   void Bulk(std::string_view bytes);
   // Lines for people to read; a bulk string in RESP2.
-  void Text(std::string_view text);
+  void Text(std::string_view text, std::string_view format = "txt");
   void Nil();
   void NilArray();
   // These begin an aggregate, whose elements the caller then appends.

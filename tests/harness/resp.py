@@ -77,6 +77,10 @@ class Connection:
         kind, text = chr(line[0]), line[1:-2].decode("latin-1")
         if kind in "+-:,":
             return {"+": str, "-": Error, ":": int, ",": float}[kind](text)
+        if kind == "(":
+            return kind + text
+        if kind == "=":
+            return kind + self._input.read(int(text) + 2)[:-2].decode("latin-1")
         if kind == "_" or int(text) < 0:
             return None
         if kind == "%":

@@ -203,6 +203,24 @@ bool HasField(lua_State* lua, int table, const char* name, int type) {
   return PushField(lua, table, name) == type;
 }
 
+std::string LineOnTop(lua_State* lua) {
+  std::string line(TextAt(lua, -1));
+  std::ranges::replace_if(
+      line, [](char c) { return c == '\r' || c == '\n'; }, ' ');
+  return line;
+}
+
+// If the table on top of the stack has both parts of a verbatim string, writes it.
+bool WriteVerbatim(lua_State* lua, Reply& reply) {
+  const int table = lua_gettop(lua);
+  if (PushField(lua, table, "format") != LUA_TSTRING ||
+      PushField(lua, table, "string") != LUA_TSTRING) {
+    return false;
+  }
+  reply.Text(TextAt(lua, -1), TextAt(lua, -2));
+  return true;
+}
+
 void WriteTable(lua_State* lua, Reply& reply, int depth) {
   if (depth > kReplyDepthMax) luaL_error(lua, "the reply nests more than %d deep", kReplyDepthMax);
   luaL_checkstack(lua, 8, "reply is too deep");
@@ -210,12 +228,14 @@ void WriteTable(lua_State* lua, Reply& reply, int depth) {
   if (HasField(lua, table, "err", LUA_TSTRING)) {
     reply.Error(TextAt(lua, -1));
   } else if (HasField(lua, table, "ok", LUA_TSTRING)) {
-    std::string status(TextAt(lua, -1));
-    std::ranges::replace_if(
-        status, [](char c) { return c == '\r' || c == '\n'; }, ' ');
-    reply.Simple(status);
+    reply.Simple(LineOnTop(lua));
   } else if (HasField(lua, table, "double", LUA_TNUMBER)) {
     reply.Double(ScoreDigits(lua_tonumber(lua, -1), Sandbox::Of(lua).environment().meter).view());
+  } else if (HasField(lua, table, "big_number", LUA_TSTRING)) {
+    const std::string digits = LineOnTop(lua);
+    reply.protocol() == Protocol::kResp3 ? reply.Raw("(" + digits + "\r\n") : reply.Bulk(digits);
+  } else if (HasField(lua, table, "verbatim_string", LUA_TTABLE) && WriteVerbatim(lua, reply)) {
+    // It has been written.
   } else if (HasField(lua, table, "map", LUA_TTABLE)) {
     WriteEntries(lua, /*is_map=*/true, reply, depth);
   } else if (HasField(lua, table, "set", LUA_TTABLE)) {

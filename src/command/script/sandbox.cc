@@ -34,10 +34,15 @@ constexpr Duration kWorkPerClockCheck = 2us;
 // The compiler is quadratic on some inputs, and can be stopped only when it asks for more.
 constexpr size_t kBytesPerCompilerStep = 128;
 
-// A read-only view's metatable has this field.
-constexpr const char* kReadOnlyMark = "read_only";
-
 int RefuseWrite(lua_State* lua) { return luaL_error(lua, "Attempt to modify a readonly table"); }
+
+// No script can get hold of that function, and so make such a view.
+bool IsReadOnly(lua_State* lua, int index) {
+  if (luaL_getmetafield(lua, index, "__newindex") == 0) return false;
+  const bool is_view = lua_tocfunction(lua, -1) == RefuseWrite;
+  lua_pop(lua, 1);
+  return is_view;
+}
 
 int RefuseUnknownGlobal(lua_State* lua) {
   return luaL_error(lua, "Script attempted to access nonexistent global variable '%s'",
@@ -81,16 +86,18 @@ void MakeReadOnly(lua_State* lua) {
   lua_setfield(lua, -2, "__newindex");
   lua_pushboolean(lua, 0);
   lua_setfield(lua, -2, "__metatable");
-  lua_pushlightuserdata(lua, nullptr);
-  lua_setfield(lua, -2, kReadOnlyMark);
   lua_setmetatable(lua, -2);
   lua_replace(lua, -2);
 }
 
 void RefuseIfReadOnly(lua_State* lua, int index) {
-  if (luaL_getmetafield(lua, index, kReadOnlyMark) == 0) return;
-  if (lua_islightuserdata(lua, -1)) RefuseWrite(lua);
-  lua_pop(lua, 1);
+  if (IsReadOnly(lua, index)) RefuseWrite(lua);
+}
+
+void SeeThroughIfReadOnly(lua_State* lua, int argument) {
+  if (!IsReadOnly(lua, argument)) return;
+  luaL_getmetafield(lua, argument, "__index");
+  lua_replace(lua, argument);
 }
 
 Sandbox::Sandbox() : lua_(lua_newstate(Allocate, this)) {
@@ -295,6 +302,8 @@ std::optional<std::string> Sandbox::Run(std::string_view source, const Environme
   has_written = false;
   random_state = static_cast<uint64_t>(environment.clock.WallNow()) << 20 ^ ++runs_ ^
                  static_cast<uint64_t>(next_processor_check_at_.time_since_epoch().count());
+  // Seeds that are close must not give numbers that are.
+  random_state = random_state * 0x9E3779B97F4A7C15 >> 16;
   instructions_per_hook_ = 0;
   SetHook();
 

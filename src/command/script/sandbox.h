@@ -139,5 +139,7 @@ int PushField(lua_State* lua, int table, const char* name);
 // an empty table, so any function that writes without metamethods must ask RefuseIfReadOnly().
 void MakeReadOnly(lua_State* lua);
 void RefuseIfReadOnly(lua_State* lua, int index);
+// If that argument is such a view, replaces it with its table, which must not reach the script.
+void SeeThroughIfReadOnly(lua_State* lua, int argument);
 
 }  // namespace gimbal::script

@@ -168,7 +168,8 @@ TEST_F(ScriptTest, NoScriptLeavesAnythingForTheNext) {
   for (const char* attempt :
        {"x = 1", "_G.x = 1", "rawset(_G, 'x', 1)", "string.x = 1", "rawset(redis, 'call', 1)",
         "table.insert(math, 1)", "setmetatable(cjson, {})", "getmetatable('').__index.x = 1",
-        "getmetatable(_G).__index.x = 1", "KEYS = 1", "setmetatable(cjson.null, {})"}) {
+        "getmetatable(_G).__index.x = 1", "KEYS = 1", "setmetatable(cjson.null, {})",
+        "rawget(_G, 'math').x = 1", "select(2, pairs(math)).x = 1", "rawget(_G, '_G').x = 1"}) {
     EXPECT_THAT(Eval(attempt), StartsWith("-ERR")) << attempt;
   }
   Eval("KEYS.x = 1 ARGV[1] = 1");

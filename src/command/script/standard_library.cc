@@ -40,6 +40,17 @@ void GuardWrite(lua_State* lua) {
   RefuseIfReadOnly(lua, 1);
 }
 
+void GuardRawRead(lua_State* lua) { SeeThroughIfReadOnly(lua, 1); }
+
+// Its upvalue is the guarded `next`.
+int Pairs(lua_State* lua) {
+  luaL_checktype(lua, 1, LUA_TTABLE);
+  lua_pushvalue(lua, lua_upvalueindex(1));
+  lua_pushvalue(lua, 1);
+  lua_pushnil(lua);
+  return 3;
+}
+
 // A table with holes can have a length of billions, and a position can be far below 1.
 template <int kArgumentsWithPosition>
 void GuardShift(lua_State* lua) {
@@ -105,12 +116,12 @@ int ProtectedCallWithHandler(lua_State* lua) {
   return CallAndCatch(lua, 1);
 }
 
-// This is SplitMix64. Lua's own generator is the C library's, which the whole process shares.
+// This is lrand48(), as in Redis, so that a seed gives the same numbers. The C library's state is
+// shared by the whole process.
 int Random(lua_State* lua) {
-  uint64_t bits = Sandbox::Of(lua).random_state += 0x9E3779B97F4A7C15;
-  bits = (bits ^ bits >> 30) * 0xBF58476D1CE4E5B9;
-  bits = (bits ^ bits >> 27) * 0x94D049BB133111EB;
-  double result = std::ldexp(static_cast<double>((bits ^ bits >> 31) >> 11), -53);
+  uint64_t& state = Sandbox::Of(lua).random_state;
+  state = (state * 0x5DEECE66D + 0xB) % (uint64_t{1} << 48);
+  double result = static_cast<double>((state >> 17) % INT32_MAX) / INT32_MAX;
   if (const int count = lua_gettop(lua); count > 0) {
     const double least = count > 1 ? luaL_checkint(lua, 1) : 1;
     const double most = luaL_checkint(lua, count);
@@ -122,7 +133,8 @@ int Random(lua_State* lua) {
 }
 
 int SeedRandom(lua_State* lua) {
-  Sandbox::Of(lua).random_state = std::bit_cast<uint64_t>(luaL_checknumber(lua, 1));
+  Sandbox::Of(lua).random_state =
+      uint64_t{static_cast<uint32_t>(luaL_checkint(lua, 1))} << 16 | 0x330E;
   return 0;
 }
 
@@ -151,6 +163,11 @@ void OpenBase(lua_State* lua) {
                "loadstring", "newproxy", "print", "setfenv"});
   SetFunctions(lua, {{"pcall", ProtectedCall}, {"xpcall", ProtectedCallWithHandler}});
   AddGuard<GuardWrite>(lua, "rawset");
+  AddGuard<GuardRawRead>(lua, "rawget");
+  AddGuard<GuardRawRead>(lua, "next");
+  lua_getfield(lua, -1, "next");
+  lua_pushcclosure(lua, Pairs, 1);
+  lua_setfield(lua, -2, "pairs");
   AddGuard<GuardUnpack>(lua, "unpack");
   lua_pop(lua, 1);
 }
@@ -231,6 +248,7 @@ void OpenStandardLibrary(lua_State* lua) {
   Remove(lua, {"setn"});
   AddGuard<GuardShift<3>>(lua, "insert");
   AddGuard<GuardShift<2>>(lua, "remove");
+  AddGuard<GuardRawRead>(lua, "foreach");
   AddGuard<GuardSort>(lua, "sort");
   Publish(lua, "table");
 
