@@ -3,7 +3,9 @@
 Each case is first sent by a user whom the guard lets pass, so that no other error can pass for it.
 """
 
+import contextlib
 import itertools
+import time
 
 import pytest
 
@@ -246,3 +248,39 @@ def test_an_option_is_not_taken_for_a_missing_password(tmp_path, word):
     (tmp_path / "users").write_text(f"ads read-write  {word}\nunfinished\n")
     result = run_gimbal("server", "--users-file", tmp_path / "users")
     assert result.returncode != 0 and "in place of its PASSWORD" in result.stderr
+
+
+def await_closing(link):
+    with contextlib.suppress(ConnectionError):
+        assert link.socket.recv(1) == b""
+
+
+def test_one_who_logs_out_is_a_stranger_again(new_door):
+    door = new_door()
+    returning, idle, greedy = (door.log_in("default") for _ in range(3))
+    for link in (returning, idle):
+        assert link.call("RESET") == "RESET"
+    assert returning.call("AUTH", "secret") == "OK"
+    assert greedy.call("RESET") == "RESET"
+    with pytest.raises(ConnectionError):
+        greedy.call("ECHO", "x" * 1_000_000)
+    await_closing(idle)
+    replies = returning.pipeline([("RESET",), ("AUTH", "secret"), ("ECHO", "x" * 1_000_000)])
+    assert len(replies[-1]) == 1_000_000
+
+
+def test_a_stranger_gains_no_time_by_beginning_like_a_peer(new_cluster, tmp_path):
+    (tmp_path / "users").write_text(USERS)
+    cluster = new_cluster(servers=3, disks=False, server_flags=["--users-file", tmp_path / "users"])
+    stranger = cluster.connect("s1", shard=1)
+    time.sleep(2)
+    # Its five seconds end after the stranger's, and before any that began with the bytes below.
+    later = cluster.connect("s1", shard=1)
+    time.sleep(2)
+    with contextlib.suppress(ConnectionError):
+        stranger.socket.sendall(b"\x20\0")
+    await_closing(later)
+    for _ in range(3):
+        assert cluster.connect("s1").call("AUTH", "secret") == "OK"
+    stranger.socket.setblocking(False)
+    await_closing(stranger)

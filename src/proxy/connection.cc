@@ -135,7 +135,7 @@ void Connection::ReviewReadAhead() {
 }
 
 bool Connection::FinishTurn(Instant now) {
-  if (broken_ || !stream_.Flush() || !MayStay()) return false;
+  if (broken_ || !stream_.Flush() || !MayStay(now)) return false;
   session_->NoteFlushed();
   if (input_ended_ || draining_since_) session_->NoteEndOfInput();
   const bool answered = session_->Idle() && stream_.Unsent() == 0;
@@ -166,8 +166,11 @@ bool Connection::FinishTurn(Instant now) {
 
 bool Connection::IsBulky() const { return account_.buffered_bytes() > 2 * kIdleBytesMax; }
 
-bool Connection::MayStay() {
-  if (account_.admitted()) return true;
+bool Connection::MayStay(Instant now) {
+  if (account_.admitted()) {
+    return services_.strangers.Review(*this, stranger_, session_->Authenticated(),
+                                      HasInputWaiting() ? 0 : stream_.Unconsumed().size(), now);
+  }
   if (!session_->Authenticated()) {
     return stream_.Unconsumed().size() + stream_.BytesAhead() + stream_.Unsent() <=
            Strangers<Connection>::kBytesMax;

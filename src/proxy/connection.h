@@ -70,7 +70,7 @@ class Connection final : private Watcher, private Session::Link, private ClientM
   bool Lingers(Instant now);
   bool CanResume() const;
   bool ShouldReadAhead();
-  bool MayStay();
+  bool MayStay(Instant now);
   size_t FixedBytes() const;
   void Recount();
   void AskForTurn();

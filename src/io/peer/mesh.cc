@@ -45,9 +45,10 @@ Mesh::Mesh(EventLoop& loop, NodeId self, std::optional<Socket> listener, Node& n
   });
 }
 
-void Mesh::Adopt(Stream stream) {
+void Mesh::Adopt(Stream stream, Instant accepted_at) {
   PeerLink::Owner& owner = *this;
-  links_.push_back(std::make_unique<PeerLink>(loop_, std::move(stream), owner, security_));
+  links_.push_back(
+      std::make_unique<PeerLink>(loop_, std::move(stream), accepted_at, owner, security_));
   LimitUnproven();
 }
 

@@ -42,7 +42,7 @@ class Mesh final : public Outbox, private PeerLink::Owner {
        PeerSecurity security, Lane lane = Lane::kUrgent);
 
   // For a mesh without a listener of its own: takes a connection that a peer has dialled.
-  void Adopt(Stream stream);
+  void Adopt(Stream stream, Instant accepted_at);
 
   void Send(NodeId to, const Message& message) override;
 

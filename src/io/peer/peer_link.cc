@@ -75,12 +75,13 @@ PeerLink::PeerLink(EventLoop& loop, Socket socket, Owner& owner, const PeerSecur
   AskForFlush();
 }
 
-PeerLink::PeerLink(EventLoop& loop, Stream stream, Owner& owner, const PeerSecurity& security)
+PeerLink::PeerLink(EventLoop& loop, Stream stream, Instant accepted_at, Owner& owner,
+                   const PeerSecurity& security)
     : loop_(loop),
       owner_(owner),
       stream_(std::move(stream)),
       handshake_(security.secret, std::bind_front(&Owner::IsForUs, &owner)),
-      open_by_(loop.Now() + kHelloWaitMax) {
+      open_by_(accepted_at + kHelloWaitMax) {
   stream_.PassTo(*this, kSpareBytes);
 }
 

@@ -50,7 +50,8 @@ class PeerLink final : private Watcher {
   PeerLink(EventLoop& loop, Socket socket, Owner& owner, const PeerSecurity& security,
            const std::optional<Hello>& hello);
   // For a connection that was accepted elsewhere, with none of its input consumed.
-  PeerLink(EventLoop& loop, Stream stream, Owner& owner, const PeerSecurity& security);
+  PeerLink(EventLoop& loop, Stream stream, Instant accepted_at, Owner& owner,
+           const PeerSecurity& security);
 
   void Send(const Message& message);
   void Flush();

@@ -76,6 +76,7 @@ class ClientPort::Connection final : private Watcher,
   Connection(ClientPort& port, PortOffset offset, Newcomer newcomer)
       : port_(port),
         stream_(port.loop_, std::move(newcomer.socket), std::move(newcomer.tls), *this),
+        accepted_at_(newcomer.accepted_at),
         was_dealt_(offset < port.shard_.server().shards),
         caller_(was_dealt_ ? Caller::kClient : Caller::kUnknown),
         session_(port.shard_.Connect(*this, offset)),
@@ -120,11 +121,11 @@ class ClientPort::Connection final : private Watcher,
   // Returns false when the connection is over.
   bool Flush(Instant now) {
     if (caller_ == Caller::kPeer) {
-      port_.on_peer_(std::move(stream_));
+      port_.on_peer_(std::move(stream_), accepted_at_);
       return false;
     }
     const bool writable = std::exchange(writable_, false) || !stream_.Blocked();
-    if (broken_ || (writable && !stream_.Flush()) || !MayStay()) return false;
+    if (broken_ || (writable && !stream_.Flush()) || !MayStay(now)) return false;
     session_->NoteOutputTaken();
     SettleAccount(now);
     if (input_.ended) session_->NoteEndOfInput();
@@ -307,8 +308,11 @@ class ClientPort::Connection final : private Watcher,
   }
 
   // A connection is admitted once it is known for a client's, so that a crowd keeps no peer out.
-  bool MayStay() {
-    if (account_.admitted()) return true;
+  bool MayStay(Instant now) {
+    if (account_.admitted()) {
+      return port_.strangers_.Review(*this, stranger_, session_->Authenticated(),
+                                     input_.stalled ? 0 : stream_.Unconsumed().size(), now);
+    }
     if (!session_->Authenticated()) {
       const size_t buffered = stream_.Unconsumed().size() + stream_.BytesAhead() + stream_.Unsent();
       return buffered <= Strangers<Connection>::kBytesMax;
@@ -375,6 +379,7 @@ class ClientPort::Connection final : private Watcher,
 
   ClientPort& port_;
   Stream stream_;
+  const Instant accepted_at_;
   const bool was_dealt_;
   Caller caller_;
   // Set while its replies are being gathered.
@@ -398,7 +403,7 @@ class ClientPort::Connection final : private Watcher,
 };
 
 ClientPort::ClientPort(EventLoop& loop, Listeners listeners, Handshaker& handshaker, Shard& shard,
-                       std::function<void(Stream)> on_peer)
+                       std::function<void(Stream, Instant accepted_at)> on_peer)
     : loop_(loop),
       shard_(shard),
       spread_(std::move(listeners.spread)),

@@ -36,7 +36,7 @@ class ClientPort {
   };
 
   ClientPort(EventLoop& loop, Listeners listeners, Handshaker& handshaker, Shard& shard,
-             std::function<void(Stream)> on_peer);
+             std::function<void(Stream, Instant accepted_at)> on_peer);
   ~ClientPort();
 
   // Runs requests that were read and have not run: gathered, or more than their session could take.
@@ -72,7 +72,7 @@ class ClientPort {
   EventLoop& loop_;
   Shard& shard_;
   const std::shared_ptr<ClientSpread> spread_;
-  const std::function<void(Stream)> on_peer_;
+  const std::function<void(Stream, Instant accepted_at)> on_peer_;
   const size_t descriptor_limit_ = DescriptorLimit();
   std::vector<Connection*> woken_;
   std::vector<Connection*> gathering_;

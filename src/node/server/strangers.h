@@ -30,6 +30,18 @@ class Strangers {
     if (place) oldest_first_.erase(*std::exchange(place, std::nullopt));
   }
 
+  // For one that has been a user's, and is a stranger again from when it logs out. Its earlier
+  // requests and replies are not held against it. Returns whether it may stay.
+  bool Review(Connection& connection, Place& place, bool is_logged_in,
+              size_t unfinished_request_bytes, Instant now) {
+    if (is_logged_in) {
+      Remove(place);
+      return true;
+    }
+    if (!place) place = Add(connection, now);
+    return unfinished_request_bytes <= kBytesMax;
+  }
+
   // One that should be turned away and removed, or null.
   Connection* NextUnwelcome(Instant now) const {
     if (oldest_first_.empty()) return nullptr;
