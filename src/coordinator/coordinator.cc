@@ -192,9 +192,9 @@ void Coordinator::OnHangUp(NodeId from) {
   parts_->senses.reports.NoteHangUp(from);
 }
 
-void Coordinator::OnOlderPeer() {
+void Coordinator::OnOlderPeer(std::optional<ServerId> unproven) {
   parts_->senses.clock.Advance();
-  parts_->election.NoteOlderPeer();
+  parts_->election.NoteOlderPeer(unproven);
 }
 
 void Coordinator::OnDialled(ServerId id, bool reached) {

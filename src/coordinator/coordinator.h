@@ -54,7 +54,7 @@ class Coordinator {
   // The other end has closed the connection, as happens when its process ends. It need not be told.
   void OnHangUp(NodeId from);
   // A server has been refused because its format is too old.
-  void OnOlderPeer();
+  void OnOlderPeer(std::optional<ServerId> unproven);
   // It has dialled the address that the server announces, and got through or not.
   void OnDialled(ServerId id, bool reached);
   void EndTurn();

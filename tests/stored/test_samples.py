@@ -1,5 +1,6 @@
 """What earlier programs stored opens, whole."""
 
+import contextlib
 import socket
 
 import pytest
@@ -104,3 +105,27 @@ def test_a_coordinator_leaves_etcd_alone_while_servers_of_format_4_dial_it(new_c
     assert read_etcd(cluster) == facts["etcd"]
 
     wait_until(lambda: "is active" in coordinator.log(), "the claim")
+
+
+def test_with_a_secret_only_the_older_clusters_own_servers_hold_a_coordinator_up(new_cluster,
+                                                                                 tmp_path):
+    (tmp_path / "secret").write_text("the-secret-of-this-cluster\n")
+    secret = "--secret-file", tmp_path / "secret"
+    cluster = only_etcd(new_cluster)
+    unpack(FOLDER / "60206d1-crashed.tar.xz", cluster)
+    coordinator = cluster.add_coordinator(*secret)
+
+    def dial(hello):
+        with contextlib.suppress(OSError):
+            with socket.create_connection(("127.0.0.1", coordinator.port + 1)) as peer:
+                peer.sendall(bytes.fromhex(hello).ljust(37, b"\0"))
+                return peer.recv(100)
+
+    # Hellos of format 4: from one of the sample's servers, and from a server with the id 0.
+    own, stranger = "1d0000003f93cd5b04000000e90df9ecd0d3f5de", "1d000000409a5a6504000000"
+    wait_until(lambda: dial(own), "the coordinator to listen")
+    cluster.add_server(*secret)
+    wait_until(lambda: dial(own) and "is still running" in coordinator.log(), "the refusal")
+    with pytest.raises(AssertionError, match="waited"):
+        wait_until(lambda: dial(own) and "claims" in coordinator.log(), timeout=4)
+    wait_until(lambda: dial(stranger) and "is active" in coordinator.log(), "the claim")

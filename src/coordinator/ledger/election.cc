@@ -162,12 +162,18 @@ void Election::OnHead(const std::optional<std::vector<KeyValue>>& found) {
   }
 }
 
+void Election::NoteOlderPeer(std::optional<ServerId> unproven) {
+  if (unproven && read_ahead_ && read_ahead_->map.FindServer(*unproven) == nullptr) return;
+  older_peer_at_ = clock_.Now();
+}
+
 // A claim shuts the older coordinators out for good, and this one can neither repair nor shut down
 // their servers. So it makes none while any of them runs, or until a server has been upgraded too.
 bool Election::AwaitsTheOlderCluster() {
   const bool has_servers = older_peer_at_ && clock_.Now() - *older_peer_at_ < kOlderClusterTimeout;
   const bool has_coordinator = unchanged_for_ < kOlderClusterTimeout;
   if (!has_servers && !has_coordinator && (reach_ > 0 || head_.map_version == 0)) return false;
+  if (has_servers && !has_coordinator && !read_ahead_) ReadAhead();
   if (watched_for_ >= kOlderClusterTimeout) {
     SetObstacle(fmt::format("{}: {}",
                             has_servers || has_coordinator

@@ -28,8 +28,9 @@ class Election {
     return read_at_ ? std::optional(head_.map_version) : std::nullopt;
   }
 
-  // A peer was refused because its format is too old.
-  void NoteOlderPeer() { older_peer_at_ = clock_.Now(); }
+  // A peer was refused because its format is too old. It could not prove the secret, so if there is
+  // one, it counts only if the id that it claims is in the map.
+  void NoteOlderPeer(std::optional<ServerId> unproven);
 
   // Another coordinator that was lately seen beating.
   Leader rival() const;

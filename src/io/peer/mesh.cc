@@ -111,7 +111,10 @@ PeerLink& Mesh::AddLink(Socket socket, const std::optional<Hello>& hello) {
 
 void Mesh::OnRefused(const PeerLink& link, std::string_view why) {
   const uint32_t format = link.peer_format();
-  if (format != 0 && format < OwnFormat() && !WorksWithFormat(format)) node_.OnOlderPeer();
+  if (format != 0 && format < OwnFormat() && !WorksWithFormat(format)) {
+    node_.OnOlderPeer(security_.secret.empty() ? std::nullopt
+                                               : std::optional(link.claimed_server()));
+  }
   if (loop_.Now() < next_warning_) return;
   next_warning_ = loop_.Now() + 10s;
   spdlog::error("refusing a peer: {}", why);

@@ -30,7 +30,7 @@ class Mesh final : public Outbox, private PeerLink::Owner {
     // in the middle of any call to the mesh, so it must not use the mesh.
     virtual void OnHangUp(NodeId /*from*/) {}
     // A peer has been refused because its format is too old. It must not use the mesh either.
-    virtual void OnOlderPeer() {}
+    virtual void OnOlderPeer(std::optional<ServerId> /*unproven*/) {}
     // Where to dial a peer; nothing if that is not known, or it must dial us.
     virtual std::optional<Address> Locate(NodeId peer) = 0;
     // No server has answered a dial there. It must not use the mesh either.

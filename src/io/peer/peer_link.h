@@ -70,6 +70,8 @@ class PeerLink final : private Watcher {
   NodeId peer() const { return peer_; }
   // 0 until the peer has said.
   uint32_t peer_format() const { return handshake_.peer_format(); }
+  // Who the dialler says that it is, whether or not it has proved the secret.
+  ServerId claimed_server() const { return handshake_.hello().from.server; }
   bool closed() const { return closed_; }
   bool HasPeerClosed() { return stream_.socket().HasPeerClosed(); }
   // What it has carried and lost since the last call.

@@ -32,7 +32,9 @@ class CoordinatorThread final : private Mesh::Node {
     coordinator_.OnMessage(from, message);
   }
   void OnHangUp(NodeId from) override { coordinator_.OnHangUp(from); }
-  void OnOlderPeer() override { coordinator_.OnOlderPeer(); }
+  void OnOlderPeer(std::optional<ServerId> unproven) override {
+    coordinator_.OnOlderPeer(unproven);
+  }
   std::optional<Address> Locate(NodeId /*peer*/) override { return std::nullopt; }
 
   SystemClock clock_;
