@@ -137,5 +137,14 @@ TEST(Once, TheLibrarysNamesTakeOneRecordAndCannotNestReplies) {
   EXPECT_THAT(node("setv k v " + name), testing::StartsWith("-ERR this ONCE name"));
 }
 
+TEST(Once, ClientsAreToldTheKeysOfWhatItCarries) {
+  FakeNode node;
+  EXPECT_THAT(node("command info once"), testing::HasSubstr("movablekeys"));
+  for (const std::string carried : {"incr k", "eval return 1 k", "lmpop 1 k left"}) {
+    EXPECT_EQ(node("command getkeys once 7 1 0 " + carried), "*1\r\n$1\r\nk\r\n") << carried;
+  }
+  EXPECT_THAT(node("command getkeys once 7 1 0 nothing k"), testing::StartsWith("-ERR"));
+}
+
 }  // namespace
 }  // namespace gimbal

@@ -1,5 +1,6 @@
 #include <vector>
 
+#include "command/data/handlers.h"
 #include "command/node/handlers.h"
 
 namespace gimbal::handlers {
@@ -65,7 +66,10 @@ void WriteInfo(const Command& command, Reply& reply) {
   reply.Array(10);
   reply.Bulk(command.name);
   reply.Integer(command.arity);
-  WriteFlags(command.access, "readonly", "write", command.keys.count_at != 0, reply);
+  // ONCE also gives the usual place of its key, for clients that ask no further.
+  const bool has_movable_keys =
+      command.keys.count_at != 0 || command.carries == Carries::kOneRequest;
+  WriteFlags(command.access, "readonly", "write", has_movable_keys, reply);
   const KeyPositions keys = FixedPositions(command.keys);
   for (const int position : {keys.first, keys.last, keys.step}) reply.Integer(position);
   WriteFlags(command.access, "@read", "@write", false, reply);
@@ -119,8 +123,13 @@ void CommandDocs(NodeCall& call) {
 }
 
 void CommandGetKeys(NodeCall& call) {
-  const Args request = call.args.subspan(2);
+  Args request = call.args.subspan(2);
   const Command* command = FindCommand(request[0]);
+  if (command != nullptr && command->carries == Carries::kOneRequest &&
+      command->Accepts(request.size())) {
+    request = request.subspan(kOnceWords);
+    command = FindCommand(request[0]);
+  }
   if (command == nullptr) return call.reply.Error("ERR Invalid command specified");
   const KeyPositions keys = command->keys;
   if (keys.first == 0) return call.reply.Error("ERR The command has no key arguments");
