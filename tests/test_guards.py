@@ -284,3 +284,14 @@ def test_a_stranger_gains_no_time_by_beginning_like_a_peer(new_cluster, tmp_path
         assert cluster.connect("s1").call("AUTH", "secret") == "OK"
     stranger.socket.setblocking(False)
     await_closing(stranger)
+
+
+@pytest.mark.parametrize("flag", ["--token-file", "--secret-file"])
+@pytest.mark.parametrize("text, complaint", [
+    ("# Managed by a tool\n0123456789abcdef\n", "is a comment"),
+    ("# Managed by a tool\n\n", "is a comment"),
+    ("-----BEGIN SECRET-----\n0123456789abcdef\n", "would be ignored")])
+def test_a_files_heading_is_not_taken_for_its_secret(tmp_path, flag, text, complaint):
+    (tmp_path / "secret").write_text(text)
+    result = run_gimbal("server", flag, tmp_path / "secret")
+    assert result.returncode != 0 and complaint in result.stderr

@@ -101,6 +101,12 @@ absl::StatusOr<std::string> ReadSecret(const std::string& path, size_t bytes_min
   if (!lines.ok()) return lines.status();
   const TypedLine& first = lines->front();
   if (absl::Status visible = CheckVisible(first); !visible.ok()) return visible;
+  // A comment or a header is no secret.
+  if (first.text.starts_with("# ")) return first.Mistake("is a comment, and must be the secret");
+  for (const TypedLine& line : std::span(*lines).subspan(1)) {
+    if (line.text.empty() || line.text.starts_with('#')) continue;
+    return line.Mistake("would be ignored: the whole secret must be on the first line");
+  }
   if (first.text.size() >= bytes_min) return first.text;
   return first.Mistake(fmt::format("must have at least {} characters", bytes_min));
 }
