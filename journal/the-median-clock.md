@@ -39,7 +39,7 @@ The stories `a-wrong-clock-gains-nothing-from-late-answers` and `a-frozen-machin
 
 A machine whose monotonic and wall clocks leap together, as when the counter beneath both jumps, carried its peers' readings along. With a leap of two hours and peers that were silent for 120 ms,
 each leap deleted about 1,670 of 100,000 keys that had an hour to live. A reading and a vote now count for 5 s from the question, so the server has no time until its peers answer again.
-A smaller leap can still end keys early by as much. The story is `a-machine-whose-clocks-leap-ends-no-key`.
+A smaller leap could still end keys early by as much, [which is now 0.2 s](bugs/bug-a-small-leap-ended-keys-early.md). The story is `a-machine-whose-clocks-leap-ends-no-key`.
 
 **Cost.** Each figure is the best of 200 batches of 10,000 calls.
 

@@ -53,6 +53,46 @@ void AMachineWhoseClocksLeapEndsNoKey(Story& s) {
   s.See("GET k", "alive");
 }
 
+void ASmallLeapEndsNoKey(Story& s) {
+  s.traffic.Hush();
+  s.RunFor(1s);
+  const NodeId owner = s.tablet().Owner();
+  s.See("SET k alive PX 2000", "+OK");
+  auto lost = s.Lose<Pong>();
+  s.ServerOf(owner).LeapClocks(3s);
+  const Awaited read = s.BeginAt(owner, "GET k");
+  s.RunFor(kPingInterval);
+  lost.Lift();
+  s.See(read, "alive");
+}
+
+// The bounds of the clocks that it no longer hears grow by 80 ms each way.
+template <int kSign>
+void AWrongClockGainsNothingFromABrokenLink(Story& s) {
+  s.traffic.Hush();
+  const Nodes members = s.tablet().members;
+  s.ServerOf(members[0]).StepWallClock(kSign * 1h);
+  s.RunFor(200ms);
+  auto lost = s.Lose<Pong>([&](const Envelope& pong) {
+    return pong.to == members[0] &&
+           std::ranges::count(members, pong.from.server, &NodeId::server) == 0;
+  });
+  if (kSign > 0) s.See("SET k alive PX 10000", "+OK");
+  Instant set_at = s.world.now();
+  s.RunFor(4s);
+  Expect(lost.hits() > 0, "the owner has no peer outside the tablet");
+  if (kSign < 0) {
+    s.See("SET k alive PX 10000", "+OK");
+    set_at = s.world.now();
+    lost.Lift();
+    s.RunFor(200ms);
+  }
+  const int64_t left = IntegerIn(s.Do("PTTL k"));
+  const int64_t early = (set_at + 10s - s.world.now()) / 1ms - left;
+  Expect(early < 20, "the key will end {} ms early", early);
+  s.ServerOf(members[0]).StepWallClock(-kSign * 1h);
+}
+
 void AClockThatIsBehindShortensNoLife(Story& s) {
   const NodeId owner = s.tablet().Owner();
   s.See("SET brief alive PX 500", "+OK");
@@ -269,6 +309,11 @@ std::vector<Script> ClockStories() {
 
       {"a-clock-that-is-ahead-ends-no-key", AClockThatIsAheadEndsNoKey},
       {"a-machine-whose-clocks-leap-ends-no-key", AMachineWhoseClocksLeapEndsNoKey},
+      {"a-small-leap-ends-no-key", ASmallLeapEndsNoKey},
+      {"a-clock-that-is-ahead-gains-nothing-from-a-broken-link",
+       AWrongClockGainsNothingFromABrokenLink<1>},
+      {"a-clock-that-is-behind-gains-nothing-from-a-broken-link",
+       AWrongClockGainsNothingFromABrokenLink<-1>},
       {"a-clock-that-is-behind-shortens-no-life", AClockThatIsBehindShortensNoLife},
       {"a-server-that-starts-with-a-wrong-clock-ends-no-key",
        AServerThatStartsWithAWrongClockEndsNoKey,

@@ -12,7 +12,9 @@ namespace {
 // Clock rates differ by at most 2%.
 constexpr int kClockDriftShare = 50;
 constexpr Duration kQuickClockReading = 10ms;
-// No leap of this server's monotonic clock ends a key earlier than by this.
+// A leap of the monotonic clock looks like a stall of the thread. None ends a key earlier than by
+// this, and after a longer stall a round trip is needed to learn the time, as it is to read.
+constexpr Duration kGapBetweenVotesMax = 200ms;
 constexpr Duration kClockReadingTimeout = 5s;
 // It keeps the arithmetic from overflowing, whatever a peer sends.
 constexpr WallMs kWallReadingMax = WallMs{1} << 48;
@@ -35,6 +37,7 @@ WallMs ClusterClock::Bounds::NearestTo(WallMs own) const {
 
 bool ClusterClock::Note(ServerId server, WallMs wall, Instant asked) {
   const Instant now = clock_.Now();
+  ForgetReadingsAcrossALeap(now);
   if (server == self_ || HasForgotten(asked) || IsTooOldToTellTime(asked, now)) return false;
   if (const auto old = readings_.find(server);
       old != readings_.end() && IsTooOldToTellTime(old->second.asked, now)) {
@@ -74,6 +77,30 @@ ClusterClock::Bounds ClusterClock::Median(std::vector<Bounds> votes) {
   return Ranked(std::move(votes), (count - 1) / 2, count / 2);
 }
 
+// What is left of the median if no vote gains from being wider than the narrowest.
+ClusterClock::Bounds ClusterClock::MedianAsIfFresh(const std::vector<Bounds>& votes) {
+  Micros width = Micros::max();
+  for (const Bounds& vote : votes) width = std::min(width, vote.high - vote.low);
+  std::vector<Bounds> narrowed = votes;
+  for (Bounds& vote : narrowed) {
+    const bool is_own = vote.low == Micros{};
+    if (!is_own) vote = {vote.high - width, vote.low + width};
+  }
+  return Median(std::move(narrowed));
+}
+
+bool ClusterClock::MayHaveLeapt(Instant now) const {
+  return voted_at_ < now - kGapBetweenVotesMax && !Planted("clock.readings_outlive_a_leap");
+}
+
+void ClusterClock::ForgetReadingsAcrossALeap(Instant now) {
+  if (!MayHaveLeapt(now)) return;
+  readings_.clear();
+  is_known_ = false;
+  // Questions that have been asked since the gap are sound.
+  forgot_at_ = std::max(forgot_at_, std::exchange(voted_at_, now) + kGapBetweenVotesMax);
+}
+
 std::string_view ClusterClock::HostOf(ServerId server) const {
   const ServerInfo* info = map_.FindServer(server);
   if (info == nullptr || Planted("clock.a_machine_votes_twice")) return {};
@@ -81,7 +108,9 @@ std::string_view ClusterClock::HostOf(ServerId server) const {
 }
 
 void ClusterClock::Vote() {
-  voted_at_ = clock_.Now();
+  const Instant now = clock_.Now();
+  ForgetReadingsAcrossALeap(now);
+  voted_at_ = now;
   std::erase_if(readings_,
                 [&](const auto& at) { return IsTooOldToTellTime(at.second.asked, voted_at_); });
   // This server's own clock is read afresh each time, and agrees with itself whatever it shows.
@@ -98,6 +127,7 @@ void ClusterClock::Vote() {
   std::vector<Bounds> votes;
   votes.reserve(by_machine.size());
   for (auto& [host, servers] : by_machine) votes.push_back(Median(std::move(servers)));
+  as_if_fresh_ = votes.size() > 2 ? MedianAsIfFresh(votes) : kOwn;
   if (votes.size() == 2) {
     earliest_ = Ranked(votes, 0, 0);
     latest_ = Ranked(votes, 1, 1);
@@ -105,7 +135,7 @@ void ClusterClock::Vote() {
   } else {
     earliest_ = latest_ = Median(std::move(votes));
   }
-  if (Planted("clock.trusts_its_own")) earliest_ = latest_ = kOwn;
+  if (Planted("clock.trusts_its_own")) earliest_ = latest_ = as_if_fresh_ = kOwn;
 }
 
 void ClusterClock::SetPeers(const std::vector<ServerId>& servers) {
@@ -125,9 +155,7 @@ void ClusterClock::ForgetReadings() {
   forgot_at_ = clock_.Now();
 }
 
-bool ClusterClock::IsKnownAt(Instant now) const {
-  return is_known_ && !IsTooOldToTellTime(voted_at_, now);
-}
+bool ClusterClock::IsKnownAt(Instant now) const { return is_known_ && !MayHaveLeapt(now); }
 
 std::optional<ClusterClock::Time> ClusterClock::At(Instant now) const {
   const WallMs own = clock_.WallNow();
@@ -136,7 +164,19 @@ std::optional<ClusterClock::Time> ClusterClock::At(Instant now) const {
     return std::nullopt;
   }
   const Duration age = now - voted_at_;
-  return Time{earliest_.After(age).NearestTo(own), latest_.After(age).NearestTo(own)};
+  const Time loose{earliest_.After(age).NearestTo(own), latest_.After(age).NearestTo(own)};
+  const Bounds fresh = as_if_fresh_.After(age);
+  const WallMs low = fresh.low / 1ms;
+  const WallMs high = fresh.high / 1ms;
+  // Between zones, sound readings differ this much in width.
+  constexpr WallMs kSlack = kQuickClockReading / 1ms;
+  // A clock that is outside even the loose bounds has no say.
+  if (const WallMs bound = loose.latest;
+      bound == loose.earliest && std::abs(own - bound) > kSlack) {
+    const WallMs time = own > bound ? std::min(bound, high) : std::max(bound, low);
+    return Time{time, time};
+  }
+  return Time{std::min(loose.earliest, high + kSlack), std::max(loose.latest, low - kSlack)};
 }
 
 bool ClusterClock::IsBefore(WallMs deadline, Instant now) const {

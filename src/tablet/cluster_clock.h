@@ -18,10 +18,12 @@ namespace gimbal {
 // A peer's clock is known only within bounds, which widen as its last reading ages. Wherever the
 // bounds allow, it is taken to agree with this server's. So while all is well, the median is
 // exactly this server's wall clock. Readings are carried forward on the monotonic clock, which can
-// leap with the wall clock, so they count only for a few seconds.
+// leap with the wall clock, so they count only for a few seconds, and not across a gap between
+// votes.
 class ClusterClock {
  public:
-  // The two are equal unless only two machines vote. Nothing then tells which one is wrong.
+  // The two differ if only two machines vote, or if nothing but an old or slow reading agrees with
+  // this server. Nothing then tells which clock is wrong.
   struct Time {
     // Deadlines up to this one have passed.
     WallMs earliest = 0;
@@ -35,7 +37,8 @@ class ClusterClock {
   // The server's wall clock showed `wall` at some moment since `asked`. Returns true if it is
   // the first reading, and the server must be asked again before it has a vote.
   bool Note(ServerId server, WallMs wall, Instant asked);
-  // Takes in the readings that have only narrowed the bounds. Others count at once.
+  // Takes in the readings that have only narrowed the bounds. Others count at once. Call it at
+  // every tick.
   void Vote();
   // Drops the readings of all other servers. The list is sorted.
   void SetPeers(const std::vector<ServerId>& servers);
@@ -77,9 +80,12 @@ class ClusterClock {
   };
 
   bool IsKnownAt(Instant now) const;
+  bool MayHaveLeapt(Instant now) const;
+  void ForgetReadingsAcrossALeap(Instant now);
   std::string_view HostOf(ServerId server) const;
   static Bounds Ranked(std::vector<Bounds> votes, size_t low_rank, size_t high_rank);
   static Bounds Median(std::vector<Bounds> votes);
+  static Bounds MedianAsIfFresh(const std::vector<Bounds>& votes);
 
   const Clock& clock_;
   const ClusterMap& map_;
@@ -92,6 +98,7 @@ class ClusterClock {
   bool is_known_ = false;
   Bounds earliest_{};
   Bounds latest_{};
+  Bounds as_if_fresh_{};
 };
 
 }  // namespace gimbal

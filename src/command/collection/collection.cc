@@ -65,7 +65,7 @@ std::string_view Collection::error() const {
 }
 
 // An earlier owner's clock may have been ahead of this one.
-WallMs Collection::Now() const { return std::max(transaction_.Now(), ExpiredThrough()); }
+WallMs Collection::AbsentThrough() const { return std::max(transaction_.Now(), ExpiredThrough()); }
 
 bool Collection::IsHidden(uint64_t order) const {
   return MayHaveExpired() && order != 0 && std::cmp_less_equal(order, ExpiredThrough());
@@ -78,12 +78,12 @@ size_t Collection::CountThrough(WallMs deadline) {
 
 void Collection::Expire() {
   if (!MayHaveExpired()) return;
-  const size_t expired = CountThrough(Now());
+  const size_t expired = CountThrough(AbsentThrough());
   if (expired == 0 || expired == CountThrough(ExpiredThrough())) return;
   Mark("collection.fields_expired");
   met_expired_fields_ = true;
   if (head_.paging) {
-    head_.paging->expired_through = Now();
+    head_.paging->expired_through = AbsentThrough();
     changed_ = true;
   } else {
     EraseEach(0, expired);
@@ -99,7 +99,7 @@ size_t Collection::Size() {
 std::optional<Element> Collection::Find(std::string_view name) {
   const std::optional<Element> element = Get().Find(name);
   if (!element || !MayHaveExpired() || element->order == 0) return element;
-  if (std::cmp_greater(element->order, Now())) return element;
+  if (std::cmp_greater(element->order, AbsentThrough())) return element;
   if (!IsHidden(element->order)) Expire();
   return std::nullopt;
 }
@@ -109,12 +109,30 @@ bool Collection::Put(const Element& element) {
     error_ = kElementTooLarge;
     return false;
   }
+  if (element.order != 0 && std::cmp_less_equal(element.order, ExpiredThrough()) &&
+      std::cmp_greater(element.order, Now())) {
+    return PutAmongHidden(element);
+  }
   const std::optional<uint64_t> old_order = Get().Put(element);
   changed_ = true;
   growth_ = Transaction::Growth::kAny;
   if (head_.kind != Kind::kHash) return !old_order;
   deadlines_changed_ |= element.order != old_order.value_or(0) || (!old_order && MayHaveExpired());
-  return !old_order || (*old_order != 0 && std::cmp_less_equal(*old_order, Now()));
+  return !old_order || (*old_order != 0 && std::cmp_less_equal(*old_order, AbsentThrough()));
+}
+
+// The clocks have been set back. The mark comes down to below the field, so the fields that it
+// would then show again must go first.
+bool Collection::PutAmongHidden(const Element& field) {
+  // Erasing moves what is in a page.
+  const std::string name(field.name);
+  const std::string value(field.value);
+  const WallMs mark = static_cast<WallMs>(field.order) - 1;
+  const size_t staying = CountThrough(mark);
+  const size_t hidden = CountThrough(ExpiredThrough());
+  if (hidden > staying) EraseEach(staying, hidden - staying);
+  head_.paging->expired_through = mark;
+  return Put({name, value, field.order});
 }
 
 void Collection::PutDeadline(const Element& field) {
@@ -254,7 +272,7 @@ std::string_view Collection::Save() {
   if (!error().empty()) return error();
 
   const WallMs last = head_.last_field_deadline;
-  if (Get().Size() == 0 || (last != 0 && last <= Now())) {
+  if (Get().Size() == 0 || (last != 0 && last <= AbsentThrough())) {
     if (transaction_.Peek(key_)) transaction_.Delete(key_);
   } else if (auto* paged = std::get_if<PagedElements>(&elements_)) {
     SavePaged(*paged);

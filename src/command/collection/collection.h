@@ -59,7 +59,7 @@ class Collection {
   Kind kind() const { return head_.kind; }
   WorkMeter& meter() { return transaction_.meter(); }
   // A field with a deadline at or before this time has expired.
-  WallMs Now() const;
+  WallMs Now() const { return transaction_.Now(); }
   void SetDeadline(WallMs deadline) {
     head_.deadline = deadline;
     changed_ = true;
@@ -102,7 +102,9 @@ class Collection {
   Elements& Get();
   bool MayHaveExpired() const { return head_.has_field_deadlines; }
   WallMs ExpiredThrough() const { return head_.paging ? head_.paging->expired_through : 0; }
+  WallMs AbsentThrough() const;
   bool IsHidden(uint64_t order) const;
+  bool PutAmongHidden(const Element& field);
   size_t CountThrough(WallMs deadline);
   // Makes absent every field that has expired by now.
   void Expire();

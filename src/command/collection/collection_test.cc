@@ -241,6 +241,23 @@ TEST_F(CollectionTest, AFieldThatWasSeenAbsentStaysSoUnderASlowerClock) {
   }
 }
 
+TEST_F(CollectionTest, AHashTakesDeadlinesAgainOnceTheClocksArePutRight) {
+  constexpr WallMs kDay = 86'400'000;
+  Fill("hset", "h", 1000);
+  Say("hsetex h ex 600 fields 1 brief 1");
+  Say("hsetex h ex 7200 fields 1 longer 1");
+  node_.now += kDay;
+  EXPECT_EQ(Say("hlen h"), "1000");
+  node_.now -= kDay;
+  EXPECT_EQ(Say("hexpire h 3600 fields 1 e1"), "1");
+  Say("hsetex h ex 60 fields 1 session new");
+  EXPECT_EQ(Say("hmget h session e1 brief longer"), "new 1 nil nil");
+  EXPECT_EQ(Say("httl h fields 2 session e1"), "60 3600");
+  EXPECT_EQ(Say("hlen h"), "1001");
+  node_.now += 60'000;
+  EXPECT_EQ(Say("hmget h session e1"), "nil 1");
+}
+
 TEST_F(CollectionTest, ALargeHashInOneRecordMovesIntoPagesWhenItIsChanged) {
   node_.LoadFlatHash("h", 80'000);
   EXPECT_EQ(Say("hget h 79999"), "7");

@@ -118,11 +118,13 @@ void RepeatOutcome(OutcomeKey key, std::optional<Record> record, Version since,
 bool MayRunAsNew(WallMs born, Version since, Transaction& transaction, Reply& reply) {
   // Only a floor from after `since` can cover an outcome from after it.
   const OutcomeFloor floor = OutcomeFloor::In(transaction.GetSince(OutcomeFloor::kKey, since));
-  const WallMs oldest = floor.expiry - kOutcomeLifeMs + 1;
+  const WallMs oldest = std::max(floor.expiry, transaction.Now()) - kOutcomeLifeMs + 1;
   // The floor is ahead of the time if most clocks have been set back.
   const WallMs usual = std::max(transaction.Now(), oldest);
   const bool is_too_old = born < oldest && !Planted("once.runs_below_the_floor");
-  if (!is_too_old && born <= usual + once::kBornAheadMax / 1ms) return true;
+  // TIME gives the later time.
+  const WallMs latest = std::max(usual, transaction.LatestNow());
+  if (!is_too_old && born <= latest + once::kBornAheadMax / 1ms) return true;
   if (is_too_old) Mark("once.refused_below_the_floor");
   reply.Error(fmt::format("{}{}", is_too_old ? once::kTooOld : once::kTooNew, usual));
   return false;

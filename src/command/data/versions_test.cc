@@ -23,6 +23,15 @@ TEST(Versions, ConditionsCompareTheCurrentVersion) {
   EXPECT_EQ(node.commits, 3);
 }
 
+TEST(Versions, ANameThatIsTooOldIsNotRunThoughItsSlotHasForgottenNothing) {
+  FakeNode node;
+  node.now = 1'000'000;
+  EXPECT_THAT(node("setv k old once 7 1@925000"),
+              testing::MatchesRegex("-UNCERTAIN .*@1000000\r\n"));
+  EXPECT_EQ(node.commits, 0);
+  EXPECT_EQ(node("setv k new once 7 2@930000"), ":1\r\n");
+}
+
 TEST(Versions, ARepeatGetsTheFirstOutcomeAndChangesNothing) {
   FakeNode node;
   const char* requests =
