@@ -21,7 +21,7 @@ No alternative was built. These were thought through and dropped:
   failover. That refusal applies only while etcd has no tablets, which is how an emptied etcd looks.
 
 Decisions are made on a draft of the map that ends with the term, so nothing is ever undone. The price is that
-`gimbal status` shows the draft: while etcd is electing, it can list members that the servers have not been told of.
+`gimbal status` at first showed the draft, and so could list members that the servers had not been told of. It now shows what is recorded (`Leadership.TheStatusShowsOnlyWhatIsRecorded`).
 
 Standbys keep the servers' reports, so they can judge at once. In the unit tests' virtual time, with ideal servers,
 a server that dies together with the coordinator is replaced within 0.8 s.

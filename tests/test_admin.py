@@ -138,6 +138,8 @@ def test_the_api_refuses_malformed_requests(new_cluster):
     cluster = new_cluster(servers=3)
     for body, kind in [("{", "application/json"), ("[" * 60_000, "application/json"),
                        ('{"slots": [5, 1], "to": "s1"}', "application/json"),
+                       ('{"slots": [0, 1, 2], "to": "s1"}', "application/json"),
+                       ('{"slots": [0, 1], "to": "s1"}\0{', "application/json"),
                        ('{"slots": [0, 1], "to": 7}', "application/json"),
                        ('{"slots": [0, 1.5], "to": "s1"}', "application/json"),
                        ('{"slots": [0, 1], "to": "s1", "max_rate": -1}', "application/json"),

@@ -1,6 +1,10 @@
 """The balancer and drains, on real processes, with every answer checked."""
 
-from harness import Traffic, assert_holds, load, members, wait_until
+import http.server
+import json
+import threading
+
+from harness import Traffic, assert_holds, load, members, run_gimbal, wait_until
 
 ALL_SLOTS = (0, 16383)
 
@@ -105,3 +109,26 @@ def test_a_rebalance_does_not_wait_for_a_capped_move(cluster):
     cluster.admin("move", "0-500", "--to", "s6", "--max-rate", "1K", "--no-wait")
     assert cluster.admin("rebalance")["moves"]
     assert cluster.tablet(0)["state"] == "moving"
+
+
+def test_a_rebalance_fails_if_its_moves_never_begin(cluster):
+    cluster.add_server()
+    plan = wait_until(lambda: cluster.admin("rebalance", "--dry-run")["moves"], "a plan")
+    answers = {"/v1/status": cluster.http("/v1/status"), "/v1/rebalance": {"moves": plan}}
+
+    class StalledCoordinator(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            body = json.dumps(answers.get(self.path) or cluster.http(self.path)).encode()
+            self.send_response(200)
+            self.send_header("Content-Length", len(body))
+            self.end_headers()
+            self.wfile.write(body)
+
+        do_POST = do_GET
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), StalledCoordinator) as stalled:
+        threading.Thread(target=stalled.serve_forever, daemon=True).start()
+        result = run_gimbal("rebalance", "--at", f"127.0.0.1:{stalled.server_port}")
+        stalled.shutdown()
+    assert result.returncode == 1 and f"{len(plan)} moves cannot begin" in result.stderr

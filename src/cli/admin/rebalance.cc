@@ -1,14 +1,22 @@
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <thread>
+#include <vector>
+
 #include "cli/admin/admin_command.h"
 #include "cli/display.h"
 #include "cli/subcommand.h"
+#include "io/system_clock.h"
 
 namespace gimbal::rebalance_command {
 namespace {
 
 // Under shifting load there may always be something to gain.
 constexpr int kRoundsMax = 100;
+// Longer than the balancer rests after a fault.
+constexpr Duration kStallMax = 10s;
+constexpr Duration kRetryGap = 100ms;
 
 struct Flags : AdminFlags {
   bool dry_run = false;
@@ -21,7 +29,10 @@ std::string Describe(const Json& result) {
     rows.push_back({ShowSlots(move["slots"]), ShowNames(move["from"]), ShowNames(move["to"]),
                     ShowBytes(move["bytes"]), move["reason"]});
   }
-  return ShowTable(rows);
+  const size_t left = result.value("moves_left", size_t{0});
+  if (left == 0) return ShowTable(rows);
+  return fmt::format("{}\nAfter {} rounds, {} more moves are planned.", ShowTable(rows), kRoundsMax,
+                     left);
 }
 
 // A capped or paused move may last for days.
@@ -32,8 +43,10 @@ bool IsInASlowMove(const Json& tablet, const Json& moves) {
   });
 }
 
-absl::Status AwaitMoves(AdminClient& client, ProgressLine& line, size_t left, size_t planned) {
-  const auto status = Follow(client, "/v1/status", [&](const Json& now) {
+// Returns the status at their end.
+absl::StatusOr<Json> AwaitMoves(AdminClient& client, ProgressLine& line, size_t left,
+                                size_t planned) {
+  return Follow(client, "/v1/status", [&](const Json& now) {
     const auto moving = std::ranges::count_if(now["tablets"], [&](const Json& tablet) {
       return tablet["state"] == NameOf(TabletState::kMoving) &&
              !IsInASlowMove(tablet, now["operations"]);
@@ -42,7 +55,49 @@ absl::Status AwaitMoves(AdminClient& client, ProgressLine& line, size_t left, si
               fmt::format("{} moves to go, {} running", left, moving));
     return moving == 0;
   });
-  return status.status();
+}
+
+bool IsSameEpoch(const Json& a, const Json& b) {
+  return a["slots"] == b["slots"] && a["epoch"] == b["epoch"];
+}
+
+SlotRange SlotsOf(const Json& json) { return {json["slots"][0], json["slots"][1]}; }
+
+Json MembersOf(const Json& tablet) {
+  Json members = tablet["backups"];
+  members.insert(members.begin(), tablet["owner"]);
+  return members;
+}
+
+// Each round plans anew, so only the tablets tell what has moved. The plans give the reasons.
+Json MovesMade(const Json& before, const Json& after, const std::vector<Json>& planned) {
+  std::vector<const Json*> plan_of(kSlotCount);
+  for (const Json& move : planned) {
+    for (const Slot slot : SlotsOf(move).Each()) plan_of[slot] = &move;
+  }
+  Json made = Json::array();
+  for (auto old = before.begin(), now = after.begin(); old != before.end() && now != after.end();) {
+    const SlotRange slots = SlotsOf(*old).Intersect(SlotsOf(*now));
+    const Json from = MembersOf(*old);
+    const Json to = MembersOf(*now);
+    const Json* plan = plan_of[slots.first];
+    const bool between_shards = plan != nullptr && plan->at("from") == plan->at("to");
+    if (from != to || (between_shards && !IsSameEpoch(*old, *now))) {
+      const uint64_t copies = std::count_if(to.begin(), to.end(), [&](const Json& name) {
+        return std::find(from.begin(), from.end(), name) == from.end();
+      });
+      made.push_back(
+          {{"slots", {slots.first, slots.last}},
+           {"from", from},
+           {"to", to},
+           {"bytes",
+            copies * old->at("bytes").get<uint64_t>() * slots.Size() / SlotsOf(*old).Size()},
+           {"reason", plan == nullptr ? Json("it moved meanwhile") : plan->at("reason")}});
+    }
+    if (SlotsOf(*old).last == slots.last) ++old;
+    if (SlotsOf(*now).last == slots.last) ++now;
+  }
+  return made;
 }
 
 absl::StatusOr<Json> Rebalance(const Flags& flags) {
@@ -52,17 +107,40 @@ absl::StatusOr<Json> Rebalance(const Flags& flags) {
 
   SayIfInterrupted("Interrupted. The moves that have begun go on; see `gimbal status`.");
   ProgressLine line;
-  Json moves = Json::array();
-  for (int round = 0; round < kRoundsMax; ++round) {
-    const auto left = client.Post("/v1/rebalance", request);
-    if (!left.ok()) return left.status();
-    if (left->at("moves").empty()) break;
-    // Only a few begin at a time, so each later plan is mostly what is left of the first.
-    if (round == 0) moves = left->at("moves");
-    const absl::Status ended = AwaitMoves(client, line, left->at("moves").size(), moves.size());
-    if (!ended.ok()) return ended;
+  const absl::StatusOr<Json> before = client.Get("/v1/status");
+  if (!before.ok()) return before.status();
+  const SystemClock clock;
+  Instant changed_at = clock.Now();
+  Json tablets = before->at("tablets");
+  std::vector<Json> planned;
+  size_t most = 0;
+  size_t left = 0;
+  for (int round = 0;;) {
+    const auto plan = client.Post("/v1/rebalance", request);
+    if (!plan.ok()) return plan.status();
+    const Json& moves = plan->at("moves");
+    left = moves.size();
+    most = std::max(most, left);
+    planned.insert(planned.end(), moves.begin(), moves.end());
+    if (planned.empty()) break;
+    const absl::StatusOr<Json> after = AwaitMoves(client, line, left, most);
+    if (!after.ok()) return after.status();
+    const bool has_changed = !std::ranges::equal(tablets, after->at("tablets"), IsSameEpoch);
+    tablets = after->at("tablets");
+    if (left == 0 || (has_changed && ++round == kRoundsMax)) break;
+    if (has_changed) {
+      changed_at = clock.Now();
+    } else if (clock.Now() - changed_at < kStallMax) {
+      std::this_thread::sleep_for(kRetryGap);
+    } else {
+      return absl::AbortedError(fmt::format(
+          "{} moves cannot begin, such as that of slots {} ({}); `gimbal status` shows what is "
+          "paused or away",
+          left, ShowSlots(moves[0]["slots"]), moves[0]["reason"].get<std::string>()));
+    }
   }
-  return Json::object({{"moves", moves}});
+  return Json::object(
+      {{"moves", MovesMade(before->at("tablets"), tablets, planned)}, {"moves_left", left}});
 }
 
 Action Define(CLI::App& app) {

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/marks.h"
+#include "coordinator/decide/proposal.h"
 #include "coordinator/decide/refusal.h"
 
 namespace gimbal::coordination {
@@ -57,6 +58,22 @@ std::vector<ServerInfo> ServersNamed(const Context& context, const std::string& 
   return in_zone;
 }
 
+// Those that have ended or are down, and whose copies have not been made again.
+Nodes LostHolders(const Context& context, const Tablet& tablet) {
+  Nodes holders = tablet.members;
+  if (context.map().CountCompleteCopies(tablet) < kCopies) {
+    holders.insert(holders.end(), tablet.donors.begin(), tablet.donors.end());
+  }
+  Nodes lost;
+  for (const NodeId holder : holders) {
+    if (!context.map().IsLive(holder.server) ||
+        context.reports.HasHungUp(holder.server, Duration{})) {
+      lost.push_back(holder);
+    }
+  }
+  return lost;
+}
+
 absl::Status CheckMayBeAbsent(const Context& context, const std::vector<ServerInfo>& servers,
                               PlannedAbsence kind) {
   if (context.map().tablets().empty()) return Refusal("there are no tablets before `gimbal init`");
@@ -86,6 +103,11 @@ absl::Status CheckMayBeAbsent(const Context& context, const std::vector<ServerIn
         if (is_absent(holder.server)) names.insert(context.Server(holder.server).name);
         is_concerned |= absent.contains(holder.server);
       }
+    }
+    const auto is_named = [&](NodeId member) { return absent.contains(member.server); };
+    if (std::ranges::any_of(NotIn(tablet.filling, tablet.members), is_named)) {
+      for (const NodeId lost : LostHolders(context, tablet))
+        names.insert(context.Server(lost.server).name);
     }
     if (is_concerned && names.size() > 1 && !Planted("absence.may_take_two_copies")) {
       return Refusal("{} would be without {} at once", Describe(tablet.slots),

@@ -12,7 +12,7 @@
 
 namespace gimbal::coordination {
 
-// Returns the servers that the request names. It is refused if a tablet would miss two of them.
+// Returns the servers that the request names. It is refused if a tablet would miss two servers.
 absl::StatusOr<std::vector<ServerInfo>> PlanAbsence(const Context& context,
                                                     const AbsenceRequest& request);
 

@@ -90,6 +90,21 @@ std::optional<std::string> FindDeadEnd(const Context& context, const Tablet& tab
   return "a member of " + Describe(tablet.slots) + " is down, and cannot be replaced";
 }
 
+// Tablets that have arrived name no operation, so nothing tells their move what befalls them.
+std::optional<std::string> FindUndone(const Context& context, const Operation& move) {
+  const ClusterMap& map = context.map();
+  if (move.cancelled || !move.server) return std::nullopt;
+  for (const Tablet& tablet : map.Overlapping(move.request.slots)) {
+    const std::string slots = Describe(tablet.slots.Intersect(move.request.slots));
+    const std::string& owner = context.Server(tablet.Owner().server).name;
+    if (owner != move.request.to) return fmt::format("{} have gone on to {}", slots, owner);
+    if (map.CountCompleteCopies(tablet) < kCopies && map.IsRestoring(tablet)) {
+      return slots + " have lost a copy since they arrived";
+    }
+  }
+  return std::nullopt;
+}
+
 // One shard for each server.
 Nodes StillFreeing(const Context& context, const Operation& move) {
   Nodes freeing;
@@ -139,6 +154,7 @@ void Moves::Begin(std::span<const Target> targets) {
     steps[{DrainedBy(context_, leg), members.front().server, reason}].push_back(leg);
   }
   Departures departures(context_);
+  std::set<OperationId> pruned;
   for (auto& [step, legs] : steps) {
     const auto& [drained, owner, reason] = step;
     std::ranges::sort(legs, {}, &Leg::slots);
@@ -148,11 +164,14 @@ void Moves::Begin(std::span<const Target> targets) {
       operation.request = {.slots = {legs.front().slots.first, legs.back().slots.last},
                            .to = context_.Server(owner).name};
     }
-    // A drain's record would otherwise grow with every tablet that the server had.
-    std::erase_if(operation.legs, [&](const Leg& leg) {
-      return std::ranges::count(context_.map().Overlapping(leg.slots), operation.id,
-                                &Tablet::operation) == 0;
-    });
+    // A drain's record would otherwise grow with every tablet that the server had. The legs of
+    // this round's earlier steps are not in the map yet.
+    if (pruned.insert(operation.id).second) {
+      std::erase_if(operation.legs, [&](const Leg& leg) {
+        return std::ranges::count(context_.map().Overlapping(leg.slots), operation.id,
+                                  &Tablet::operation) == 0;
+      });
+    }
     AddStep(context_, std::move(legs), {}, operation, departures);
     operations_.Save(operation);
   }
@@ -322,6 +341,7 @@ void Moves::AwaitRelease(Operation& move, Watch& watch) {
     }
     move.handed_over = !move.cancelled;
     if (move.changes_of_way > 0 && !move.cancelled) MakeUpCounts(context_, move);
+    if (const auto why = FindUndone(context_, move)) operations_.Overtake(move, *why);
   }
   operations_.SetStage(move, Stage::kEnded);
 }

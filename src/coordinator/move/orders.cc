@@ -26,6 +26,14 @@ bool HasArrived(const Tablet& tablet) {
   return tablet.filling.empty() && tablet.next_members.empty();
 }
 
+// It has taken its last step, and an earlier member has freed it. So it can go back only by setting
+// out anew, once it has settled.
+bool IsPastItsDonors(const Operation& move, const Tablet& tablet) {
+  const Leg* leg = move.LegAt(tablet.slots.first);
+  return leg != nullptr && HasArrived(tablet) &&
+         !NotIn(tablet.donors, NotIn(tablet.members, leg->Home())).empty();
+}
+
 bool IsUnderWay(const Operations& operations, const Operation& move) {
   return !std::ranges::all_of(operations.TabletsOf(move),
                               [](const Tablet* tablet) { return HasArrived(*tablet); });
@@ -44,6 +52,36 @@ std::string WayBack(const ClusterMap& map, const Operation& move, const Tablet& 
   const ServerInfo* owner = leg == nullptr ? nullptr : map.FindServer(leg->Home().front().server);
   if (owner == nullptr) return "`gimbal move`";
   return fmt::format("`gimbal move {}-{} --to {}`", slots.first, slots.last, owner->name);
+}
+
+std::vector<Leg> CutAtTablets(const ClusterMap& map, const std::vector<Leg>& legs) {
+  std::vector<Leg> cut;
+  for (const Leg& leg : legs) {
+    for (const Tablet& tablet : map.Overlapping(leg.slots)) {
+      cut.emplace_back(leg).slots = leg.slots.Intersect(tablet.slots);
+    }
+  }
+  return cut;
+}
+
+// The servers that it came from, restarted or not. A present backup stays in place of an earlier
+// one that is gone. Nothing if the earlier owner is.
+std::optional<Nodes> HomeOfArrived(const Context& context, const Leg& leg, const Tablet& tablet) {
+  Nodes home;
+  for (const NodeId node : leg.Home()) {
+    const ServerInfo* server = context.map().FindServer(node.server);
+    if (server != nullptr) server = context.FindByName(server->name);
+    if (server != nullptr && context.map().IsLive(server->id)) {
+      const NodeId same{server->id, static_cast<uint16_t>(node.shard % server->shards)};
+      home.push_back(NodeOn(tablet.members, server->id).value_or(same));
+    }
+    if (home.empty()) return std::nullopt;
+  }
+  if (home.size() == kCopies) return home;
+  for (const NodeId member : tablet.members | std::views::reverse) {
+    if (!Includes(home, member)) home.push_back(member);
+  }
+  return BestThree(context.map(), home);
 }
 
 }  // namespace
@@ -179,6 +217,10 @@ absl::Status Orders::CheckCancel(const Operation& move) const {
         context_.draft.Age(tablet) < kWaitMax) {
       return absl::UnavailableError("waves that have arrived are being merged");
     }
+    if (move.waves > 1 && is_under_way && tablet.operation == move.id &&
+        IsPastItsDonors(move, tablet) && context_.draft.Age(tablet) < kWaitMax) {
+      return absl::UnavailableError("a wave is just arriving");
+    }
     if (tablet.cause != move.cause || tablet.operation <= move.id || HasArrived(tablet)) continue;
     const Operation& later = *operations_.Find(tablet.operation);
     if (later.cancelled || (is_under_way && later.server != move.server)) continue;
@@ -244,31 +286,33 @@ absl::Status Orders::Cancel(OperationId id) {
 }
 
 // Their earlier members have freed them, so they go back as a move of their own would take them.
-// Those stay that have been changed since, or whose earlier members cannot take them.
+// Those stay that are being changed, or whose earlier members cannot take them.
 void Orders::SendArrivedWavesBack(Operation& move) {
   MemoryAccount memory(context_);
   std::vector<Leg> back;
+  move.legs = CutAtTablets(context_.map(), move.legs);
   for (const Leg& leg : move.legs) {
     const Tablet& tablet = *context_.map().FindTablet(leg.slots.first);
-    if (!tablet.slots.Contains(leg.slots) || tablet.cause != Cause::kNone ||
-        !std::ranges::is_permutation(tablet.members, leg.from) || leg.from == leg.to ||
-        !HasOnlyCompleteCopies(tablet)) {
+    if (tablet.operation == move.id || leg.from == leg.to ||
+        context_.Server(FinalMembers(tablet).front().server).name != move.request.to) {
       continue;
     }
+    const std::optional<Nodes> home = HomeOfArrived(context_, leg, tablet);
+    if (home && IsSameTeam(*home, tablet.members)) continue;
     const auto can_take_it = [&](NodeId node) {
-      return context_.map().IsLive(node.server) && context_.IsWilling(node.server) &&
-             memory.RoomAfter(node.server, leg.slots) >= 0;
+      return context_.IsWilling(node.server) && memory.RoomAfter(node.server, leg.slots) >= 0;
     };
-    if (!MayChange(context_, tablet, Urgency::kOptional) ||
-        !std::ranges::all_of(NotIn(leg.from, leg.to), can_take_it) ||
-        context_.detector.AnyBroken(leg.to) || context_.AnyLimps(leg.to) ||
-        IsOnFewerMachines(context_, leg.to, leg.from)) {
+    if (!home || tablet.cause != Cause::kNone || !HasOnlyCompleteCopies(tablet) ||
+        !MayChange(context_, tablet, Urgency::kOptional) ||
+        !std::ranges::all_of(NotIn(tablet.members, *home), can_take_it) ||
+        context_.detector.AnyBroken(*home) || context_.AnyLimps(*home) ||
+        IsOnFewerMachines(context_, *home, tablet.members)) {
       operations_.Overtake(move,
                            fmt::format("{} had arrived, and cannot go back", Describe(leg.slots)));
       continue;
     }
-    memory.Count({.slots = leg.slots, .filling = NotIn(leg.from, leg.to)}, 1);
-    back.push_back({.slots = leg.slots, .from = leg.from, .to = leg.to, .origin = leg.to});
+    memory.Count({.slots = leg.slots, .filling = NotIn(tablet.members, *home)}, 1);
+    back.push_back({.slots = leg.slots, .from = tablet.members, .to = *home, .origin = *home});
   }
   if (back.empty()) return;
   Mark("move.sent_waves_back");

@@ -170,6 +170,118 @@ TEST_F(Waves, ACancelSendsThoseBackThatHaveArrivedEvenOnceTheyAreMerged) {
   EXPECT_EQ(TabletAt(0).owner, before_.owner);
 }
 
+class OneWaveHasArrived : public Waves {
+ protected:
+  // The second wave is of another tablet, which `backup_` is not in.
+  void SetUp() override {
+    FormWith();
+    for (Slot slot = 0; backup_.empty(); slot = before_.slots.last + 1) {
+      before_ = TabletAt(slot);
+      const TabletStatus next = TabletAt(before_.slots.last + 1);
+      for (const std::string& name : before_.backups) {
+        if (name != next.owner && std::ranges::count(next.backups, name) == 0) backup_ = name;
+      }
+    }
+    const Slot last = before_.slots.last;
+    arrived_ = {static_cast<Slot>(last - 9), last};
+    const SlotRange slots{arrived_.first, static_cast<Slot>(last + 10)};
+    id_ = *StartMove({.slots = slots, .to = "new", .waves = 2, .paused = true});
+    Run(200ms);
+    ASSERT_TRUE(Allow(id_, 1).ok());
+    Run(1s);
+    ASSERT_EQ(StatusOf("new").slots_owned, arrived_.Size());
+  }
+
+  std::string backup_;
+  SlotRange arrived_;
+  OperationId id_{};
+};
+
+TEST_F(OneWaveHasArrived, TheMoveIsNotDoneIfALaterOneTookIt) {
+  ASSERT_EQ(EndOf(*StartMove({arrived_, backup_})).state, OperationState::kDone);
+  ASSERT_TRUE(Allow(id_, std::nullopt).ok());
+  EXPECT_EQ(EndOf(id_).state, OperationState::kOvertaken);
+  EXPECT_THAT(EndOf(id_).why, HasSubstr("gone on to " + backup_));
+}
+
+TEST_F(OneWaveHasArrived, TheMoveIsNotDoneWhileItLacksACopy) {
+  for (auto& [id, one] : servers_) one.fills = one.info.name == "new";
+  Kill(backup_);
+  Run(1s);
+  ASSERT_TRUE(Allow(id_, std::nullopt).ok());
+  EXPECT_EQ(EndOf(id_).state, OperationState::kOvertaken);
+}
+
+TEST_F(OneWaveHasArrived, ACancelSendsItBackThoughABackupHasChanged) {
+  Kill(backup_);
+  Run(1s);
+  ASSERT_TRUE(Cancel(id_).ok());
+  EXPECT_EQ(EndOf(id_).state, OperationState::kCancelled);
+  EXPECT_EQ(TabletAt(arrived_.first).owner, before_.owner);
+  EXPECT_EQ(StatusOf("new").slots_owned, 0);
+}
+
+TEST_F(OneWaveHasArrived, ACancelSendsBackWhatALaterMoveHasLeftOfIt) {
+  const SlotRange taken{arrived_.first, arrived_.first};
+  ASSERT_EQ(EndOf(*StartMove({taken, backup_})).state, OperationState::kDone);
+  ASSERT_TRUE(Cancel(id_).ok());
+  EXPECT_EQ(EndOf(id_).state, OperationState::kCancelled);
+  EXPECT_EQ(StatusOf("new").slots_owned, 0);
+  EXPECT_EQ(TabletAt(taken.first).owner, backup_);
+}
+
+TEST_F(OneWaveHasArrived, ACancelSaysSoIfARepairKeepsIt) {
+  for (auto& [id, one] : servers_) one.fills = false;
+  Kill(backup_);
+  Run(1s);
+  ASSERT_TRUE(Cancel(id_).ok());
+  EXPECT_EQ(EndOf(id_).state, OperationState::kOvertaken);
+  EXPECT_THAT(EndOf(id_).why, HasSubstr("cannot go back"));
+}
+
+TEST_F(Waves, ACancelWaitsForAWaveThatItsSourceHasJustFreed) {
+  FormWith();
+  const OperationId id = *StartMove(
+      {.slots = kRange, .to = "new", .way = Way::kThroughBackups, .waves = 2, .paused = true});
+  ASSERT_TRUE(Allow(id, 1).ok());
+  ASSERT_TRUE(RunUntil([&] { return TabletAt(0).owner == "new"; }));
+  ASSERT_TRUE(RunUntil([&] { return !absl::IsUnavailable(Cancel(id)); }));
+  EXPECT_EQ(EndOf(id).state, OperationState::kCancelled);
+  EXPECT_EQ(TabletAt(0).owner, before_.owner);
+}
+
+TEST_F(Waves, ACancelledDrainSendsEveryStepBack) {
+  shards_ = 4;
+  Form(6);
+  for (auto& [id, one] : servers_) one.fills = false;
+  const uint32_t copies = StatusOf("s1").copies;
+  const OperationId id = Drain("s1");
+  Run(100ms);
+  ASSERT_GT(Progress(id).tablets, 2);
+  ASSERT_TRUE(Cancel(id).ok());
+  for (auto& [unused, one] : servers_) one.fills = true;
+  EXPECT_EQ(EndOf(id).state, OperationState::kCancelled);
+  EXPECT_EQ(StatusOf("s1").copies, copies);
+}
+
+TEST_F(Waves, MaintenanceIsRefusedUntilALostCopyIsReplaced) {
+  FormWith();
+  const auto ask = [&](const std::string& name) {
+    const AbsenceRequest request{
+        .name = name, .kind = PlannedAbsence::kMaintenance, .length = 1min};
+    return Ask<std::vector<ServerInfo>>([&](auto reply) { admin().PlanAbsence(request, reply); })
+        .status();
+  };
+  for (auto& [id, one] : servers_) one.fills = false;
+  Kill(before_.backups[0]);
+  EXPECT_THAT(ask(before_.owner).ToString(), HasSubstr("would be without"));
+  Run(1s);
+  EXPECT_THAT(ask(before_.owner).ToString(), HasSubstr("would be without"));
+  for (auto& [id, one] : servers_) one.fills = true;
+  ASSERT_TRUE(Heals());
+  EXPECT_TRUE(ask(before_.owner).ok());
+}
+
 TEST_F(Waves, ThoseThatHaveNotBegunStayWhenTheTargetDies) {
   FormWith();
   server("new").fills = false;

@@ -11,7 +11,7 @@ void to_json(Json& json, const SlotRange& slots) { json = Json::array({slots.fir
 
 void from_json(const Json& json, SlotRange& slots) {
   const auto [first, last] = json.get<std::pair<uint64_t, uint64_t>>();
-  if (first > last || last >= kSlotCount) {
+  if (json.size() != 2 || first > last || last >= kSlotCount) {
     throw std::invalid_argument("slots must be [first, last], from 0 to 16383");
   }
   slots = {static_cast<Slot>(first), static_cast<Slot>(last)};

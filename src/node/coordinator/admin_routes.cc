@@ -222,7 +222,8 @@ Json ParseArguments(const std::string& body) {
     return depth < 8;
   };
   Json arguments = Json::parse(body, keep, /*allow_exceptions=*/false);
-  if (!in_range) arguments = Json::value_t::discarded;
+  // The library stops reading at a zero byte.
+  if (!in_range || body.find('\0') != std::string::npos) arguments = Json::value_t::discarded;
   return arguments;
 }
 
