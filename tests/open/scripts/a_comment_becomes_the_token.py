@@ -2,6 +2,7 @@
 """Files of settings and users may have comments. In the file of a token or of the peer secret, a first line such as
 "# Ansible managed" silently becomes the secret. Everything works, since every process and command reads the same line.
 In the control the comment follows the token."""
+# Takes: 4 s
 from rig_tools import *
 
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 """`gimbal flush --yes=false`, as a script's `--yes=$CONFIRMED` gives it, deletes every key. The control leaves the flag out."""
+# Takes: 12 s
 from rig_tools import *
 
 with Local(servers=3):

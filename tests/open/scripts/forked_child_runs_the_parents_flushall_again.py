@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """A program queues FLUSHALL and forks a worker. The parent gets kOk, and then loads 2,000 keys, all acknowledged. The worker only does a Get,
 but its Poll() goes on with the inherited flush under names of its own, and deletes them. CONTROL=1 forks once the flush has ended."""
+# Takes: 5 s
 # Needs: CLIENT_LIBRARY
 from rig_clients import *
 

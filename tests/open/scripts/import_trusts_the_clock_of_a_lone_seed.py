@@ -2,6 +2,7 @@
 """One server of five comes back with its wall clock two hours slow, and cannot reach the coordinator. An import that has it first
 in --servers writes through the others, but takes the time from it: every key with under two hours to live is dropped, and the
 exit code is 0. In the control its clock is as wrong, and it reaches the coordinator."""
+# Takes: 6 s
 from rig_clock import SKEWED, skew
 from rig_tools import *
 

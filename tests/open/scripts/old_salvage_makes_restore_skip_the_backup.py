@@ -2,6 +2,7 @@
 """A loss is accepted, with a salvage, and the slot goes back to older disks. Before the restore it is lost again, and starts empty.
 `gimbal restore SALVAGE BACKUP --keep-newer`, with all the files in one command as advised, exits with 0 and restores none of the
 backup's keys of that slot. In the control there is no second loss."""
+# Takes: 21 s
 from rig_disks import *
 
 

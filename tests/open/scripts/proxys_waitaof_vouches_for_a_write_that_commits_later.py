@@ -2,6 +2,7 @@
 """Through the proxy a SET gets UNCERTAIN in a backup's short stall, and the WAITAOF that follows counts the disks of the slot's previous write.
 That count is kept. The connection then reads that the SET was applied, and asks again: WAITAOF counts disks that have hung since before the SET.
 CONTROL=1 leaves the first WAITAOF out."""
+# Takes: 5 s
 from rig_disks import *
 from rig_proxy import Proxy
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """With no fault, ruby-redis's `pipelined` sends INCRs of one key while its slot moves. The old owner applies the first ones
 and answers the rest with MOVED. The library sends the whole pipeline again, and reports success. CONTROL=1 moves nothing."""
+# Takes: 10 s
 from rig_clients import *
 
 RUBY = """require "redis"

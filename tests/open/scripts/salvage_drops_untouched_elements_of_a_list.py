@@ -2,6 +2,7 @@
 """Ten elements are removed from inside a list by LREM, and a backup is taken. After a loss in a move, with older disks, the
 `gimbal restore` that `gimbal accept-loss` prints exits with 0, and the list lacks its last ten elements. Nobody removed those, no
 write of the list was lost, and both the disks and the backup have them. In the control the ten are changed by LSET instead."""
+# Takes: 15 s
 from rig_disks import *
 
 with Cluster(servers=6) as c:

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Only three invisible characters are refused in a settings file. With any other after `data-dir`, or with a word processor's
 quotes around it, the server starts on a new, empty folder. The control has U+00A0, which is refused."""
+# Takes: 1 s
 from rig_tools import *
 
 FORMS = ["data\u00a0".encode()] if CONTROL else [b"data\xa0"] + [

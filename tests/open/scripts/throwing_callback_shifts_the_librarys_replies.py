@@ -2,6 +2,7 @@
 """One callback of the C++ client throws (std::stoi on a value), and the program catches that around Poll() and goes on. On a connection whose replies
 come in order, each later request then gets another request's reply: Get gives kOk with another key's value (kStock, or a proxy for a seed), and with the
 default policy a SCAN misses keys. CONTROL=1 catches the exception inside the callback."""
+# Takes: 5 s
 # Needs: CLIENT_LIBRARY
 from rig_clients import *
 
