@@ -53,6 +53,26 @@ void ASecondRecoveryGivesUpTheSameWrites(Story& s) {
   s.See("GET d", "4");
 }
 
+// The first recovery's epoch is saved, and never starts. The void copies ask whether the writes
+// that it gave up are synced.
+void AVoidCopyTakesNoOtherPastTheCut(Story& s) {
+  WriteAcrossAGap(s, {.move_lasts = 3s, .new_backups = true});
+  auto acks = s.Lose<Ack>();
+  s.faults.EndAll();
+  s.RunFor(2 * kRecoveryBound);
+  const Version cut = CutOfATrial(s).version;
+  s.AcceptLoss();
+  s.RunFor(2s);
+  CutPower(s);
+  acks.Lift();
+  s.faults.EndAll();
+  s.RunFor(2 * kRecoveryBound);
+  Expect(CutOfATrial(s).version == cut, "a copy claims writes that were given up");
+  s.AcceptLoss();
+  s.AwaitSettled();
+  SeeTheFirstState(s);
+}
+
 // The disks that have the whole slot end before the move, but only other slots were written since.
 void AGapWithoutAWriteCostsNothing(Story& s) {
   s.See("SET k old", "+OK");
@@ -396,6 +416,7 @@ std::vector<Script> GapStories() {
        APowerCutEarlyInAMoveLeavesAStateThatWas<false, 400>, kDisks},
       {"a-gap-before-new-backups-leaves-a-state-that-was",
        APowerCutEarlyInAMoveLeavesAStateThatWas<true, 1400>, kDisks},
+      {"a-void-copy-takes-no-other-past-the-cut", AVoidCopyTakesNoOtherPastTheCut, kDisks},
       {"a-gap-is-judged-alike-by-a-second-recovery", ASecondRecoveryGivesUpTheSameWrites, kDisks},
       {"a-gap-without-a-write-costs-nothing", AGapWithoutAWriteCostsNothing, kDisks},
       {"a-long-gap-leaves-a-state-that-was", ALongGapLeavesAStateThatWas, kDisks},

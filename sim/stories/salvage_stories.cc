@@ -98,6 +98,60 @@ void ASalvageHasAWriteThatWasOnlyPending(Story& s) {
   s.See("GET c", "pending");
 }
 
+void LoseEveryDisk(Story& s) {
+  CutPower(s);
+  s.RunFor(20ms);
+  for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server) {
+    s.cluster.disk(server) = Disk(1);
+  }
+}
+
+void GoOnFromNothing(Story& s) {
+  s.faults.EndAll();
+  s.RunFor(2 * kRecoveryBound);
+  s.AcceptLoss();
+  s.Await("a map", [&] { return s.cluster.IsRunning(s.tablet().Owner()); });
+  s.AwaitSettled();
+  s.RunFor(10s);
+}
+
+// The disk has no commit point, only the slot's first write as a pending entry. It comes back after
+// the void of the recovery that it missed has shrunk.
+void ASalvageHasAFirstWriteFromBeforeAnEarlierRecovery(Story& s) {
+  LetTheDisksCatchUp(s);
+  s.traffic.BeginAnew();
+  s.traffic.Hush();
+  LoseEveryDisk(s);
+  auto acks = s.Lose<Ack>();
+  s.faults.EndAll();
+  s.RunFor(2 * kRecoveryBound);
+  s.AcceptLoss();
+  s.Await("a map", [&] { return s.cluster.IsRunning(s.tablet().Owner()); });
+  const NodeId member = s.tablet().members.back();
+  const ServerNumber backup = NumberOf(member);
+  const auto replica = [&] {
+    return s.cluster.ShardOf(member).tablets().slots()[Story::kSlot].replica;
+  };
+  s.Await("the install", [&] { return replica() != nullptr; });
+  s.BeginAt(s.tablet().Owner(), "SET k first");
+  s.Await("the entry", [&] { return replica() != nullptr && !replica()->log().empty(); });
+  s.RunFor(2s);
+  CutPower(s);
+  acks.Lift();
+  s.RunFor(20ms);
+  Disk kept = std::move(s.cluster.disk(backup));
+  s.cluster.disk(backup) = Disk(1);
+  LoseEveryDisk(s);
+  GoOnFromNothing(s);
+
+  LoseEveryDisk(s);
+  s.cluster.disk(backup) = std::move(kept);
+  SalvageAndGoOn(s);
+  s.See("GET k", Story::kNil);
+  RestoreTheSalvage(s);
+  s.See("GET k", "first");
+}
+
 void RecoverRefusesAGapThatNoCoordinatorNoted(Story& s) {
   s.See("SET a 1", "+OK");
   auto bulk = s.Lose<SlotPull>();
@@ -344,6 +398,8 @@ std::vector<Script> SalvageStories() {
            kWithDisks},
           {"a-salvage-has-a-write-that-was-only-pending", ASalvageHasAWriteThatWasOnlyPending,
            kWithDisks},
+          {"a-salvage-has-a-first-write-from-before-an-earlier-recovery",
+           ASalvageHasAFirstWriteFromBeforeAnEarlierRecovery, kWithDisks},
           {"recover-refuses-a-gap-that-no-coordinator-noted",
            RecoverRefusesAGapThatNoCoordinatorNoted, kWithDisks},
           {"recover-refuses-disks-that-are-behind", RecoverRefusesDisksThatAreBehind, kWithDisks},

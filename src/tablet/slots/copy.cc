@@ -27,7 +27,9 @@ void Copy::LimitTo(const Void& given_up, TabletEvents& events) {
   ceiling = lacks_the_cut ? Previous(cut) : cut;
   if (IsVoid()) Mark("copy.is_void");
   // A void that has shrunk does not say which entries were given up, so a salvage takes them all.
-  if (ceiling == Version{} && IsVoid()) return;
+  const bool drops_first_writes =
+      through == Version{} && !pending.empty() && Planted("salvage.omits_first_writes");
+  if (ceiling == Version{} && !drops_first_writes) return;
   pending.erase(std::ranges::upper_bound(pending, ceiling, {}, &Entry::version), pending.end());
   CatchUp(ProvenCommit::OfLog(cut), events);
 }
@@ -86,6 +88,13 @@ bool Copy::CatchUp(ProvenCommit point, TabletEvents& events) {
   if (commit <= through) return true;
   if (commit > ceiling || (frozen && !Planted("loss.frozen_copies_go_on"))) return false;
   if (lacks_tail && commit > Reach() && !Planted("disk.passes_for_up_to_date")) return false;
+  // It began at the cut, so it has nothing of what that gave up. Only a void copy can name such a
+  // point, which it does while a map that was made anew lacks the voids.
+  // A point before every epoch stands for a slot that was never written.
+  const auto gave_it_up = [&](const Void& given_up) {
+    return EpochOf(commit) != Epoch{} && commit < StartOf(given_up.epoch);
+  };
+  if (std::ranges::any_of(voids, gave_it_up)) return false;
   // Every log installed in an epoch that served, or after it, agrees up to its commit points.
   if (installed < EpochOf(commit) && !Planted("copy.applies_abandoned_entries")) {
     Mark("copy.missed_an_epoch");

@@ -118,8 +118,9 @@ struct alignas(kCacheLineBytes) Copy {
   LogCursor dropped_through{};
 
   bool IsComplete() const { return since == Version{}; }
-  // It has writes that were given up, so it is no donor and is never carried on.
-  bool IsVoid() const { return through > ceiling; }
+  // It has writes that were given up, so it is no donor and is never carried on. Only a ceiling of
+  // 0 leaves pending entries above it.
+  bool IsVoid() const { return through > ceiling || (ceiling == Version{} && !pending.empty()); }
   // A key that it does not find may yet be at a donor.
   bool MayLackKeys() const { return !IsComplete() && absorbed == nullptr; }
   std::optional<Record> Find(const Key& key) const {

@@ -275,7 +275,9 @@ void SlotTable::FreeSome() {
       }
       FreeIf(state.copy, [&](const Copy& copy) {
         const bool is_old = copy.installed < settled;
-        return copy.loaded ? in_the_way || (is_old && may_free_loaded) : is_old;
+        // A crash may leave a copy that was never installed. It is empty, and is in no report.
+        const bool awaits_release = copy.loaded && copy.installed != Epoch{};
+        return awaits_release ? in_the_way || (is_old && may_free_loaded) : is_old;
       });
     }
   }

@@ -31,6 +31,28 @@ class OverlappingCopies : public testing::Test, Clock, Outbox, TabletEvents {
   void GiveUpAllAfter(Version cut) { slots_.ApplyVoids({{{0, 0}, cut, false, Epoch{1}}}); }
   const Copy& newest() { return *slots_[0].copy; }
 
+  // Returns whether a loaded copy stays, where the coordinator has released none.
+  bool KeepsACopyOf(Epoch installed) {
+    auto loaded = std::make_unique<Copy>();
+    loaded->slot = 1;
+    loaded->installed = installed;
+    loaded->records = store_.Create();
+    slots_.AddLoaded(std::move(loaded));
+    map_.Apply(
+        {.to = 1, .tablets = {{.slots = kAllSlots, .epoch = Epoch{2}, .settled = Epoch{2}}}});
+    slots_.ScheduleFreeing({1, 1});
+    slots_.FreeSome();
+    return slots_[1].copy != nullptr;
+  }
+
+  // Returns how far that takes a copy that began at a recovery's cut.
+  Version CatchUpFromACut(Version cut, Epoch recovered, Version commit) {
+    Copy copy{.installed = recovered, .through = cut};
+    copy.voids = {{.cut = cut, .epoch = recovered}};
+    copy.CatchUp(ProvenCommit::OfLog(commit), *this);
+    return copy.through;
+  }
+
  private:
   Instant Now() const override { return Instant{1h}; }
   WallMs WallNow() const override { return 1; }
@@ -70,6 +92,21 @@ TEST_F(OverlappingCopies, StayApartIfThatWriteWasGivenUp) {
   EXPECT_EQ(newest().CompleteOlder(), newest().older.get());
   GiveUpAllAfter(Version{10001});
   EXPECT_EQ(newest().CompleteOlder(), nullptr);
+}
+
+using LoadedCopies = OverlappingCopies;
+
+TEST_F(LoadedCopies, AwaitTheirReleaseUnlessTheyWereNeverInstalled) {
+  EXPECT_FALSE(KeepsACopyOf(Epoch{}));
+  EXPECT_TRUE(KeepsACopyOf(Epoch{1}));
+}
+
+TEST_F(LoadedCopies, DoNotGoOnToWhatTheirRecoveryGaveUp) {
+  const Version cut = StartOf(Epoch{1});
+  EXPECT_EQ(CatchUpFromACut(cut, Epoch{7}, Next(cut)), cut);
+  EXPECT_EQ(CatchUpFromACut(cut, Epoch{7}, StartOf(Epoch{7})), StartOf(Epoch{7}));
+  // A filler of a slot that was never written asks for this.
+  EXPECT_EQ(CatchUpFromACut(Version{}, Epoch{7}, Version{1}), Version{1});
 }
 
 }  // namespace
