@@ -208,10 +208,17 @@ bool Saver::IsLongerThanAllowed(size_t memory_bytes) const {
   return ExcessBytes() > kAllowedTimesMemory * std::max(HeldBytes(), memory_bytes);
 }
 
-// Sweeps leave most of the backlog for entries.
+// Sweeps leave most of the backlog for entries. A slice ends with a whole record, and one that
+// overfilled the backlog would end every run at the same place.
+bool Saver::HasRoomForASlice() const {
+  const size_t backlog = stream_.Backlog();
+  if (backlog > limits_.backlog_bytes / 4) return false;
+  return !sweep_ || backlog < limits_.block_bytes ||
+         backlog + sweep_->next_slice_bytes + limits_.block_bytes <= limits_.backlog_bytes;
+}
+
 bool Saver::HasWork() const {
-  return (allowance_ > 0 || IsOwed()) && stream_.Backlog() <= limits_.backlog_bytes / 4 &&
-         WantsToSweep();
+  return (allowance_ > 0 || IsOwed()) && HasRoomForASlice() && WantsToSweep();
 }
 
 bool Saver::HasUrgentWork() const { return IsOwed() && IsOverdue() && HasWork(); }
@@ -235,7 +242,12 @@ void Saver::Work() {
     return;
   }
   scratch_.clear();
-  const bool last = copy->records->Export(sweep_->cursor, kSliceBytes, sweep_->wanted, scratch_);
+  LogCursor cursor = sweep_->cursor;
+  const bool last = copy->records->Export(cursor, kSliceBytes, sweep_->wanted, scratch_);
+  sweep_->next_slice_bytes = scratch_.size();
+  if (scratch_.size() > 2 * kSliceBytes && !HasRoomForASlice()) return;
+  sweep_->next_slice_bytes = 0;
+  sweep_->cursor = cursor;
   if (last && copy->horizon != Version{}) {
     stream_.AddTogether(item::Horizon{copy->horizon}, item::Swept{last, scratch_});
   } else {

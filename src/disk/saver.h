@@ -105,8 +105,11 @@ class Saver final : public CopyWatcher {
     LogCursor cursor{};
     // The stream has the later ones as entries, after the start of the image.
     VersionRange wanted{};
+    // Known once that slice has found no room in the backlog.
+    size_t next_slice_bytes = 0;
   };
 
+  bool HasRoomForASlice() const;
   Copy* Find(const CopyName& name) const { return FindCopy(slots_, name); }
   // Whether the stream has followed the copy since its image began.
   bool Follows(const Copy& copy) const;

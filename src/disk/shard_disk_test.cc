@@ -43,6 +43,22 @@ TEST(ShardDisk, CatchesUpOnAFullDiskWhereRoomIsMadeBitByBit) {
   EXPECT_LT(BytesIn(folders[0]), 2 * data_bytes);
 }
 
+TEST(ShardDisk, CatchesUpThoughOneRecordNearlyFillsTheBacklog) {
+  MemoryPool pool(64 * kMiB, MemoryPool::Backing::kHeap);
+  MemoryFolder folder;
+  SavingShard shard(pool, folder, /*slots=*/1,
+                    {.block_bytes = 8 * kKiB, .backlog_bytes = 256 * kKiB});
+  shard.Write(0, 5, kValueBytes);
+  shard.Write(5, 6, 230'000);
+  shard.Write(6, 7, kValueBytes);
+  ASSERT_FALSE(shard.disk.IsWorking());
+  shard.Idle(3s);
+  EXPECT_EQ(shard.disk.Status().trouble, "");
+  const size_t caught_up = BytesIn(folder);
+  shard.Idle(3s);
+  EXPECT_LT(BytesIn(folder), caught_up + kValueBytes);
+}
+
 TEST(ShardDisk, AShardCatchesUpInWhatAnotherHasLeftOfTheRoomForBoth) {
   constexpr size_t kKeys = 400;
   MemoryPool pool(64 * kMiB, MemoryPool::Backing::kHeap);

@@ -14,12 +14,13 @@ inline constexpr size_t kValueBytes = 10'000;
 // One shard's disk, whose slots the test writes as commits would.
 class SavingShard final : Clock, Outbox, TabletEvents {
  public:
-  SavingShard(MemoryPool& pool, MemoryFolder& folder, size_t slots = 1)
+  SavingShard(MemoryPool& pool, MemoryFolder& folder, size_t slots = 1,
+              DiskLimits limits = {.slack_bytes = kMiB})
       : slots_(slots),
         store_(pool),
         context_{{ServerId{1}}, *this, *this, pool, store_, map_, *this},
         scribe_(folder, queue_, rooms_found_, kMiB),
-        disk(context_, tablets_, "s1", {folder, queue_, {.slack_bytes = kMiB}}) {}
+        disk(context_, tablets_, "s1", {folder, queue_, limits}) {}
 
   // A value of no bytes deletes the keys.
   void Write(size_t first, size_t end, size_t value_bytes) {
