@@ -77,7 +77,9 @@ Writing the story, and reading each source of a date, found three holes that 100
 | A new copy was dated when it started, though its member may have been paused since the install was sent. | `a-late-install-does-not-date-a-copy`: 1 s too late | the install says when the seals were sent; a slot with inherited entries has no date |
 | A backup that heard its owner's pongs was assumed to know the commits of 400 ms ago. | `a-backup-notes-no-commit-that-may-be-stale`: 4.4 s too late | it reports only if all that it had then has committed |
 
-## Still open
+## Two later seeds
+
+Both have since been mended: [the first](bugs/bug-a-salvage-lacked-a-slots-first-writes.md), [the second](bugs/bug-a-sealed-log-made-recover-refuse-sound-disks.md).
 
 The 50,000 seeds from 4000000 all passed. Of those from 5000000, only 5015899 failed. At b6f044bf, two of those from 6000000 fail.
 
