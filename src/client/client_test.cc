@@ -286,6 +286,39 @@ TEST_F(ClientTest, AMultiGetGivesWhatItHasAtTheDeadline) {
   RunUntil([&] { return done; });
 }
 
+// Many clients share a thread, which gets no CPU time until all their timeouts have passed.
+TEST_F(ClientTest, RepliesThatWaitedForABusyThreadAreNotLate) {
+  constexpr int kClients = 100;
+  constexpr Duration kTimeout = 500ms;
+  SetMembers({0, 1});
+  Reactor reactor;
+  std::deque<Client> clients;
+  for (int i = 0; i < kClients; ++i) {
+    clients.emplace_back(Options{.seeds = {shards_[0].address()}},
+                         static_cast<Environment&>(reactor));
+    while (!clients.back().ready()) {
+      reactor.Poll(0ns);
+      for (FakeShard& shard : shards_) shard.Serve(map_);
+    }
+  }
+  int served = 0;
+  int ended = 0;
+  for (Client& client : clients) {
+    const std::array<std::string_view, 1> keys{"k"};
+    ASSERT_TRUE(client.MultiGet(keys, kTimeout, [&](std::span<const Result> results) {
+      served += results[0].outcome == Outcome::kOk;
+      ++ended;
+    }));
+  }
+  reactor.Flush();
+  for (FakeShard& shard : shards_) shard.Serve(map_);
+  std::this_thread::sleep_for(kTimeout);
+  while (ended < kClients) reactor.Poll(1ms);
+
+  EXPECT_EQ(served, kClients);
+  EXPECT_EQ(shards_[0].received.size() + shards_[1].received.size(), kClients);
+}
+
 TEST_F(ClientTest, TurnsRequestsAwayBeyondItsBound) {
   SetMembers({0});
   Connect({.requests_max = 1});

@@ -18,8 +18,6 @@ namespace gimbal::client {
 namespace {
 
 constexpr size_t kReadBufferBytes = 64 * 1024;
-// Keeps a turn short, so that the caller is soon back to its own work.
-constexpr int kEventsPerTurn = 64;
 
 // It is never destroyed, since a client may be a static object.
 const Clock& RealClock() {
@@ -81,10 +79,16 @@ void Reactor::Poll(Duration wait) {
   Flush();
   if (wait > 0ns) Sleep(std::min(wait, NextTimeout()));
   BeginInput();
-  epoll_event events[kEventsPerTurn];
-  const int count = epoll_wait(epoll_, events, kEventsPerTurn, 0);
-  for (int i = 0; i < count; ++i) {
-    static_cast<SocketStream*>(events[i].data.ptr)->OnReady(events[i].events);
+  // Every socket that has input is read before an alarm rings. A thread that has fallen behind
+  // would otherwise take its own backlog for the servers' silence, and add to it with repeats.
+  size_t count = 0;
+  do {
+    if (count == events_.size()) events_.resize(2 * count);
+    const int room = static_cast<int>(events_.size() - count);
+    count += std::max(epoll_wait(epoll_, &events_[count], room, 0), 0);
+  } while (count == events_.size());
+  for (const epoll_event& event : std::span(events_).first(count)) {
+    static_cast<SocketStream*>(event.data.ptr)->OnReady(event.events);
   }
   RingAlarms();
   Flush();

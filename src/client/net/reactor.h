@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/epoll.h>
+
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -52,6 +54,7 @@ class Reactor final : public Environment {
   Resolver resolver_;
   std::map<std::string, TlsContext> tls_;
   std::vector<char> read_buffer_;
+  std::vector<epoll_event> events_ = std::vector<epoll_event>(64);
 };
 
 }  // namespace gimbal::client
