@@ -170,6 +170,25 @@ def test_a_forced_shutdown_stops_a_server_that_cannot_save(new_cluster):
     assert [server.wait() for server in cluster.servers] == [0, 0, 0]
 
 
+def test_a_second_shutdown_does_not_blame_servers_that_saved_in_the_first(new_cluster):
+    cluster = new_cluster(servers=6, machines=6, coordinator_flags=["--grace-ms", 1000])
+    cluster.admin("shutdown")
+    for server in cluster.servers:
+        server.wait()
+    cluster["c1"].kill(signal.SIGTERM)
+    cluster["c1"].start()
+    cluster.status()
+    time.sleep(2)
+    for server in cluster.servers[:3]:
+        server.start()
+    wait_until(lambda: all(server.log().count("serving at") == 2 for server in cluster.servers[:3]))
+    time.sleep(3)
+    said = cluster.admin("shutdown")
+    for server in cluster.servers[:3]:
+        server.wait()
+    assert said["unsaved"] == [] and len(said["saved"]) == 6, said
+
+
 def test_shutdown_waits_for_a_servers_slowest_shard(new_cluster):
     cluster = quiet_cluster(new_cluster, threads=2)
     with cluster["s1"].thread_stopped("disk"):

@@ -91,6 +91,33 @@ void WithDisksAWholeClusterStopsOnSigterm(Story& s) {
   s.See("GET k", "precious");
 }
 
+// Two crashes leave three others, of which an operator is draining one.
+template <bool kHasHandedOver>
+void ALeaverCountsAServerThatIsDraining(Story& s) {
+  s.See("SET k precious", "+OK");
+  while (std::ranges::count_if(s.cluster.servers(), &ServerProcess::running) > 6) {
+    s.faults.Crash(s.cluster.server(s.Outsider()));
+    s.AwaitSettled();
+  }
+  const Nodes members = s.tablet().members;
+  const ServerProcess& leaver = s.ServerOf(members[0]);
+  s.Drain(s.Outsider());
+  auto pulls = s.Lose<SlotPull>();
+  if (kHasHandedOver) {
+    s.faults.Terminate(s.ServerOf(members[0]));
+    s.AwaitEpochAfter(s.tablet().epoch);
+  }
+  s.Crash(members[1]);
+  s.Crash(members[2]);
+  s.RunFor(1500ms);
+  s.faults.Terminate(s.ServerOf(members[0]));
+  s.RunFor(1s);
+  pulls.Lift();
+  AwaitExit(s, leaver);
+  ExpectServiceBy(s, s.world.now() + kRecoveryBound);
+  s.See("GET k", "precious");
+}
+
 // No coordinator answers the server, so it stops to save its copies. Just then its disk fails.
 void FailTheDiskOfALeaver(Story& s, NodeId leaver) {
   s.losses = Losses::kBeyondPromise;
@@ -298,6 +325,12 @@ std::vector<Script> DepartureStories() {
        {.disks = true}},
       {"heirs-without-a-map-stay-until-they-have-saved",
        HeirsWithoutAMapStayUntilTheyHaveSaved,
+       {.disks = true}},
+      {"a-leaving-donor-counts-a-server-that-is-draining",
+       ALeaverCountsAServerThatIsDraining<true>,
+       {.disks = true}},
+      {"a-leaver-hands-over-to-a-server-that-is-draining",
+       ALeaverCountsAServerThatIsDraining<false>,
        {.disks = true}},
       {"a-capped-move-does-not-hold-a-leaver", ACappedMoveDoesNotHoldALeaver},
       {"three-leavers-at-once-cost-their-tablet-little", ThreeLeaversAtOnceCostTheirTabletLittle},

@@ -141,9 +141,8 @@ double Progress(const Context& context, const Tablet& tablet) {
   return 1 - slots_left / static_cast<double>(tablet.slots.Size());
 }
 
-ServerDisk DescribeDisk(const ServerInfo& info, const Reports::Server& server) {
-  ServerDisk all{
-      .stopping = info.state == ServerState::kStopping, .closed = true, .stopped_cleanly = true};
+ServerDisk DescribeDisk(const Reports::Server& server) {
+  ServerDisk all{.closed = true, .stopped_cleanly = true};
   for (const Reports::Shard& shard : server.shards) {
     const DiskStatus& disk = shard.report.disk;
     all.present |= disk.state != DiskState::kNone;
@@ -164,7 +163,10 @@ ServerStatus DescribeServer(const Context& context, const ServerInfo& info) {
   ServerStatus status{.info = info};
   if (IsLost(context, info.id)) status.info.state = ServerState::kDown;
   const Reports::Server* heard = context.reports.Find(info.id);
-  if (heard != nullptr) status.disk = DescribeDisk(info, *heard);
+  if (heard != nullptr) status.disk = DescribeDisk(*heard);
+  status.disk.stopping = info.state == ServerState::kStopping;
+  // Only once that is recorded may the operator stop the coordinators.
+  if (status.disk.stopping) status.disk.closed = info.has_saved;
   if (heard == nullptr || status.info.state == ServerState::kDown) return status;
   status.silent = IsSilent(context, info.id);
   status.unreachable = context.detector.IsUnreachable(info.id);

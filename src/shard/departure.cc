@@ -108,9 +108,12 @@ bool Departure::HoldsACopy() const {
 bool Departure::LacksServers() const {
   const ServerInfo* self = map_.FindServer(self_);
   if (self == nullptr || self->state != ServerState::kDraining) return false;
-  const size_t up = std::ranges::count_if(
-      map_.servers(), [](const auto& entry) { return entry.second.state == ServerState::kUp; });
-  return up < kCopies;
+  const size_t staying = std::ranges::count_if(map_.servers(), [&](const auto& entry) {
+    const auto& [id, server] = entry;
+    return server.state == ServerState::kUp ||
+           (server.state == ServerState::kDraining && server.drains_but_stays && id != self_);
+  });
+  return staying < kCopies;
 }
 
 std::string_view Describe(Departure::Stage stage) {

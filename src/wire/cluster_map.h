@@ -59,8 +59,12 @@ struct ServerInfo {
   PlannedAbsence absence = PlannedAbsence::kNone;
   // When that plan lapses, by the coordinator's clock.
   WallMs expected_by = 0;
+  // It is draining but has not been told to stop, so it can take tablets that no other server can.
+  bool drains_but_stays = false;
+  // It was told to stop, and has closed its disk with everything saved.
+  bool has_saved = false;
   GIMBAL_FIELDS(id, name, host, zone, port, shards, memory_budget, state, may_free_loaded, version,
-                has_died, announced, has_tls, absence, expected_by)
+                has_died, announced, has_tls, absence, expected_by, drains_but_stays, has_saved)
 
   bool Valid() const {
     return id != ServerId{} && shards > 0 && absence <= PlannedAbsence::kMaintenance;

@@ -1,7 +1,6 @@
 """What an operator does, and what goes wrong around etcd, addresses and disks."""
 
 import shutil
-import signal
 import time
 from pathlib import Path
 
@@ -41,26 +40,6 @@ def test_failover_outlives_what_etcd_forgets_while_no_coordinator_runs(new_clust
     time.sleep(3)
     cluster["s1"].kill()
     promise(within(8, lambda: ask(cluster, "s2", "SET", key_in(slot), "v") == "OK"), "no failover")
-
-
-@known_issue("journal/bugs/bug-a-second-shutdown-reports-a-false-loss.md")
-def test_a_second_shutdown_does_not_blame_servers_that_saved_in_the_first(new_cluster):
-    cluster = new_cluster(servers=6, machines=6, coordinator_flags=["--grace-ms", 1000])
-    cluster.admin("shutdown")
-    for server in cluster.servers:
-        server.wait()
-    cluster["c1"].kill(signal.SIGTERM)
-    cluster["c1"].start()
-    cluster.status()
-    time.sleep(2)
-    for server in cluster.servers[:3]:
-        server.start()
-    wait_until(lambda: all(server.log().count("serving at") == 2 for server in cluster.servers[:3]))
-    time.sleep(3)
-    said = cluster.gimbal("shutdown").stderr
-    for server in cluster.servers[:3]:
-        server.wait()
-    promise("without saying" not in said, said)
 
 
 def promise_that_every_slot_is_reached(cluster):

@@ -54,6 +54,15 @@ bool Context::IsLeaving(ServerId id) const {
                              [](const Reports::Shard& shard) { return shard.report.leaving; });
 }
 
+bool Context::HasSaved(ServerId id) const {
+  const auto is_closed = [](const Reports::Shard& shard) {
+    return shard.report.disk.state == DiskState::kClosed;
+  };
+  const Reports::Server* server = reports.Find(id);
+  return Server(id).has_saved ||
+         (server != nullptr && std::ranges::all_of(server->shards, is_closed));
+}
+
 bool Context::IsWilling(ServerId id) const {
   return Server(id).state == ServerState::kUp && reports.Hears(id) && !detector.IsUnreachable(id);
 }

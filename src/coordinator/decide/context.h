@@ -51,6 +51,8 @@ struct Context {
   bool IsRunning(ServerId id) const;
   // Live, and has asked to be taken out of its tablets because it is about to stop.
   bool IsLeaving(ServerId id) const;
+  // It has closed its disk, with everything saved.
+  bool HasSaved(ServerId id) const;
   // Up, not draining, heard and reachable: fit to be given new work.
   bool IsWilling(ServerId id) const;
   std::vector<const ServerInfo*> Willing() const;

@@ -257,18 +257,25 @@ void Repair::ReplaceLeavers() {
   if (cases.empty()) return;
   Placement placement(context_);
   Nodes unsteady;
+  size_t up = 0;
   for (const auto& [id, server] : context_.map().servers()) {
+    if (server.state == ServerState::kUp) ++up;
     if (!context_.IsWilling(id) || server.absence != PlannedAbsence::kNone)
       unsteady.push_back({id});
   }
   for (const auto& [tablet, leaver] : cases) {
     const bool returns = IsExcused(context_, leaver.server) && !Includes(tablet.filling, leaver);
     const Nodes kept = KeptWithout(context_, placement.census(), tablet, leaver);
-    const std::optional<Nodes> members =
+    std::optional<Nodes> members =
         returns
             ? placement.Complete(tablet, tablet.slots, kept, Placement::Need::kStandIn, unsteady)
             : placement.Complete(tablet, tablet.slots, kept, Placement::Need::kOptional,
                                  tablet.members);
+    // It waits for the servers that an operator is draining, if they make up three.
+    if (!members && up < kCopies) {
+      members = placement.Complete(tablet, tablet.slots, kept, Placement::Need::kVital,
+                                   placement.leavers());
+    }
     if (!members) continue;
     const Nodes apart = KeptApart(context_, placement, tablet, *members);
     Replace(placement, tablet,

@@ -22,13 +22,6 @@ std::string WhyCannotSave(const Context& context, ServerId id) {
   return "";
 }
 
-bool HasSaved(const Context& context, ServerId id) {
-  const Reports::Server* server = context.reports.Find(id);
-  return server != nullptr && std::ranges::all_of(server->shards, [](const Reports::Shard& shard) {
-           return shard.report.disk.state == DiskState::kClosed;
-         });
-}
-
 // A server that is called down may only be paused or cut off, with writes that no disk has yet.
 absl::Status CheckThatItIsInReach(const Context& context, const Tablet& tablet) {
   const bool may_be_lost =
@@ -41,7 +34,7 @@ absl::Status CheckThatItIsInReach(const Context& context, const Tablet& tablet) 
   }
   for (const NodeId holder : holders) {
     const ServerInfo* server = context.map().FindServer(holder.server);
-    if (server == nullptr || context.map().IsLive(server->id) || HasSaved(context, server->id))
+    if (server == nullptr || context.map().IsLive(server->id) || context.HasSaved(server->id))
       continue;
     return Refusal(
         "slots {}-{} are only on servers that are out of reach, such as {}, so they may not be "

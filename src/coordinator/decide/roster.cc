@@ -95,6 +95,7 @@ std::set<ServerId> Roster::NewcomersIn(const Notes& notes) { return IdsIn(notes,
 
 void Roster::Review() {
   AwaitTheStopped();
+  RecordTheSaved();
   RecordTheDead();
   EjectTheSilent();
   AdmitTheHeard();
@@ -122,6 +123,7 @@ void Roster::SetDraining(ServerId id, bool draining) {
   if (!context_.map().IsLive(id) || context_.Server(id).state == ServerState::kStopping) return;
   ServerInfo server = context_.Server(id);
   server.state = draining ? ServerState::kDraining : ServerState::kUp;
+  server.drains_but_stays = draining && !context_.IsLeaving(id);
   context_.draft.PutServer(server);
 }
 
@@ -197,6 +199,18 @@ std::string_view Roster::WhyDown(const ServerInfo& server) const {
   if (verdict != ServerVerdict::kDownWithoutWitness) return "";
   Mark("coordinator.ejected_without_witness");
   return "it has stopped reporting, and no peer vouches for it";
+}
+
+// It reports that only as it exits, so a later coordinator would never hear of it.
+void Roster::RecordTheSaved() {
+  if (!awaits_stopped_) return;
+  std::vector<ServerInfo> saved;
+  for (const auto& [id, server] : context_.map().servers()) {
+    if (server.state == ServerState::kStopping && !server.has_saved && context_.HasSaved(id)) {
+      saved.emplace_back(server).has_saved = true;
+    }
+  }
+  for (const ServerInfo& server : saved) context_.draft.PutServer(server);
 }
 
 // One that was told to stop is waited for, as it would be if it had exited.
@@ -300,6 +314,13 @@ void Roster::DrainTheLeaving() {
     if (draining_.contains(id) || !context_.IsLeaving(id)) continue;
     SetDraining(id, true);
     context_.events.Add("server", "{} is leaving: it has been told to stop", server.info.name);
+  }
+  for (const ServerId id : draining_) {
+    if (!context_.map().IsLive(id) || !context_.reports.Hears(id)) continue;
+    if (context_.Server(id).drains_but_stays != context_.IsLeaving(id)) continue;
+    ServerInfo server = context_.Server(id);
+    server.drains_but_stays = !server.drains_but_stays;
+    context_.draft.PutServer(server);
   }
 }
 

@@ -51,6 +51,7 @@ class Roster {
   void AwaitTheStopped();
   // Empty if it is not, or not yet, to be declared so.
   std::string_view WhyDown(const ServerInfo& server) const;
+  void RecordTheSaved();
   void RecordTheDead();
   void EjectTheSilent();
   void Eject(ServerId id, std::string_view why);
