@@ -1,12 +1,15 @@
 """The tools do no harm when what is around them is not as they expect."""
 
 import http.server
+import socketserver
 import subprocess
 import threading
+import time
 
 import pytest
 
 from harness import GIMBAL, run_gimbal
+from test_late_writes import OwnsEverySlot
 from test_transfer import transfer
 
 
@@ -43,3 +46,38 @@ def test_nothing_is_ordered_of_a_coordinator_of_0_1_0(request, command):
     request.addfinalizer(old.shutdown)
     done = run_gimbal(*command.split(), "--at", f"127.0.0.1:{old.server_port}")
     assert (orders, done.returncode) == ([], 1) and "0.1.0" in done.stderr
+
+
+@pytest.mark.parametrize("written, complaint", [
+    *((f"zone = a{space}".encode(), "invisible")
+      for space in "\u202f\u2009\u3000\u2060\u202a\u00ad"),
+    (b"zone = a\xa0", "not UTF-8"),
+    ("zone = \u201ca\u201d".encode(), "curly quotes"),
+    (b"data-dir = ~/data", "only a shell"),
+    (b"threads = 010", "octal"),
+], ids=range(10))
+def test_a_setting_that_is_not_what_it_looks_like_is_refused(tmp_path, written, complaint):
+    # The second line keeps the server from starting in any case.
+    (tmp_path / "conf").write_bytes(written + b"\nunknown = 1\n")
+    done = run_gimbal("server", "--name", "s1", "--coordinators", "127.0.0.1:1",
+                      "--config", tmp_path / "conf")
+    assert done.returncode == 2 and complaint in done.stderr, done.stderr
+
+
+def test_an_import_takes_no_time_from_a_seed_that_has_not_joined(request, new_cluster, new_redis):
+    class LoneAndSlow(OwnsEverySlot):
+        def reply_to(self, words):
+            if words == ["TIME"]:
+                return f"*2\r\n$10\r\n{int(time.time()) - 7200}\r\n$1\r\n0"
+            replies = {"CLOCK": "*2\r\n:1\r\n:0", "CLUSTER": ":0", "MAP": "-CLUSTERDOWN"}
+            return replies.get(words[:2][-1], "+OK")
+
+    seed = socketserver.ThreadingTCPServer(("127.0.0.1", 0), LoneAndSlow)
+    threading.Thread(target=seed.serve_forever).start()
+    request.addfinalizer(seed.server_close)
+    request.addfinalizer(seed.shutdown)
+    cluster, (address, source) = new_cluster(servers=3, disks=False), new_redis()
+    source.call("SET", "hour", 1, "EX", 3600)
+    seeds = f"127.0.0.1:{seed.server_address[1]},{cluster['s1'].address}"
+    done = run_gimbal("import", "--redis", address, "--servers", seeds)
+    assert done.returncode == 0 and cluster.client().call("EXISTS", "hour") == 1, done.stderr

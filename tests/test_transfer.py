@@ -326,3 +326,9 @@ def test_large_collections_are_restored_whole_and_newer_ones_are_kept(new_cluste
     assert_collections_filled(cluster)
     assert [ttl // 100 for ttl in client.call("HTTL", "large-hash", "FIELDS", 2, "f7", "f8")] in ([35, -1], [36, -1])
     assert client.pipeline([("BITCOUNT", "bits"), ("STRLEN", "bits")]) == [1, 1_000_001]
+
+
+@pytest.mark.parametrize("flag", ["--yes=false", "--yes=no", "--yes=0", "--yes="])
+def test_a_flush_needs_a_yes_that_says_yes(flag):
+    result = run_gimbal("flush", flag, *NOWHERE)
+    assert result.returncode == 2 and "--yes" in result.stderr

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <span>
 
 #include "base/version.h"
 #include "cli/subcommand.h"
@@ -31,6 +32,17 @@ bool OccupyStandardDescriptors() {
       });
 }
 
+// As an unset variable leaves it. CLI11 would take --force= for --force, and give an option the
+// next word.
+void RefuseEmptyValues(std::span<char*> words) {
+  for (const std::string_view word : words) {
+    if (word == "--") return;
+    if (word.starts_with("--") && word.find('=') == word.size() - 1) {
+      throw CLI::ValidationError(std::string(word) + " has no value");
+    }
+  }
+}
+
 int Main(int argc, char** argv) {
   CLI::App app("Gimbal: an in-memory key-value store that moves data while it serves.", "gimbal");
   app.set_version_flag("--version", "gimbal " + std::string(gimbal::ProgramVersion()));
@@ -48,6 +60,7 @@ int Main(int argc, char** argv) {
     if (name == chosen) action = subcommand->define(command);
   }
   try {
+    RefuseEmptyValues({argv, argv + argc});
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kExitBadUsage;

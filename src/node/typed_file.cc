@@ -18,12 +18,29 @@ namespace {
 constexpr size_t kTypedBytesMax = size_t{1} << 20;
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
-constexpr std::array<std::pair<std::string_view, std::string_view>, 4> kInvisible = {{
-    {"\xc2\xa0", "a no-break space"},
-    {"\xe2\x80\x8b", "a zero-width space"},
-    {kByteOrderMark, "a byte order mark"},
-    {{"\0", 1}, "a zero byte, as text in UTF-16 does; save it as UTF-8"},
-}};
+// In UTF-8, whose order is that of the characters.
+struct Characters {
+  std::string_view first;
+  std::string_view last;
+  std::string_view name = "an invisible character, or an unusual space";
+};
+
+constexpr auto kInvisible = std::to_array<Characters>({
+    {"\xc2\xa0", "\xc2\xa0", "a no-break space"},
+    {"\xe2\x80\x8b", "\xe2\x80\x8b", "a zero-width space"},
+    {kByteOrderMark, kByteOrderMark, "a byte order mark"},
+    {{"\0", 1}, {"\0", 1}, "a zero byte, as text in UTF-16 does; save it as UTF-8"},
+    {"\xc2\x80", "\xc2\x9f"},          // U+0080 to U+009F
+    {"\xc2\xad", "\xc2\xad"},          // U+00AD
+    {"\xd8\x9c", "\xd8\x9c"},          // U+061C
+    {"\xe1\x9a\x80", "\xe1\x9a\x80"},  // U+1680
+    {"\xe1\xa0\x8e", "\xe1\xa0\x8e"},  // U+180E
+    {"\xe2\x80\x80", "\xe2\x80\x8f"},  // U+2000 to U+200F
+    {"\xe2\x80\xa8", "\xe2\x80\xaf"},  // U+2028 to U+202F
+    {"\xe2\x81\x9f", "\xe2\x81\xaf"},  // U+205F to U+206F
+    {"\xe3\x80\x80", "\xe3\x80\x80"},  // U+3000
+    {"\xe3\x85\xa4", "\xe3\x85\xa4"},  // U+3164
+});
 
 }  // namespace
 
@@ -53,9 +70,11 @@ absl::StatusOr<std::vector<TypedLine>> ReadTypedFile(const std::string& path) {
 }
 
 absl::Status CheckVisible(const TypedLine& line) {
-  for (const auto& [bytes, name] : kInvisible) {
-    if (line.text.find(bytes) != std::string::npos)
-      return line.Mistake(fmt::format("has {}", name));
+  for (std::string_view rest = line.text; !rest.empty(); rest.remove_prefix(1)) {
+    for (const auto& [first, last, name] : kInvisible) {
+      const std::string_view next = rest.substr(0, first.size());
+      if (first <= next && next <= last) return line.Mistake(fmt::format("has {}", name));
+    }
   }
   return absl::OkStatus();
 }

@@ -23,8 +23,13 @@ struct TargetReading {
 
 absl::StatusOr<TargetReading> ReadTarget(const Endpoint& server, const client::Login& login) {
   auto link = Link::Open(server, login);
-  auto reply = link.ok() ? link->Call({"TIME"}) : link.status();
+  // TIME would give a lone server's own clock, which nothing has checked.
+  auto reply = link.ok() ? link->Call({"GIMBAL", "CLOCK"}) : link.status();
   if (!reply.ok()) return reply.status();
+  if ((*reply)->elements.size() < 2 || (*reply)->elements[1].integer == 0) {
+    return absl::UnavailableError(server.ToString() + " does not know its cluster's time");
+  }
+  if (reply = link->Call({"TIME"}); !reply.ok()) return reply.status();
   const std::vector<RespValue>& time = (*reply)->elements;
   const auto seconds = time.size() == 2 ? ParseInteger<int64_t>(time[0].text) : std::nullopt;
   const auto micros = time.size() == 2 ? ParseInteger<int64_t>(time[1].text) : std::nullopt;

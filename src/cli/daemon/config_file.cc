@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
+#include <locale>
 #include <map>
 #include <regex>
 #include <string>
@@ -23,6 +24,14 @@ void ThrowIfBad(const absl::Status& status) {
   throw CLI::ValidationError(line.place + " " + cause);
 }
 
+bool IsUtf8(std::string_view text) {
+  const std::u8string bytes(text.begin(), text.end());
+  std::mbstate_t state{};
+  return std::use_facet<std::codecvt<char32_t, char8_t, std::mbstate_t>>(std::locale::classic())
+             .length(state, bytes.data(), bytes.data() + bytes.size(), bytes.size()) ==
+         std::ssize(bytes);
+}
+
 struct Setting {
   std::string name;
   std::string value;
@@ -34,6 +43,7 @@ Setting ParseSetting(const TypedLine& line) {
       R"re(\s*([\w-]+)\s*=\s*(?:"([^"]*)"|'([^']*)'|([^"'#;\s].*?))(?:\s+[#;].*)?)re");
   ThrowIfBad(CheckVisible(line));
   if (line.text.size() > kSettingBytesMax) RefuseSetting(line, "has over 4 KiB");
+  if (!IsUtf8(line.text)) RefuseSetting(line, "is not UTF-8");
   std::smatch parts;
   if (!std::regex_match(line.text, parts, kSetting)) {
     RefuseSetting(line, "is not NAME = VALUE, with the whole value in quotes or none of it");
@@ -41,6 +51,10 @@ Setting ParseSetting(const TypedLine& line) {
   Setting setting{parts.str(1), parts.str(2) + parts.str(3) + parts.str(4)};
   if (setting.value.empty())
     RefuseSetting(line, "has an empty value; give one, or take the line out");
+  for (const char* quote : {"\u2018", "\u2019", "\u201c", "\u201d", "\u201e"}) {
+    if (setting.value.starts_with(quote)) RefuseSetting(line, "has curly quotes; use plain ones");
+  }
+  if (setting.value.starts_with("~/")) RefuseSetting(line, "has a ~, which only a shell expands");
   return setting;
 }
 
@@ -60,6 +74,10 @@ void ReadConfig(CLI::App& app, const std::string& path) {
     }
     if (const auto [earlier, is_new] = named.emplace(flag, &line); !is_new) {
       RefuseSetting(line, fmt::format("sets '{}' again, after {}", name, earlier->second->place));
+    }
+    if (flag->get_type_name().find("INT") != std::string::npos &&
+        std::regex_match(value, std::regex(R"(0\d+)"))) {
+      RefuseSetting(line, "has a number with a leading zero, which would be read as octal");
     }
     if (!flag->empty()) continue;
     flag->add_result(value);

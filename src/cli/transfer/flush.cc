@@ -8,7 +8,10 @@ Action Define(CLI::App& app) {
   auto flags = std::make_shared<TransferFlags>();
   // It is off so that no slip deletes every key; give it when that is what you want. No gain was
   // measured, and the journal has no entry for it.
-  app.add_flag("--yes")->description("Confirm that every key is to go")->required();
+  const auto confirm = [](int64_t count) {
+    if (count <= 0) throw CLI::ValidationError("--yes", "it says no, so nothing was deleted");
+  };
+  app.add_flag_function("--yes", confirm, "Confirm that every key is to go")->required();
   flags->AddTo(app);
   app.footer(
       "Unlike FLUSHALL it takes as long as it needs, and misses no slot that moves meanwhile.\n"
