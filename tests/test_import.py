@@ -308,3 +308,20 @@ def test_import_reads_a_file_as_editors_save_it_or_says_why_not(new_cluster, tmp
         file.write_bytes(bad)
         result = transfer(cluster, "import", "--file", file)
         assert result.returncode == 1 and complaint in result.stderr
+
+
+def test_import_keeps_the_order_of_a_small_hashs_fields(new_cluster, new_redis):
+    cluster, (address, source) = new_cluster(servers=3, disks=False), new_redis()
+    fields = ["name", "city", "born", "died"]
+    source.call("HSET", "user", *(word for field in fields for word in (field, 1)))
+    assert transfer(cluster, "import", "--redis", address).returncode == 0
+    assert cluster.client().call("HKEYS", "user") == fields
+
+
+def test_a_failed_import_has_run_all_earlier_commands_and_no_later_deletion(new_cluster, tmp_path):
+    cluster, file = new_cluster(servers=3, disks=False), tmp_path / "commands"
+    cluster.client().pipeline([("SET", "old", "the only copy"), ("SET", "new", "a string")])
+    file.write_text("RPUSH log 1\n" * 100 + "HSET new value copy\nRPUSH log 2\nDEL old\n")
+    result = transfer(cluster, "import", "--file", file)
+    assert cluster.client().pipeline([("LLEN", "log"), ("GET", "old")]) == [100, "the only copy"]
+    assert result.returncode == 1 and result.stderr.endswith("All before command 101 have run\n")

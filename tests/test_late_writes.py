@@ -178,3 +178,17 @@ def test_an_import_that_is_short_of_memory_drops_its_names_and_then_repeats_noth
     used, result = import_with_replies(tmp_path, "SET k 1\nSET k 2\n", replies)
     assert sequences(used) == names and len(set(used)) == len(set(names))
     assert result.returncode == (1 if error else 0) and (error or "") in result.stderr
+
+
+def test_an_import_takes_writes_with_and_without_names_of_their_own(new_cluster, tmp_path):
+    (tmp_path / "commands").write_text("SETV k a ONCE 1 1\nAPPEND k b\n")
+    cluster = new_cluster(servers=3, disks=False)
+    result = run_gimbal("import", "--file", tmp_path / "commands", "--servers", cluster["s1"].address)
+    assert (result.returncode, cluster.client().call("GET", "k")) == (0, "ab"), result.stderr
+
+
+@pytest.mark.parametrize("command", ["SADD k", "ZADD k 1", "RPUSH k", "UNLINK"])
+def test_an_import_repeats_any_write_under_its_name(tmp_path, command):
+    # The fake server knows a write by the word SET.
+    names, result = import_with_replies(tmp_path, f"{command} SET\n", ["-UNCERTAIN"])
+    assert result.returncode == 0 and sequences(names) == ["1", "1"]

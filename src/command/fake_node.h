@@ -32,6 +32,7 @@ class FakeNode : public NodeView, private Transaction {
   // Calls to Transaction::Get(), and transactions that wrote.
   int reads = 0;
   int commits = 0;
+  Epoch recovered{};
   // Of the values that the last transaction wrote.
   size_t bytes_written = 0;
 
@@ -234,7 +235,10 @@ class FakeNode : public NodeView, private Transaction {
     }
   }
 
-  Version WriteVersion() const override { return Version{static_cast<uint64_t>(commits) + 1}; }
+  Version WriteVersion() const override {
+    return Version{static_cast<uint64_t>(StartOf(recovered)) + static_cast<uint64_t>(commits) + 1};
+  }
+  Epoch LastRecovery() const override { return recovered; }
   WallMs Now() const override { return now; }
   const Clock& clock() const override { return *script_clock; }
 

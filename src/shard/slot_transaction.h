@@ -62,6 +62,7 @@ class SlotTransaction final : public Transaction {
   size_t Savepoint() const override { return writes_.size(); }
   void RollBackTo(size_t savepoint) override;
   Version WriteVersion() const override { return Next(replica_->last()); }
+  Epoch LastRecovery() const override { return slots_[slot_].recovered; }
   WallMs Now() const override { return std::min(ReadTime().earliest, now_max_); }
   WallMs LatestNow() const override { return ReadTime().latest; }
   const Clock& clock() const override { return context_.clock; }

@@ -124,6 +124,8 @@ class Transaction {
 
   // The version that this transaction's writes will have.
   virtual Version WriteVersion() const = 0;
+  // The epoch in which the slot last went on from a cut, or 0.
+  virtual Epoch LastRecovery() const { return {}; }
   // Deadlines up to this one have passed.
   virtual WallMs Now() const = 0;
   // What a time to live counts from. It is later than Now() only where clocks disagree and have no

@@ -107,8 +107,11 @@ absl::Status BackupWriter::AddSlot(std::span<const std::string_view> runs) {
     return TakeRecord(run);
   };
   for (const Record& head : heads) {
-    if (collection::CutIntoParts(head, find_page, add)) continue;
-    tally_.LeaveOut(head.key.bytes, "a collection that has lost some of its pages");
+    if (collection::CutIntoParts(head, find_page, add)) {
+      collection::WriteTag(head, Version{}, add);
+    } else {
+      tally_.LeaveOut(head.key.bytes, "a collection that has lost some of its pages");
+    }
   }
   return out_ ? absl::OkStatus() : FileFailure(name_);
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 // A backup is numbered frames of records, and a last one that says so. It has nothing of the
-// cluster's shape. A key has one record, or a large collection's parts, which follow each other.
+// cluster's shape. A key has one record, or a large collection's parts and tag, in a row.
 // A salvage also has labels, and the notes of collection/patchwork.h.
 
 #include <absl/functional/function_ref.h>
@@ -29,7 +29,15 @@ absl::Status FileFailure(const std::filesystem::path& file);
 struct SalvageLabel {
   SlotRange slots;
   Version cut{};
-  GIMBAL_FIELDS(slots, cut)
+  // Of the slots' tablet before that recovery, or 0 if it is not known.
+  Epoch epoch{};
+  GIMBAL_FIELDS(slots, cut, epoch)
+
+  // Whether a slot whose last recovery has that epoch is sure to have its writes up to the cut. A
+  // recovery takes two epochs, and any further one may have gone back behind the cut.
+  bool HoldsAfter(Epoch recovered) const {
+    return epoch != Epoch{} && recovered <= Next(Next(epoch));
+  }
 };
 std::optional<SalvageLabel> LabelIn(const Record& record);
 

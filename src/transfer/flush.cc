@@ -39,6 +39,7 @@ absl::StatusOr<Tally> Flush(const Options& options) {
   });
   for (const Slot slot : kAllSlots.Each()) courier.Add(slot, FlushStepFrom(slot, 0));
   if (absl::Status walked = courier.Deliver(); !walked.ok()) return walked;
+  if (absl::Status kept = courier.CheckNoneWasUndone(); !kept.ok()) return kept;
   return tally;
 }
 

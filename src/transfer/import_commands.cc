@@ -1,8 +1,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
+#include <deque>
 #include <fstream>
+#include <map>
+#include <vector>
 
 #include "client/resp_writer.h"
 #include "command/arguments.h"
@@ -14,8 +16,6 @@
 namespace gimbal::transfer {
 namespace {
 
-constexpr std::array kRepeatable = {"set", "mset", "setex",  "psetex",   "hset",    "hmset",
-                                    "del", "hdel", "expire", "expireat", "pexpire", "pexpireat"};
 // At least what ONCE adds to a request.
 constexpr size_t kNameWords = 4;
 constexpr size_t kNameBytes = 128;
@@ -56,7 +56,85 @@ absl::Status CheckEnds(std::istream& in, const std::filesystem::path& file) {
   return IsBlank(tail.substr(tail.rfind('\n') + 1)) ? absl::OkStatus() : refusal(kCutShort);
 }
 
-absl::Status Queue(Args args, Courier& courier) {
+struct Step {
+  std::string key;
+  bool has_one_key = false;
+  bool only_removes = false;
+  Courier::Job job;
+};
+
+// Runs the commands of different slots side by side, and says which have run if one fails.
+class StepRunner {
+ public:
+  explicit StepRunner(const CourierOptions& cluster)
+      : courier_(cluster, [this](Slot slot, const RespValue&) {
+          done_.push_back(queued_[slot].front());
+          queued_[slot].pop_front();
+          return absl::OkStatus();
+        }) {}
+
+  absl::Status Run(std::span<Step> steps) {
+    bool has_queued_a_write = false;
+    for (size_t i = 0; i < steps.size(); ++i) {
+      // What it removes may be the only copy of what an earlier command fails to write.
+      if (has_queued_a_write && steps[i].only_removes && !IsPartOfAWrite(steps, i)) {
+        if (absl::Status delivered = Deliver(); !delivered.ok()) return delivered;
+        has_queued_a_write = false;
+      }
+      has_queued_a_write |= !steps[i].only_removes;
+      const Slot slot = SlotOfKey(steps[i].key);
+      queued_[slot].push_back(steps[i].job.number);
+      courier_.Add(slot, std::move(steps[i].job));
+    }
+    return Deliver();
+  }
+
+  absl::Status Finish() const { return courier_.CheckNoneWasUndone(); }
+
+ private:
+  // As the DEL before an HSET of the same key is, and the EXPIRE after it.
+  static bool IsPartOfAWrite(std::span<const Step> steps, size_t i) {
+    const auto writes_it = [&](const Step& other) {
+      return !other.only_removes && other.key == steps[i].key;
+    };
+    return steps[i].has_one_key && ((i > 0 && writes_it(steps[i - 1])) ||
+                                    (i + 1 < steps.size() && writes_it(steps[i + 1])));
+  }
+
+  absl::Status Deliver() {
+    constexpr size_t kShownMax = 20;
+    done_.clear();
+    absl::Status status = courier_.Deliver();
+    const std::optional<uint64_t> failed = courier_.failed_job();
+    if (!failed) return status;
+    uint64_t first_undone = *failed;
+    for (const auto& [slot, numbers] : queued_) {
+      if (!numbers.empty()) first_undone = std::min(first_undone, numbers.front());
+    }
+    std::erase_if(done_, [&](uint64_t number) { return number < first_undone; });
+    std::ranges::sort(done_);
+    const std::span shown(done_.data(), std::min(done_.size(), kShownMax));
+    const std::string later =
+        fmt::format(", and so have {} later ones, of other slots: {}{}", done_.size(),
+                    fmt::join(shown, ", "), done_.size() > kShownMax ? ", ..." : "");
+    return absl::AbortedError(fmt::format("command {}, {}. All before command {} have run{}",
+                                          *failed, std::string(status.message()), first_undone,
+                                          done_.empty() ? "" : later));
+  }
+
+  Courier courier_;
+  // The numbers of the commands that have no reply yet, and of those that got one in this delivery.
+  std::map<Slot, std::deque<uint64_t>> queued_;
+  std::vector<uint64_t> done_;
+};
+
+bool HasOwnName(const Command& command, Args args) {
+  const auto is_once = [](std::string_view word) { return IsWord(word, "once"); };
+  const bool takes_a_name = command.name == "setv" || command.name == "delv";
+  return is_once(args[0]) || (takes_a_name && std::ranges::any_of(args.subspan(2), is_once));
+}
+
+absl::Status Queue(Args args, uint64_t number, std::vector<Step>& steps) {
   if (args.size() == 2 && IsWord(args[0], "select") && args[1] == "0") return absl::OkStatus();
   const Command* command = FindCommand(args[0]);
   if (command == nullptr || command->access != Access::kWrite || command->on_slot == nullptr ||
@@ -64,20 +142,23 @@ absl::Status Queue(Args args, Courier& courier) {
     return absl::AbortedError(
         fmt::format("'{}' with those arguments is no write that Gimbal has", Excerpt(args[0])));
   }
-  Courier::Job job{.repeats = client::Repeats::kNever};
+  Courier::Job job{.repeats = client::Repeats::kNever, .number = number};
   AppendCommandHeader(args.size(), job.command);
   for (const std::string_view argument : args) AppendArgument(argument, job.command);
-  // One that has no room for a name is sent only once.
-  if (std::ranges::count(kRepeatable, command->name) > 0 && args.size() + kNameWords <= kArgsMax &&
+  // One that has its own name, or no room for one, is sent only once.
+  if (!HasOwnName(*command, args) && args.size() + kNameWords <= kArgsMax &&
       job.command.size() + kNameBytes <= kRequestBytesMax) {
     job.repeats = client::Repeats::kByName;
   }
-  courier.Add(SlotOfKey(args[command->keys.first]), std::move(job));
+  const bool has_one_key = args.size() == 2 || command->keys.first == command->keys.last;
+  steps.push_back({std::string(args[command->keys.first]), has_one_key, command->may_only_remove,
+                   std::move(job)});
   return absl::OkStatus();
 }
 
 // Takes the whole commands off `input`, and counts them.
-absl::Status QueueAll(RequestParser& parser, std::string& input, Courier& courier, Tally& tally) {
+absl::Status QueueAll(RequestParser& parser, std::string& input, std::vector<Step>& steps,
+                      Tally& tally) {
   for (std::string_view rest = input;;) {
     const RequestParser::Status parsed = parser.Parse(rest);
     if (parsed == RequestParser::Status::kError) {
@@ -88,7 +169,8 @@ absl::Status QueueAll(RequestParser& parser, std::string& input, Courier& courie
       return absl::OkStatus();
     }
     if (parser.args().empty()) continue;
-    if (absl::Status queued = Queue(parser.args(), courier); !queued.ok()) return queued;
+    if (absl::Status queued = Queue(parser.args(), tally.records + 1, steps); !queued.ok())
+      return queued;
     ++tally.records;
   }
 }
@@ -102,7 +184,7 @@ absl::StatusOr<Tally> ImportCommands(const Options& options, const std::filesyst
   std::error_code unknown_for_a_pipe;
   const auto size = static_cast<double>(std::filesystem::file_size(file, unknown_for_a_pipe));
 
-  Courier courier(options.cluster, [](Slot, const RespValue&) { return absl::OkStatus(); });
+  StepRunner runner(options.cluster);
   RequestParser parser;
   Tally tally;
   std::string input;
@@ -117,17 +199,21 @@ absl::StatusOr<Tally> ImportCommands(const Options& options, const std::filesyst
       input.erase(0, kUtf8Mark.size());
     }
 
-    absl::Status status = QueueAll(parser, input, courier, tally);
+    const uint64_t run = tally.records;
+    std::vector<Step> steps;
+    absl::Status status = QueueAll(parser, input, steps, tally);
     if (status.ok() && !in && !IsBlank(input)) status = absl::AbortedError(std::string(kCutShort));
     if (!status.ok()) {
-      return absl::AbortedError(fmt::format("{}, command {}: {}", file.string(), tally.records + 1,
-                                            std::string(status.message())));
+      return absl::AbortedError(
+          fmt::format("{}, command {}: {}. Only the first {} commands have run", file.string(),
+                      tally.records + 1, std::string(status.message()), run));
     }
-    if (absl::Status delivered = courier.Deliver(); !delivered.ok()) return delivered;
+    if (absl::Status delivered = runner.Run(steps); !delivered.ok()) return delivered;
     options.on_progress(static_cast<double>(tally.bytes) / std::max(size, 1.0), tally);
   }
   // As a failed export leaves it.
   if (tally.bytes == 0) return absl::AbortedError(file.string() + " is empty");
+  if (absl::Status kept = runner.Finish(); !kept.ok()) return kept;
   return tally;
 }
 

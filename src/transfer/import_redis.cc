@@ -26,7 +26,7 @@ absl::StatusOr<TargetReading> ReadTarget(const Endpoint& server, const client::L
   // TIME would give a lone server's own clock, which nothing has checked.
   auto reply = link.ok() ? link->Call({"GIMBAL", "CLOCK"}) : link.status();
   if (!reply.ok()) return reply.status();
-  if ((*reply)->elements.size() < 2 || (*reply)->elements[1].integer == 0) {
+  if ((*reply)->elements.size() > 1 && (*reply)->elements[1].integer == 0) {
     return absl::UnavailableError(server.ToString() + " does not know its cluster's time");
   }
   if (reply = link->Call({"TIME"}); !reply.ok()) return reply.status();

@@ -42,13 +42,14 @@ class CheckedFile {
     bool may_cut = true;
     for (BackupPosition at; !at.is_end; stripes_.back().end = at.offset) {
       if (may_cut && at.offset > stripes_.size() * (bytes_ / kStripes)) stripes_.push_back({at});
-      const Stripe frame{at};
+      const BackupPosition frame = at;
       absl::StatusOr<std::string_view> run = ReadBackupFrame(in_, at, buffer);
       if (!run.ok()) return Damage(run.status(), "nothing was restored");
       while (const auto record = TakeRecord(*run)) {
         if (const auto label = LabelIn(*record)) labels_.push_back(*label);
-        may_cut = collection::IsLastPartOrWhole(*record);
-        slots_.emplace(SlotOfKey(record->key.bytes), frame).first->second.end = at.offset;
+        may_cut = collection::IsLastPartOrWhole(*record) || collection::TagIn(*record);
+        std::vector<BackupPosition>& frames = frames_[SlotOfKey(record->key.bytes)];
+        if (frames.empty() || frames.back().frame != frame.frame) frames.push_back(frame);
       }
     }
     return absl::OkStatus();
@@ -56,18 +57,18 @@ class CheckedFile {
 
   uint64_t bytes() const { return bytes_; }
   bool is_salvage() const { return !labels_.empty(); }
-  std::optional<Version> CutOf(Slot slot) const {
+  std::optional<SalvageLabel> LabelOf(Slot slot) const {
     for (const SalvageLabel& label : labels_) {
-      if (label.slots.Contains(slot)) return label.cut;
+      if (label.slots.Contains(slot)) return label;
     }
     return std::nullopt;
   }
   // They are cut where no collection is under way.
   std::vector<Stripe> stripes() const { return stripes_; }
-  Stripe StripeWith(Slot slot) const { return slots_.contains(slot) ? slots_.at(slot) : Stripe{}; }
+  const std::vector<BackupPosition>& FramesWith(Slot slot) const { return frames_[slot]; }
 
-  absl::StatusOr<std::string_view> ReadNext(Stripe& stripe, std::string& buffer) {
-    absl::StatusOr<std::string_view> run = ReadBackupFrame(in_, stripe.at, buffer);
+  absl::StatusOr<std::string_view> ReadNext(BackupPosition& at, std::string& buffer) {
+    absl::StatusOr<std::string_view> run = ReadBackupFrame(in_, at, buffer);
     return run.ok() ? run : Damage(run.status(), "it has changed since it was checked");
   }
 
@@ -82,7 +83,7 @@ class CheckedFile {
   uint64_t bytes_ = 0;
   std::vector<SalvageLabel> labels_;
   std::vector<Stripe> stripes_ = std::vector<Stripe>(1);
-  std::map<Slot, Stripe> slots_;
+  std::vector<std::vector<BackupPosition>> frames_{kSlotCount};
 };
 
 absl::Status SendBackup(CheckedFile& file, const RestoreOrder& order, const Options& options,
@@ -91,7 +92,7 @@ absl::Status SendBackup(CheckedFile& file, const RestoreOrder& order, const Opti
   double done = 0;
   for (std::vector<Stripe> stripes = file.stripes(); !stripes.empty();) {
     for (Stripe& stripe : stripes) {
-      absl::StatusOr<std::string_view> run = file.ReadNext(stripe, buffer);
+      absl::StatusOr<std::string_view> run = file.ReadNext(stripe.at, buffer);
       if (!run.ok()) return run.status();
       while (const std::optional<Record> record = TakeRecord(*run)) {
         if (!order.slots[SlotOfKey(record->key.bytes)]) continue;
@@ -105,34 +106,58 @@ absl::Status SendBackup(CheckedFile& file, const RestoreOrder& order, const Opti
   return absl::OkStatus();
 }
 
+// The version up to which the slot is known to have kept all writes, and so the deletions that a
+// backup would undo.
+absl::StatusOr<std::optional<Version>> FindCut(std::span<const CheckedFile> files, Slot slot,
+                                               RecordSink& sink) {
+  std::optional<SalvageLabel> all;
+  for (const CheckedFile& file : files) {
+    const std::optional<SalvageLabel> own = file.LabelOf(slot);
+    if (!own) continue;
+    if (!all) all = own;
+    all->cut = std::min(all->cut, own->cut);
+    all->epoch = std::min(all->epoch, own->epoch);
+  }
+  if (!all) return std::nullopt;
+  const absl::StatusOr<Epoch> recovered = sink.LastRecoveryOf(slot);
+  if (!recovered.ok()) return recovered.status();
+  return all->HoldsAfter(*recovered) ? std::optional(all->cut) : std::nullopt;
+}
+
 // It holds what all the files have of the slot in memory.
 absl::Status SendNewestOfSlot(std::span<CheckedFile> files, Slot slot, RecordSink& sink) {
   std::deque<std::string> buffers;
   std::map<std::string_view, std::vector<std::vector<Record>>> keys;
-  std::optional<Version> cut;
   for (size_t i = 0; i < files.size(); ++i) {
-    if (const auto own = files[i].CutOf(slot)) cut = std::min(*own, cut.value_or(*own));
-    for (Stripe stripe = files[i].StripeWith(slot); !stripe.IsRead();) {
-      absl::StatusOr<std::string_view> run = files[i].ReadNext(stripe, buffers.emplace_back());
+    for (BackupPosition frame : files[i].FramesWith(slot)) {
+      absl::StatusOr<std::string_view> run = files[i].ReadNext(frame, buffers.emplace_back());
       if (!run.ok()) return run.status();
-      bool is_used = false;
       while (const std::optional<Record> record = TakeRecord(*run)) {
         if (LabelIn(*record) || SlotOfKey(record->key.bytes) != slot) continue;
         keys.try_emplace(record->key.bytes, files.size()).first->second[i].push_back(*record);
-        is_used = true;
       }
-      if (!is_used) buffers.pop_back();
+    }
+  }
+  if (keys.empty()) return absl::OkStatus();
+  const absl::StatusOr<std::optional<Version>> cut = FindCut(files, slot, sink);
+  if (!cut.ok()) return cut.status();
+  collection::TaggedRecords tagged;
+  for (auto& [key, saved] : keys) {
+    std::erase_if(saved, [](const std::vector<Record>& records) { return records.empty(); });
+    for (const std::vector<Record>& records : saved) {
+      if (const auto tag = collection::TagIn(records.back()))
+        tagged.emplace(tag->collection, records);
     }
   }
   absl::Status status;
-  for (auto& [key, saved] : keys) {
-    std::erase_if(saved, [](const std::vector<Record>& records) { return records.empty(); });
-    // The slot has kept all writes up to its cut, and deletions that a backup would undo.
-    const auto is_kept = [&](const auto& records) { return records.front().version <= cut; };
-    if (std::ranges::all_of(saved, is_kept)) continue;
-    collection::JoinSaved(saved, [&](const Record& record) {
-      if (status.ok()) status = sink.Add(record);
-    });
+  const auto add = [&](const Record& record) {
+    if (status.ok()) status = sink.Add(record);
+  };
+  const auto is_kept = [&](const auto& records) { return records.front().version <= *cut; };
+  for (const auto& [key, saved] : keys) {
+    if (std::ranges::all_of(saved, is_kept) || collection::JoinSaved(saved, add, tagged)) continue;
+    sink.tally().LeaveOut(key,
+                          "a collection of which these files have only a part, which was restored");
   }
   return status;
 }

@@ -79,11 +79,13 @@ class SlotFragments {
     for (auto [key, record] : keys_) {
       if (const std::optional<CollectionId> id = IdInHead(record)) {
         Large& large = collections_.at(*id);
-        large.elements.NoteNamedAt(large.named_at);
-        for (std::string_view run = large.earlier_values; const auto earlier = TakeRecord(run);) {
+        for (std::string_view run = large.earlier_values; auto earlier = TakeRecord(run);) {
+          // What a rename replaced may only fill what no copy shows.
+          earlier->version = std::min(earlier->version, collection::VersionBefore(*id));
           large.elements.AddSaved({&*earlier, 1});
         }
         large.elements.Write(record.key, write);
+        collection::WriteTag(record, large.named_at, write);
         continue;
       }
       if (record.IsTombstone()) {
@@ -163,6 +165,25 @@ absl::Status GatherSlot(const Fragments& where, Slot slot, AskShard ask, SlotFra
   return status;
 }
 
+// See the summary of GIMBAL MAP for the reply.
+std::vector<SalvageLabel> LabelsOf(std::span<const Fragments> all, AskShard ask) {
+  std::map<int64_t, Epoch> epochs{{0, Epoch{}}};
+  const std::vector<std::string> command{"GIMBAL", "MAP"};
+  const auto map = ask(all.front().holders.front(), command);
+  if (map.ok() && (*map)->elements.size() > 1) {
+    for (const RespValue& tablet : (*map)->elements[1].elements) {
+      if (tablet.elements.size() < 3) continue;
+      epochs[tablet.elements[0].integer] = static_cast<Epoch>(tablet.elements[2].integer);
+    }
+  }
+  std::vector<SalvageLabel> labels;
+  for (const Fragments& where : all) {
+    labels.push_back(
+        {where.slots, where.cut, std::prev(epochs.upper_bound(where.slots.first))->second});
+  }
+  return labels;
+}
+
 }  // namespace
 
 absl::StatusOr<uint64_t> GatherFragments(std::span<const Fragments> all, AskShard ask,
@@ -203,7 +224,7 @@ absl::StatusOr<uint64_t> Salvage(std::span<const Fragments> all, const client::L
   };
   absl::StatusOr<uint64_t> keys;
   const absl::StatusOr<Tally> written = WriteBackup(file, [&](BackupWriter& writer) {
-    for (const Fragments& where : all) writer.AddLabel({where.slots, where.cut});
+    for (const SalvageLabel& label : LabelsOf(all, ask)) writer.AddLabel(label);
     keys = GatherFragments(all, ask, [&](std::string_view run) {
       while (const std::optional<Record> record = TakeRecord(run)) writer.Add(*record);
       return absl::OkStatus();

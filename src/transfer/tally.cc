@@ -8,6 +8,7 @@
 namespace gimbal::transfer {
 
 void Tally::Count(const Record& record) {
+  if (collection::TagIn(record)) return;
   records += collection::IsLastPartOrWhole(record) ? 1 : 0;
   bytes += record.key.bytes.size() + record.value.size();
 }

@@ -7,6 +7,7 @@
 
 #include "base/marks.h"
 #include "command/arguments.h"
+#include "command/collection/origin.h"
 
 namespace gimbal::collection {
 namespace {
@@ -84,11 +85,10 @@ void Collection::Expire() {
   met_expired_fields_ = true;
   if (head_.paging) {
     head_.paging->expired_through = AbsentThrough();
-    changed_ = true;
   } else {
     EraseEach(0, expired);
   }
-  if (Planted("collection.trusts_the_wall_clock")) changed_ = false;
+  aged_ = !Planted("collection.trusts_the_wall_clock");
 }
 
 size_t Collection::Size() {
@@ -229,7 +229,7 @@ void Collection::EraseEach(size_t first_rank, size_t count) {
     AppendPair({element.name, {}}, names);
   });
   for (std::string_view rest = names; !rest.empty();) Get().Erase(TakePair(rest).key);
-  changed_ = true;
+  aged_ = true;
   deadlines_changed_ |= MayHaveExpired();
 }
 
@@ -264,13 +264,28 @@ void Collection::UpdateFieldDeadlines() {
   head_.last_field_deadline = all ? static_cast<WallMs>(OrderAt(size - 1).value_or(0)) : 0;
 }
 
+std::optional<Version> Collection::ReviewOrigin() {
+  const Epoch recovered = transaction_.LastRecovery();
+  const std::optional<Record> before =
+      recovered == Epoch{} ? std::nullopt : transaction_.Peek(key_);
+  if (!before) return std::nullopt;
+  if (changed_) {
+    // A change in its pages may leave the head as it is.
+    if (before->version == transaction_.WriteVersion()) ForgetOrigin(key_, transaction_);
+    return std::nullopt;
+  }
+  const Version origin = OriginOf(*before, transaction_);
+  return EpochOf(origin) < recovered ? std::optional(origin) : std::nullopt;
+}
+
 std::string_view Collection::Save() {
-  if (!changed_ || !error().empty()) return error();
+  if (!(changed_ || aged_) || !error().empty()) return error();
   if (met_expired_fields_) transaction_.NoteExpiry(key_);
   if (deadlines_changed_) UpdateFieldDeadlines();
   if (Get().Size() > kElementsMax) error_ = kTooManyElements;
   if (!error().empty()) return error();
 
+  const std::optional<Version> origin = kind() == Kind::kHash ? ReviewOrigin() : std::nullopt;
   const WallMs last = head_.last_field_deadline;
   if (Get().Size() == 0 || (last != 0 && last <= AbsentThrough())) {
     if (transaction_.Peek(key_)) transaction_.Delete(key_);
@@ -279,6 +294,7 @@ std::string_view Collection::Save() {
   } else {
     SaveFlat(std::get<FlatElements>(elements_));
   }
+  if (origin && error().empty()) NoteOrigin(key_, *origin, transaction_);
   return error();
 }
 

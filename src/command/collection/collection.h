@@ -111,6 +111,8 @@ class Collection {
   void EraseEach(size_t first_rank, size_t count);
 
   void UpdateFieldDeadlines();
+  // Before it is saved: the version that it is still to count as, if any. See origin.h.
+  std::optional<Version> ReviewOrigin();
   std::optional<uint64_t> OrderAt(size_t rank);
   void SaveFlat(FlatElements& flat);
   void SaveInNewPages(FlatElements& flat);
@@ -123,7 +125,9 @@ class Collection {
   std::forward_list<std::string> kept_;
   std::string_view error_;
   bool existed_ = false;
+  // By the command, and by the expiry of fields.
   bool changed_ = false;
+  bool aged_ = false;
   bool met_expired_fields_ = false;
   // Some field has gained, lost or changed its deadline.
   bool deadlines_changed_ = false;

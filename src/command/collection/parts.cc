@@ -1,12 +1,14 @@
 #include "command/collection/parts.h"
 
 #include <absl/container/inlined_vector.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <cmath>
 #include <cstdlib>
 #include <utility>
 
+#include "command/arguments.h"
 #include "command/collection/collection.h"
 #include "command/collection/list.h"
 
@@ -18,8 +20,10 @@ constexpr size_t kPartBytes = 32 * 1024;
 
 // A load that sends no part for this long has been abandoned.
 constexpr WallMs kLoadTimeoutMs = 10 * 60'000;
+// The number of the latest part follows, if it had one.
 constexpr std::string_view kLoading = "loading";
 constexpr std::string_view kLoaded = "loaded";
+constexpr std::string_view kPartNumberMark = "#part";
 
 // The hidden keys of one load, which are shorter than those of pages.
 std::string LoadKey(char purpose, const Record& part) {
@@ -122,7 +126,7 @@ void ElementSorter::Add(const Element& element) {
 }
 
 void ElementSorter::MoveTo(PartWriter& writer) {
-  std::ranges::sort(places_);
+  if (bytes_.size() > kPartBytes) std::ranges::sort(places_);
   for (const auto& [hash, offset] : places_) {
     std::string_view rest = std::string_view(bytes_).substr(offset);
     const auto order = TakeFixed<uint64_t>(rest);
@@ -143,6 +147,32 @@ bool CutIntoParts(const Record& head, PageFinder find_page, PartWriter::Output o
   collection.VisitAll([&](const Element& element) { writer.Add(element); });
   writer.Finish();
   return true;
+}
+
+void WriteTag(const Record& head, Version named_at, PartWriter::Output output) {
+  const CollectionId id = *IdInHead(head);
+  const Head empty{.kind = HeadOf(head)->kind,
+                   .part = {.has_later = true, .load = DigestOf({id.data(), id.size()})}};
+  std::string buffer;
+  Record tag = RecordOf(head.key, empty, buffer);
+  tag.version = named_at > Next(VersionBefore(id)) ? named_at : Version{1};
+  output(tag);
+}
+
+std::optional<Tag> TagIn(const Record& record) {
+  const std::optional<Head> head = HeadOf(record);
+  if (!head || !head->part.has_later || !head->elements.empty()) return std::nullopt;
+  return Tag{head->part.load, record.version};
+}
+
+std::string KeyForPart(Slot slot, uint32_t number) {
+  return fmt::format("{{{}}}{}{}", ShortKeyOf(slot), kPartNumberMark, number);
+}
+
+std::optional<uint32_t> PartNumberIn(std::string_view key) {
+  const size_t at = key.rfind(kPartNumberMark);
+  if (at == std::string_view::npos) return std::nullopt;
+  return ParseInteger<uint32_t>(key.substr(at + kPartNumberMark.size()));
 }
 
 bool IsPart(const Record& record) {
@@ -186,7 +216,8 @@ void LoadWhole(const Record& record, Transaction& transaction) {
   collection.Save();
 }
 
-std::string_view LoadPart(const Record& part, bool discards, Transaction& transaction) {
+std::string_view LoadPart(const Record& part, std::optional<uint32_t> number, bool discards,
+                          Transaction& transaction) {
   const Head head = *HeadOf(part);
   const std::string state_name = LoadKey('s', part);
   const std::string gathered_name = LoadKey('g', part);
@@ -196,6 +227,10 @@ std::string_view LoadPart(const Record& part, bool discards, Transaction& transa
     const std::optional<Record> state = transaction.Peek(state_key);
     if (!state) return "ERR the earlier parts of this collection have expired, or were never sent";
     if (state->value == kLoaded) return {};
+    const auto latest = ParseInteger<uint32_t>(state->value.substr(kLoading.size()));
+    if (number && latest && *number > *latest + 1) {
+      return "ERR some earlier parts of this collection were lost, as in a recovery";
+    }
   }
 
   const WallMs timeout = transaction.LatestNow() + kLoadTimeoutMs;
@@ -209,7 +244,9 @@ std::string_view LoadPart(const Record& part, bool discards, Transaction& transa
     if (const std::string_view error = collection.Save(); !error.empty()) return error;
   }
   const bool goes_on = needs_elements && head.part.has_later;
-  transaction.Put(state_key, ValueType::kString, goes_on ? kLoading : kLoaded, timeout);
+  std::string state(goes_on ? kLoading : kLoaded);
+  if (goes_on && number) state += std::to_string(*number);
+  transaction.Put(state_key, ValueType::kString, state, timeout);
   if (goes_on) return {};
 
   const std::optional<Record> gathered = transaction.Peek(gathered_key);

@@ -14,6 +14,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/slot.h"
 #include "command/collection/element.h"
 #include "command/collection/head.h"
 #include "tablet/transaction.h"
@@ -46,7 +47,8 @@ class PartWriter {
 };
 
 // Gathers elements that come in no order. Loaded in the order of a collection's pages, a part
-// rewrites a few of those instead of one for each element.
+// rewrites a few of those instead of one for each element. A few keep their order, which clients
+// can see in a small hash.
 class ElementSorter {
  public:
   explicit ElementSorter(Kind kind) : layout_(LayoutOf(kind, /*may_have_deadlines=*/true)) {}
@@ -68,6 +70,21 @@ class ElementSorter {
 using PageFinder = absl::FunctionRef<std::optional<Record>(const Key&)>;
 bool CutIntoParts(const Record& head, PageFinder find_page, PartWriter::Output output);
 
+// In a file, a tag follows the parts of a collection that had pages. It tells that collection from
+// others, whatever its key is called. It has the form of an empty first part, which loads nothing.
+struct Tag {
+  uint64_t collection = 0;
+  // When the collection was given this key, if that is known to be later than it was made.
+  Version named_at{};
+};
+void WriteTag(const Record& head, Version named_at, PartWriter::Output output);
+std::optional<Tag> TagIn(const Record& record);
+
+// A key for SLOTLOAD that gives the number of the part that it carries, from 1. To a server that
+// does not know of this it is only a key of the slot.
+std::string KeyForPart(Slot slot, uint32_t number);
+std::optional<uint32_t> PartNumberIn(std::string_view key);
+
 bool IsPart(const Record& record);
 bool IsLastPartOrWhole(const Record& record);
 
@@ -79,7 +96,9 @@ bool IsLoadableHash(const Record& record, WorkMeter& meter);
 bool IsLoadable(const Record& record, WorkMeter& meter);
 void LoadWhole(const Record& record, Transaction& transaction);
 // The latest part of a load may be repeated, the last one too. With `discards` the load ends, and
-// leaves the key as it is whatever its later parts say. Returns the error, if any.
-std::string_view LoadPart(const Record& part, bool discards, Transaction& transaction);
+// leaves the key as it is whatever its later parts say. A part whose number shows a gap is refused.
+// Returns the error, if any.
+std::string_view LoadPart(const Record& part, std::optional<uint32_t> number, bool discards,
+                          Transaction& transaction);
 
 }  // namespace gimbal::collection

@@ -53,6 +53,47 @@ TEST_F(CollectionTest, ALoadThatKeepsNewerKeysGoesByTheCollectionsVersion) {
   EXPECT_EQ(CountPagesLeft(), 0);
 }
 
+TEST_F(CollectionTest, AnExpiredFieldDoesNotMakeAHashFromAnOldDiskNewer) {
+  for (const size_t fields : {5, 3000}) {
+    for (const std::string_view later : {"hget z e0", "hset z e0 x", "expire z 1000"}) {
+      Say("del z");
+      Fill("hset", "z", fields);
+      for (const int i : {1, 2, 3}) Say(fmt::format("hexpire z {}0 fields 1 e{}", i, i));
+      std::string backup;
+      AppendRecord({{"z"}, "saved", Next(node_.FindStored({"z"})->version)}, backup);
+      node_.recovered = Next(node_.recovered);
+      for (int i = 0; i < 2; ++i) {
+        node_.now += 11'000;
+        Say("hlen z");
+        node_.ReviewCollections();
+      }
+      node_.now += 11'000;
+      Say("multi");
+      Say("hlen z");
+      Say(later);
+      Say("exec");
+      Load("newer", {backup});
+      EXPECT_EQ(Say("type z"), later == "hget z e0" ? "string" : "hash") << fields << later;
+    }
+  }
+}
+
+TEST_F(CollectionTest, ALoadRefusesAPartThatFollowsAGap) {
+  Fill("rpush", "z", 700);
+  const Words parts = Dump("z");
+  ASSERT_EQ(parts.size(), 3);
+  Say("del z");
+  const auto load = [&](uint32_t number) {
+    return Run({"slotload", collection::KeyForPart(SlotOfKey("z"), number), "replace",
+                parts[number - 1]})[0];
+  };
+  load(1);
+  EXPECT_THAT(load(3), HasSubstr("were lost"));
+  EXPECT_EQ(Say("llen z"), "0");
+  for (const uint32_t number : {2, 2, 3}) load(number);
+  EXPECT_EQ(Say("llen z"), "700");
+}
+
 TEST_F(CollectionTest, ALoadOfACollectionThatHasExpiredDeletesTheKeyOnce) {
   Fill("zadd", "z", 3000);
   Say("expire z 10");

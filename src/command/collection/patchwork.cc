@@ -49,6 +49,7 @@ class Patchwork::Walk {
     const auto found = unseen_.extract(number);
     if (found.empty() || found.mapped().empty()) return false;
     if (TakeLeaf(number, found.mapped())) layer_.Cover(span, version_);
+    layer_.places.emplace(number, span.from);
     const std::vector<Tree::Child> children = Tree::ChildrenOf(found.mapped());
     for (size_t i = 0; i < children.size(); ++i) {
       const Span below{i == 0 ? span.from : std::string(children[i].least_key),
@@ -72,6 +73,7 @@ class Patchwork::Walk {
       if (!span) span = {.from = std::string(key)};
       span->to = KeyJustAfter(key);
     }
+    if (span) layer_.places.emplace(number, span->from);
     return span;
   }
 
@@ -143,6 +145,7 @@ void Patchwork::Add(Layer layer, Version version) {
     std::erase_if(layer.elements, [&](const auto& element) { return !is_newer(element.first); });
   }
   all_.elements.merge(layer.elements);
+  all_.places.merge(layer.places);
   for (const auto& [from, unused] : layer.versions) {
     all_.versions.emplace(from, all_.VersionAt(from));
   }
@@ -152,9 +155,8 @@ void Patchwork::Add(Layer layer, Version version) {
 
 // A leaf that is emptied is freed, and its span falls to a neighbour that the copy may lack. An
 // older source then brings the deleted elements back, but the hole's count gives them away.
-void Patchwork::DropWhatCannotFitIn(const Hole& hole) {
+void Patchwork::DropWhatCannotFitIn(const Hole& hole, bool is_an_end) {
   const auto& [from, to] = hole.span;
-  const bool is_an_end = kind_ == Kind::kList && from.empty() != to.empty();
   size_t count = 0;
   std::vector<std::string> deleted;
   for (auto at = all_.elements.lower_bound(from);
@@ -171,8 +173,30 @@ void Patchwork::DropWhatCannotFitIn(const Hole& hole) {
   }
 }
 
+// If not, its excess is due to writes that the copy never saw, which may have removed any element.
+bool Patchwork::MayHaveLostALeaf(const Hole& hole) const {
+  return std::ranges::any_of(freed_, [&](PageNumber page) {
+    const auto place = all_.places.find(page);
+    return place == all_.places.end() || (place->second >= hole.span.from &&
+                                          (hole.span.to.empty() || place->second < hole.span.to));
+  });
+}
+
+void Patchwork::DropWhatWasPopped() {
+  for (const Hole& hole : all_.holes) {
+    DropWhatCannotFitIn(hole,
+                        kind_ == Kind::kList && hole.span.from.empty() != hole.span.to.empty());
+  }
+}
+
+bool Patchwork::IsWhole() const {
+  return std::ranges::none_of(all_.versions,
+                              [](const auto& one) { return one.second == Version{}; });
+}
+
 void Patchwork::Write(const Key& key, PartWriter::Output output) {
-  for (const Hole& hole : all_.holes) DropWhatCannotFitIn(hole);
+  std::erase_if(all_.holes, [&](const Hole& hole) { return !MayHaveLostALeaf(hole); });
+  for (const Hole& hole : all_.holes) DropWhatCannotFitIn(hole, /*is_an_end=*/false);
   if (std::ranges::any_of(all_.versions, [&](const auto& one) { return one.second < version_; })) {
     WriteNotes(key, output);
   }
@@ -218,20 +242,33 @@ void Patchwork::ReadNote(std::string_view note, Layer& layer) {
   }
 }
 
-void JoinSaved(std::span<const std::vector<Record>> saved, PartWriter::Output output) {
+bool JoinSaved(std::span<const std::vector<Record>> saved, PartWriter::Output output,
+               const TaggedRecords& tagged) {
   const std::vector<Record>& newest = *std::ranges::max_element(
       saved, {}, [](const std::vector<Record>& records) { return records.front().version; });
   const Record& first = newest.front();
   const auto load = [&](const Record& record) {
-    if (!IsNote(record)) output(record);
+    if (!IsNote(record) && !TagIn(record)) output(record);
   };
   if (!IsNote(first)) {
     std::ranges::for_each(newest, load);
-    return;
+    return true;
   }
   Patchwork whole(static_cast<Kind>(first.value.front()), first.version, first.expires_at);
-  for (const std::vector<Record>& records : saved) whole.AddSaved(records);
+  const std::optional<Tag> tag = TagIn(newest.back());
+  std::set<const Record*> added;
+  const auto add = [&](std::span<const Record> records) {
+    if (added.insert(records.data()).second) whole.AddSaved(records);
+  };
+  add(newest);
+  if (tag) {
+    for (auto [at, end] = tagged.equal_range(tag->collection); at != end; ++at) add(at->second);
+    whole.NoteNamedAt(tag->named_at);
+  }
+  std::ranges::for_each(saved, add);
+  whole.DropWhatWasPopped();
   whole.Write({first.key.bytes}, load);
+  return whole.IsWhole();
 }
 
 }  // namespace gimbal::collection

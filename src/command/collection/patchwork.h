@@ -25,11 +25,16 @@ class Patchwork {
       : kind_(kind), version_(version), deadline_(deadline) {}
 
   void AddCopy(const PagesOfACopy& pages, Version version);
-  // After the last AddCopy(). What the key held before this version was another value, which may
-  // only fill what no copy shows.
+  // After all that is known to be of this collection. What the key held before this version was
+  // another value, which may only fill what no copy shows.
   void NoteNamedAt(Version version);
   // One key's records as a file has them. A value of another kind adds nothing.
   void AddSaved(std::span<const Record> records);
+
+  // After the last source of all, since it is a guess that a newer one would make needless.
+  void DropWhatWasPopped();
+  // Whether every span is shown by some source.
+  bool IsWhole() const;
 
   // Gives the parts. If any span is older than the head, notes of the spans' versions come first,
   // under the same key in KeySpace::kPage.
@@ -55,6 +60,8 @@ class Patchwork {
     std::map<std::string, Version, std::less<>> versions{{"", Version{}}};
     std::map<std::string, Payload, std::less<>> elements;
     std::vector<Hole> holes;
+    // Where each page begins.
+    std::map<PageNumber, std::string> places;
 
     Version VersionAt(std::string_view key) const;
     void Cover(const Span& span, Version version);
@@ -63,7 +70,8 @@ class Patchwork {
 
   Layout layout() const { return LayoutOf(kind_, /*may_have_deadlines=*/true); }
   void Add(Layer layer, Version version);
-  void DropWhatCannotFitIn(const Hole& hole);
+  void DropWhatCannotFitIn(const Hole& hole, bool is_an_end);
+  bool MayHaveLostALeaf(const Hole& hole) const;
   void WriteNotes(const Key& key, PartWriter::Output output) const;
   static void ReadNote(std::string_view note, Layer& layer);
 
@@ -76,6 +84,10 @@ class Patchwork {
 };
 
 // Each of `saved` is what one file has of the same key. Gives the newest, as a cluster can load it.
-void JoinSaved(std::span<const std::vector<Record>> saved, PartWriter::Output output);
+// `tagged` has what the files have of the slot's collections under any key, by Tag::collection.
+// Returns false if that is a collection of which some span is in no file.
+using TaggedRecords = std::multimap<uint64_t, std::span<const Record>>;
+bool JoinSaved(std::span<const std::vector<Record>> saved, PartWriter::Output output,
+               const TaggedRecords& tagged = {});
 
 }  // namespace gimbal::collection

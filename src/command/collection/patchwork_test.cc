@@ -151,6 +151,24 @@ TEST_F(PatchworkTest, ABackupBringsBackNoJobThatWasPoppedAtEitherEnd) {
   EXPECT_EQ(Say("lrange z 0 -1"), expected);
 }
 
+TEST_F(PatchworkTest, ElementsThatLeftFromInsideAListCostItNoneAtItsEnd) {
+  for (const std::string_view later : {"lpush z urgent", "lpop z 1000"}) {
+    Say("del z");
+    Fill("rpush", "z", 12'000);
+    const State old_disk = Now();
+    for (int i = 11'970; i < 11'980; ++i) Say(fmt::format("lrem z -1 e{}", i));
+    const Words backup = Dump("z");
+    const State joined = Now();
+    Say(later);
+    const std::string expected = Say("lrange z -50 -1");
+    const Words salvage = Salvage(collection::Kind::kList, {WrittenSince(joined), old_disk});
+    Restore({salvage, backup});
+    EXPECT_EQ(Say("lrange z -50 -1"), expected) << later;
+    Restore({salvage});
+    EXPECT_EQ(Say("lindex z -1"), "e11999") << later;
+  }
+}
+
 TEST_F(PatchworkTest, WhatAKeyHeldBeforeARenameReplacesNothing) {
   Fill("hset", "z", 2000);
   const State cut = Now();

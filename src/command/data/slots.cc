@@ -4,6 +4,7 @@
 #include "base/slot.h"
 #include "command/arguments.h"
 #include "command/collection/collection.h"
+#include "command/collection/origin.h"
 #include "command/collection/parts.h"
 #include "command/data/handlers.h"
 #include "command/data/snapshot_reply.h"
@@ -116,9 +117,11 @@ void SlotLoad(Args args, Transaction& transaction, Reply& reply) {
   int64_t stored = 0;
   while (const std::optional<Record> record = TakeRecord(run)) {
     const std::optional<Record> existing = keeps_any ? transaction.Peek(record->key) : std::nullopt;
-    const bool stays = existing && (!keeps_newer || existing->version >= record->version);
+    const bool stays = existing && (!keeps_newer || collection::OriginOf(*existing, transaction) >=
+                                                        record->version);
     if (collection::IsPart(*record)) {
-      error = collection::LoadPart(*record, /*discards=*/stays, transaction);
+      error = collection::LoadPart(*record, collection::PartNumberIn(args[1]), /*discards=*/stays,
+                                   transaction);
       return error.empty() ? reply.Integer(stays ? 0 : 1) : reply.Error(error);
     }
     if (stays) continue;

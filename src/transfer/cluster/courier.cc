@@ -57,11 +57,41 @@ uint32_t Courier::OwnerOf(Slot slot) const {
 absl::Status Courier::Deliver() {
   if (jobs_.empty()) return failure_;
   if (absl::Status ready = AwaitMap(); !ready.ok()) return ready;
+  for (const auto& [slot, queue] : jobs_) {
+    if (!queue.front().writes) break;
+    if (absl::Status watched = recoveries_.Watch(slot); !watched.ok()) return watched;
+  }
   progressed_at_ = environment_.now();
   while (!jobs_.empty() && failure_.ok()) RunRound();
   // Other writes may still be on their way.
   PollUntil(Instant::max(), [this] { return router_.unfinished() == 0; });
+  if (failed_job_) failure_ = failure_of_job_;
   return failure_;
+}
+
+// See the summary of SLOTSYNC for the reply.
+absl::StatusOr<RecoveryWatch::Answer> Courier::AskForLastRecovery(SlotRange slots) {
+  if (absl::Status ready = AwaitMap(); !ready.ok()) return ready;
+  const std::string last = std::to_string(slots.last);
+  const std::array<std::string_view, 5> words{"SLOTSYNC", ShortKeyOf(slots.first), last, "0", "0"};
+  std::optional<absl::StatusOr<RecoveryWatch::Answer>> answer;
+  const auto done = [&](const client::Result& result) {
+    if (result.outcome == client::Outcome::kOk) {
+      RecoveryWatch::Answer told{slots.last};
+      if (const std::vector<RespValue>& numbers = result.reply->elements; numbers.size() > 4) {
+        told = {static_cast<Slot>(std::clamp<int64_t>(numbers[1].integer, slots.first, slots.last)),
+                static_cast<Epoch>(numbers[4].integer)};
+      }
+      answer = told;
+    } else if (!Outlasts(result, client::Repeats::kHarmlessly)) {
+      answer = absl::UnavailableError(fmt::format("slot {}: {}", slots.first, result.error));
+    }
+  };
+  for (progressed_at_ = environment_.now(); !answer;) {
+    router_.Submit({.verb = client::Verb::kAskOwner, .key = words[1], .words = words}, done);
+    PollUntil(Instant::max(), [this] { return router_.unfinished() == 0; });
+  }
+  return *answer;
 }
 
 absl::Status Courier::AwaitMap() {
@@ -136,7 +166,12 @@ void Courier::AskForMemory(uint32_t owner, Lane& lane) {
 
 void Courier::SendBatch(Lane& lane) {
   for (size_t cost = 0; cost < kBatchCost && !lane.waiting.empty(); lane.waiting.pop_front()) {
-    cost += std::max(jobs_[lane.waiting.front()].front().cost, kJobCostMin);
+    const Job& job = jobs_[lane.waiting.front()].front();
+    if (failed_job_ && job.number >= *failed_job_) {
+      jobs_.erase(lane.waiting.front());
+      continue;
+    }
+    cost += std::max(job.cost, kJobCostMin);
     Send(lane.waiting.front(), lane);
   }
 }
@@ -178,10 +213,7 @@ void Courier::OnResult(Slot slot, client::Repeats repeats, const client::Result&
     for (const RespValue& part : result.reply->elements) done_bytes_ += part.text.size();
     queue.pop_front();
   } else if (!Outlasts(result, repeats)) {
-    const bool is_unmarked =
-        result.outcome == client::Outcome::kUncertain && !result.error.starts_with("UNCERTAIN");
-    failure_.Update(absl::UnavailableError(
-        fmt::format("slot {}: {}{}", slot, is_unmarked ? "UNCERTAIN " : "", result.error)));
+    Fail(slot, result);
   }
   if (queue.empty()) {
     jobs_.erase(slot);
@@ -189,6 +221,18 @@ void Courier::OnResult(Slot slot, client::Repeats repeats, const client::Result&
     // A slot that is begun is finished first, so that a backup has few snapshots open.
     lanes_[OwnerOf(slot)].waiting.push_front(slot);
   }
+}
+
+void Courier::Fail(Slot slot, const client::Result& result) {
+  const bool is_unmarked =
+      result.outcome == client::Outcome::kUncertain && !result.error.starts_with("UNCERTAIN");
+  const absl::Status cause = absl::UnavailableError(
+      fmt::format("slot {}: {}{}", slot, is_unmarked ? "UNCERTAIN " : "", result.error));
+  const uint64_t number = jobs_[slot].front().number;
+  if (number == 0 || result.outcome == client::Outcome::kTimedOut) failure_.Update(cause);
+  if (failed_job_ && *failed_job_ <= number) return;
+  failed_job_ = number;
+  failure_of_job_ = cause;
 }
 
 bool Courier::Outlasts(const client::Result& result, client::Repeats repeats) {

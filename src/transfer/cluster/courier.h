@@ -14,6 +14,7 @@
 #include "client/routing/router.h"
 #include "transfer/cluster/link.h"
 #include "transfer/cluster/outcome_budget.h"
+#include "transfer/cluster/recovery_watch.h"
 
 namespace gimbal::transfer {
 
@@ -45,6 +46,8 @@ class Courier {
     // The same for all the jobs of a courier.
     bool writes = true;
     client::Repeats repeats = client::Repeats::kHarmlessly;
+    // If it is refused, or its outcome is unknown, the jobs with lower numbers are still done.
+    uint64_t number = 0;
   };
   // Gets each reply that is no error, and may add jobs.
   using OnReply = std::function<absl::Status(Slot slot, const RespValue& reply)>;
@@ -54,6 +57,12 @@ class Courier {
   void Add(Slot slot, Job job);
   // Until none is left, one fails, or the cluster has been no use for long.
   absl::Status Deliver();
+  // After the last Deliver(): fails if a recovery may have undone any of the writes.
+  absl::Status CheckNoneWasUndone() const { return recoveries_.Check(); }
+  // The lowest number of a job that has failed.
+  std::optional<uint64_t> failed_job() const { return failed_job_; }
+
+  absl::StatusOr<RecoveryWatch::Answer> AskForLastRecovery(SlotRange slots);
 
  private:
   // The work for one owner.
@@ -71,6 +80,7 @@ class Courier {
   void SendBatch(Lane& lane);
   void Send(Slot slot, Lane& lane);
   void OnResult(Slot slot, client::Repeats repeats, const client::Result& result);
+  void Fail(Slot slot, const client::Result& result);
   // Whether a job that has failed so may be sent afresh.
   bool Outlasts(const client::Result& result, client::Repeats repeats);
   void PollUntil(Instant end, const std::function<bool()>& is_done);
@@ -80,6 +90,8 @@ class Courier {
   std::optional<client::Reactor> reactor_;
   client::Environment& environment_;
   client::Router router_;
+
+  RecoveryWatch recoveries_{[this](SlotRange slots) { return AskForLastRecovery(slots); }};
 
   bool met_oom_ = false;
   OutcomeBudget outcomes_;
@@ -92,6 +104,8 @@ class Courier {
 
   // Why it is giving up.
   absl::Status failure_;
+  std::optional<uint64_t> failed_job_;
+  absl::Status failure_of_job_;
   Instant progressed_at_;
   // Of this round.
   size_t done_bytes_ = 0;

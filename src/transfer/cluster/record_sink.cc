@@ -22,11 +22,10 @@ uint64_t RandomLoadId() {
   return std::uniform_int_distribution<uint64_t>()(random);
 }
 
-std::string LoadCommand(Slot slot, Keep keep, std::string_view run) {
+std::string LoadCommand(std::string_view key, Keep keep, std::string_view run) {
   const std::string_view first = run.substr(0, kValueBytesMax);
   std::string command;
-  AppendCommand({"SLOTLOAD", ShortKeyOf(slot), WordFor(keep), first, run.substr(first.size())},
-                command);
+  AppendCommand({"SLOTLOAD", key, WordFor(keep), first, run.substr(first.size())}, command);
   return command;
 }
 
@@ -50,12 +49,13 @@ RecordSink::~RecordSink() {
     std::string buffer;
     std::string run;
     AppendRecord(collection::RecordOf({key}, expired, buffer), run);
-    courier.Add(slot, {.command = LoadCommand(slot, Keep::kExisting, run)});
+    courier.Add(slot, {.command = LoadCommand(ShortKeyOf(slot), Keep::kExisting, run)});
   }
   courier.Deliver().IgnoreError();
 }
 
 absl::Status RecordSink::Add(const Record& record) {
+  if (collection::TagIn(record)) return absl::OkStatus();
   const Slot slot = SlotOfKey(record.key.bytes);
   std::string& run = runs_[slot];
   if (collection::IsPart(record)) {
@@ -66,19 +66,24 @@ absl::Status RecordSink::Add(const Record& record) {
     Record part = collection::RecordOf(record.key, head, buffer);
     part.version = record.version;
     AppendRecord(part, run);
-    Queue(slot, run, Part{std::string(record.key.bytes), !head.part.has_later});
+    const std::string key(record.key.bytes);
+    uint32_t& added = parts_added_[key];
+    added = head.part.has_earlier ? added + 1 : 1;
+    Queue(slot, run, Part{key, !head.part.has_later, added});
+    if (!head.part.has_later) parts_added_.erase(key);
   } else {
     AppendRecord(record, run);
     if (run.size() >= kRunBytes) Queue(slot, run);
   }
   tally_.Count(record);
   unflushed_bytes_ += EncodedSize(record);
-  return unflushed_bytes_ < kReadAheadBytes ? absl::OkStatus() : Flush();
+  return unflushed_bytes_ < kReadAheadBytes ? absl::OkStatus() : Deliver();
 }
 
 void RecordSink::Queue(Slot slot, std::string& run, std::optional<Part> part) {
+  const std::string key = part ? collection::KeyForPart(slot, part->number) : ShortKeyOf(slot);
   courier_.Add(slot,
-               {.command = LoadCommand(slot, keep_, run), .repeats = client::Repeats::kByName});
+               {.command = LoadCommand(key, keep_, run), .repeats = client::Repeats::kByName});
   queued_[slot].push_back(std::move(part));
   run.clear();
 }
@@ -93,7 +98,18 @@ absl::Status RecordSink::OnStored(Slot slot) {
   return absl::OkStatus();
 }
 
+absl::StatusOr<Epoch> RecordSink::LastRecoveryOf(Slot slot) {
+  const auto answer = courier_.AskForLastRecovery({slot, slot});
+  if (!answer.ok()) return answer.status();
+  return answer->recovered;
+}
+
 absl::Status RecordSink::Flush() {
+  const absl::Status delivered = Deliver();
+  return delivered.ok() ? courier_.CheckNoneWasUndone() : delivered;
+}
+
+absl::Status RecordSink::Deliver() {
   for (auto& [slot, run] : runs_) {
     if (!run.empty()) Queue(slot, run);
   }

@@ -24,8 +24,9 @@ class RecordSink {
 
   // The parts of a collection must come in their order.
   absl::Status Add(const Record& record);
-  // Returns when all that was added is stored.
+  // Returns when all that was added is stored, and fails if a recovery may have undone some.
   absl::Status Flush();
+  absl::StatusOr<Epoch> LastRecoveryOf(Slot slot);
 
   Tally& tally() { return tally_; }
 
@@ -33,9 +34,11 @@ class RecordSink {
   struct Part {
     std::string key;
     bool is_last = false;
+    uint32_t number = 0;
   };
 
   void Queue(Slot slot, std::string& run, std::optional<Part> part = std::nullopt);
+  absl::Status Deliver();
   absl::Status OnStored(Slot slot);
 
   const CourierOptions cluster_;
@@ -48,6 +51,8 @@ class RecordSink {
   std::map<Slot, std::deque<std::optional<Part>>> queued_;
   // The keys of the collections that have begun to arrive, and have not ended.
   std::set<std::string> unfinished_;
+  // How many parts were added, of each collection that has more to come.
+  std::map<std::string, uint32_t> parts_added_;
   size_t unflushed_bytes_ = 0;
   Tally tally_;
 };
