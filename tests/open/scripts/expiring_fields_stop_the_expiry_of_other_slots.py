@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 """One hash loses 10 fields a millisecond on a busy shard. Meanwhile no expired key of the shard's other slots is freed."""
+# Takes: 47 s
 from rig_core import *
 
 FIELDS, SECONDS = 400_000, 40

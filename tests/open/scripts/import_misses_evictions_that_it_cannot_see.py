@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """`gimbal import --redis` exits with 0 although its source evicted keys meanwhile, if its user is not allowed INFO
 (`+@all -@dangerous`). The control's user is allowed INFO."""
+# Takes: 9 s
 from rig_tools import *
 
 KEYS = 100_000

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """`gimbal import --redis` sizes a collection's next page by its last. For a list of small elements and then large ones it asks for
 100 MB at once, and a Redis that is 80% full evicts its cached keys. The control has the large elements first."""
+# Takes: 11 s
 from rig_tools import *
 
 CACHED = 20_000

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """ioredis repeats each command of a pipeline that got TRYAGAIN by itself, at a random node. So the EXPIRE overtakes its SET, both
 succeed, and the key never expires, although the server stopped the pipeline. The control's max-rate is never reached."""
+# Takes: 11 s
 # Needs: NODE_PATH
 from rig_access import *
 

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 """A move's target fetches the keys of one slot's pipeline one round trip at a time, so with no fault most of it is refused."""
+# Takes: 10 s
 import collections
 from rig_core import *
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Through the proxy, one caller's WATCH gets CROSSSLOT, and redis-py puts the connection back in its pool. The next caller's plain
 pipeline, on another key and with no watch, gets EXECABORT. The control's WATCH has keys of one slot."""
+# Takes: 1 s
 import redis
 from rig_proxy import *
 

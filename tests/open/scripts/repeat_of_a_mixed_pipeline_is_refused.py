@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """After TRYAGAIN, a client waits 60 ms and repeats its pipeline. If that has a read and a write in one slot, the repeat is refused
 again and again for 0.3 s, though the user's max-rate has room after 15 ms. The control's pipeline has two writes."""
+# Takes: 9 s
 from rig_access import *
 
 PIPELINE = resp("SET", "k", 1) + (resp("EXPIRE", "k", 100) if CONTROL else resp("GET", "k"))

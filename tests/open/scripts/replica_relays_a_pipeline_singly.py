@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 """A listed replica that lacks the slot relays a pipeline's reads of one key one round trip at a time, and refuses the rest."""
+# Takes: 6 s
 import collections
 from rig_core import *
 

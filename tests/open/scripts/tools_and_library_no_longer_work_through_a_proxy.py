@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """The C++ client takes a proxy's map, with its tag, and then believes no reply, since a proxy refuses GIMBAL CLUSTER. So `restore`,
 `import` and a second proxy fail through a proxy, as they did not in 0.2.0. The control names a server."""
+# Takes: 21 s
 from concurrent.futures import ThreadPoolExecutor
 from rig_proxy import PROXY_PORT, Proxy
 from rig_tools import *
