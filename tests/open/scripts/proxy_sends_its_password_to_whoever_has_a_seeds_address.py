@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 """Without TLS, the proxy logs in to another program that listens at its seed's address. CONTROL=1 gives it no password."""
+# Shows: always
 # Takes: 1 s
 from rig_security import *
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Forty fields of a hash have names with one hash. A scan deletes those that it is given, and never gets some of the others.
 CONTROL=1 has names that do not collide."""
+# Shows: always
 # Takes: 2 s
 from rig_tools import *
 

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Two backups are restored with --keep-newer, the older first. Both commands exit with 0, and the older value stays.
 CONTROL=1 gives both files to one command."""
+# Shows: always
 # Takes: 10 s
 from rig_disks import *
 
