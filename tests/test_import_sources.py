@@ -30,6 +30,7 @@ def test_large_values_make_a_nearly_full_source_evict_nothing(new_cluster, new_r
     cluster, (address, source) = new_cluster(servers=3, disks=False), new_redis(
         "--maxmemory-policy", "allkeys-lru"
     )
+    source.call("RPUSH", "list", *range(5000))
     for number in range(100):
         source.call(*write(number), "x" * 500_000)
     keys = source.call("DBSIZE")

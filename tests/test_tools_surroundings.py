@@ -81,3 +81,10 @@ def test_an_import_takes_no_time_from_a_seed_that_has_not_joined(request, new_cl
     seeds = f"127.0.0.1:{seed.server_address[1]},{cluster['s1'].address}"
     done = run_gimbal("import", "--redis", address, "--servers", seeds)
     assert done.returncode == 0 and cluster.client().call("EXISTS", "hour") == 1, done.stderr
+
+
+def test_a_tool_works_through_a_proxy(new_cluster):
+    cluster = new_cluster(servers=3, disks=False)
+    assert cluster.client().call("SET", "k", 1) == "OK"
+    done = run_gimbal("flush", "--yes", "--servers", cluster.add_proxy().address)
+    assert (done.returncode, cluster.client().call("GET", "k")) == (0, None), done.stderr

@@ -162,7 +162,10 @@ Duration Session::Dispatch(Args args) {
 }
 
 Duration Session::RunLocally(const Command& command, Args args, Duration budget) {
-  if (command.name.starts_with("gimbal|") && command.name != "gimbal|map") {
+  // A client that has taken the proxy's map asks for the proof of its tag.
+  const bool is_of_its_map =
+      command.name == "gimbal|map" || (command.name == "gimbal|cluster" && args.size() == 3);
+  if (command.name.starts_with("gimbal|") && !is_of_its_map) {
     Answer("-ERR this command is for servers, and this is a proxy\r\n");
     return {};
   }

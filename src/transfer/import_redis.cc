@@ -83,7 +83,7 @@ absl::Status CopyAll(const SourceLayout& layout, const SourceFacts& facts,
     absl::Status opened = link.ok() ? CheckIsNotTheTarget(at, *link, target) : link.status();
     if (opened.ok()) opened = AwaitItsPrimary(at, *link);
     if (!opened.ok()) return opened;
-    readers.emplace_back(*std::move(link), sink, target_time, facts.has_expiring_fields);
+    readers.emplace_back(*std::move(link), sink, target_time, facts);
     total += static_cast<double>(readers.back().CountKeys().value_or(0));
   }
 

@@ -164,11 +164,18 @@ absl::Status AddKeyspaceFacts(const Endpoint& at, Link& link, SourceFacts& facts
   return absl::OkStatus();
 }
 
-absl::Status AddHistory(const Endpoint& at, const SourceNode& node, Link& link,
-                        SourceFacts& facts) {
+absl::Status AddServerFacts(const Endpoint& at, const SourceNode& node, Link& link,
+                            SourceFacts& facts) {
   const auto info = link.Call({"INFO", "stats"});
   if (!info.ok()) return info.status();
   facts.evicted_keys += FigureAfter("\nevicted_keys:", (*info)->text);
+  const auto memory = link.Call({"INFO", "memory"});
+  if (!memory.ok()) return memory.status();
+  const uint64_t limit = FigureAfter("\nmaxmemory:", (*memory)->text);
+  if (limit > 0 && !Contains((*memory)->text, "maxmemory_policy:noeviction")) {
+    const uint64_t used = FigureAfter("\nused_memory:", (*memory)->text);
+    facts.spare_bytes = std::min(facts.spare_bytes, limit - std::min(limit, used));
+  }
   if (node.id.empty()) return absl::OkStatus();
   const absl::StatusOr<OwnLine> line = AskForOwnLine(at, link);
   if (line.ok()) facts.epochs.push_back(line->epoch);
@@ -269,7 +276,7 @@ absl::StatusOr<SourceFacts> InspectSource(const SourceLayout& layout, const clie
     absl::StatusOr<Link> link = OpenSourceNode(at, node, login);
     absl::Status status = link.ok() ? CheckReplication(at, *link) : link.status();
     if (status.ok()) status = AddKeyspaceFacts(at, *link, facts);
-    if (status.ok()) status = AddHistory(at, node, *link, facts);
+    if (status.ok()) status = AddServerFacts(at, node, *link, facts);
     if (!status.ok()) return status;
   }
   return facts;

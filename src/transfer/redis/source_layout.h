@@ -39,6 +39,8 @@ struct SourceFacts {
   bool has_expiring_fields = false;
   // Since its servers started.
   uint64_t evicted_keys = 0;
+  // The least that one of its servers can take before it evicts, as far as they tell.
+  uint64_t spare_bytes = UINT64_MAX;
   // Of a cluster's primaries. One that gains a slot takes a new epoch.
   std::vector<std::string> epochs;
 };

@@ -213,8 +213,12 @@ absl::Status SourceReader::TakePage(const RespValue& reply, size_t asked, OpenCo
 }
 
 absl::Status SourceReader::ReadPages() {
-  const size_t count = std::min(
-      elements_per_page_, std::max(kElementsPerPageMin, kElementsPerRound / collections_.size()));
+  // Sizes so far say nothing of the next elements, so even the largest must fit in what is spare.
+  const size_t harmless =
+      std::max<size_t>(spare_bytes_ / 2 / kValueBytesMax / collections_.size(), 1);
+  const size_t count =
+      std::min({elements_per_page_, harmless,
+                std::max(kElementsPerPageMin, kElementsPerRound / collections_.size())});
   std::string commands;
   for (const OpenCollection& open : collections_) {
     if (open.kind == Kind::kList) {

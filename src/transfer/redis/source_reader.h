@@ -12,6 +12,7 @@
 #include "command/collection/parts.h"
 #include "transfer/cluster/link.h"
 #include "transfer/cluster/record_sink.h"
+#include "transfer/redis/source_layout.h"
 
 namespace gimbal::transfer {
 
@@ -23,12 +24,13 @@ class SourceReader {
   // What the target's wall clock said at that moment.
   using TargetTime = std::function<absl::StatusOr<WallMs>(Instant)>;
 
-  // With `has_expiring_fields`, it fails if the source will not tell when they expire.
-  SourceReader(Link link, RecordSink& sink, TargetTime target_time, bool has_expiring_fields)
+  // If the source has fields that expire, this fails unless it tells when.
+  SourceReader(Link link, RecordSink& sink, TargetTime target_time, const SourceFacts& facts)
       : link_(std::move(link)),
         sink_(sink),
         target_time_(std::move(target_time)),
-        needs_field_expiry_(has_expiring_fields) {}
+        needs_field_expiry_(facts.has_expiring_fields),
+        spare_bytes_(facts.spare_bytes) {}
 
   absl::StatusOr<int64_t> CountKeys();
   bool finished() const {
@@ -80,6 +82,7 @@ class SourceReader {
   RecordSink& sink_;
   TargetTime target_time_;
   const bool needs_field_expiry_;
+  const uint64_t spare_bytes_;
   bool lacks_field_expiry_ = false;
   // When the last commands were sent. The source answers at once, but storing one key can delay the
   // reading of the next for seconds, and no key may live longer for that.
