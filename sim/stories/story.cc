@@ -10,7 +10,7 @@ namespace {
 
 // Enough for a tablet to take new backups twice, and for two coordinators to fail.
 Shape WithRoomToMove(Shape shape) {
-  shape.servers = 10;
+  shape.servers = std::max<size_t>(shape.servers, 10);
   shape.coordinators = 3;
   return shape;
 }

@@ -36,7 +36,7 @@ class Story : public Scenario {
   static constexpr SlotRange kSlots{kSlot, kSlot + 15};
   static constexpr std::string_view kNil = "$-1\r\n";
 
-  // The numbers of servers and coordinators in `shape` are ignored.
+  // It has at least ten servers. The number of coordinators in `shape` is ignored.
   Story(World& world, Shape shape);
 
   const Tablet& tablet() const { return cluster.TabletOf(kSlot); }
