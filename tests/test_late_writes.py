@@ -33,6 +33,8 @@ class OwnsEverySlot(socketserver.BaseRequestHandler):
         if words[:2] == ["GIMBAL", "MAP"]:
             node = f"*1\r\n*3\r\n$9\r\n127.0.0.1\r\n:{self.server.server_address[1]}\r\n"
             return f"*4\r\n:1\r\n*1\r\n*5\r\n:0\r\n:16383\r\n:1\r\n{node}:0\r\n:1\r\n{node}:1\r\n:7"
+        if words[:2] == ["GIMBAL", "CLUSTER"]:
+            return ":7"
         if words[:2] == ["GIMBAL", "DEADLINE"]:
             self.deadline = int(words[2])
             return f":{now_ms()}"
