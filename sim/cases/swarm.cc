@@ -202,6 +202,11 @@ class Swarm {
             {hot_, hot_, {hot_.first, slot}, {slot, hot_.last}, {slot, slot}, tablet.slots})};
     move.to = NameOf(DrawTarget(tablet));
     move.new_backups = scenario_.cluster.shape().servers >= 6 && random_.Chance(new_backups_);
+    // They are rightly refused if the third machine has only one server, and a run needs a move.
+    const Shape& shape = scenario_.cluster.shape();
+    if (shape.servers % shape.servers_per_machine == 1 && scenario_.tally().moves == 0) {
+      move.new_backups = false;
+    }
     move.way = random_.Chance(other_way_) ? DrawWay() : usual_way_;
     // Slow enough that faults and later moves find it unfinished.
     if (random_.Chance(slow_)) move.rate_max = random_.OneOf<uint64_t>({30'000, 300'000});
