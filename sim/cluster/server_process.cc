@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/timing.h"
+
 namespace gimbal::sim {
 namespace {
 
@@ -74,6 +76,7 @@ ServerProcess::ServerProcess(World& world, Host host, ShardOptions options, Disk
 void ServerProcess::Terminate(bool to_restart) {
   world().trace.Note("{} gets {}", name(), to_restart ? "SIGUSR2" : "SIGTERM");
   terminated_ = true;
+  restarts_ = to_restart;
   for (const auto& loop : loops_) {
     loop->Post([&loop = *loop, to_restart] { loop.shard().AskToLeave(to_restart); });
   }
@@ -118,7 +121,9 @@ void ServerProcess::Stop() {
 void ServerProcess::ExitWhenEveryShard(bool (*is_done)(Shard&)) {
   if (!alive()) return;
   if (std::ranges::all_of(loops_, [&](const auto& loop) { return is_done(loop->shard()); })) {
-    return Crash();
+    if (!restarts_ && !loops_.front()->shard().IsToldToRestart()) return Crash();
+    // As ShardThread::CloseDisk() does. The coordinator waits for a restart only on that report.
+    return world().scheduler.After(2 * kReportInterval, [this] { Crash(); });
   }
   world().scheduler.After(5ms, [this, is_done] { ExitWhenEveryShard(is_done); });
 }

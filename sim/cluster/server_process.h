@@ -82,6 +82,7 @@ class ServerProcess : public Process {
   MemoryPool pool_;
   std::vector<std::unique_ptr<ShardLoop>> loops_;
   bool terminated_ = false;
+  bool restarts_ = false;
   bool left_with_tablets_ = false;
 };
 

@@ -109,6 +109,40 @@ void ACrashInARestartIsRepaired(Story& s) {
   ExpectTwoCrashesLoseNothing(s, data, members);
 }
 
+void AMachineThatIsLostInARestartIsRepaired(Story& s) {
+  RestingData data(s);
+  s.RunFor(2s);
+  const Nodes members = s.tablet().members;
+  s.faults.Terminate(s.ServerOf(members[1]), /*to_restart=*/true);
+  AwaitRemoval(s, members[1]);
+  s.Crash(members[1]);
+  data.ChangeOthers();
+  s.RunFor(kRecoveryBound);
+  ExpectTwoCrashesLoseNothing(s, data, members);
+}
+
+// The slot does not fit twice, and so much of it is deleted that the others cannot tell the
+// changes.
+void ARestartedServerKeepsTheThirdCopy(Story& s) {
+  const std::string long_name(10'000, 'k');
+  const size_t keys = s.cluster.shape().memory_budget * 6 / 10 / long_name.size();
+  for (size_t i = 0; i < keys; ++i) s.See(fmt::format("SET {}{} v", i, long_name), "+OK");
+  s.RunFor(5s);
+  const NodeId restarted = s.tablet().members[2];
+  StopFor(PlannedAbsence::kRestart, s, restarted);
+  for (size_t i = 0; i < keys / 3; ++i) s.See(fmt::format("DEL {}{}", i, long_name), ":1");
+  s.faults.EndAll();
+  const auto count_whole_copies = [&] {
+    return std::ranges::count_if(s.cluster.servers(), [](ServerProcess& server) {
+      const Copy* copy = server.loop(0).shard().tablets().slots()[Story::kSlot].copy.get();
+      return copy != nullptr && (!copy->MayLackKeys() || copy->CompleteOlder() != nullptr);
+    });
+  };
+  s.RunUntil([&] { return count_whole_copies() < 3 || s.tablet().IsSettled(); }, 30s);
+  Expect(s.tablet().IsSettled(), "the slot is whole on {} servers", count_whole_copies());
+  s.Saw("fill.kept_a_loaded_copy");
+}
+
 void AServerThatOverstaysIsRepaired(Story& s) {
   RestingData data(s);
   const Nodes members = s.tablet().members;
@@ -181,6 +215,14 @@ std::vector<Script> PlannedAbsenceStories() {
       {"a-restart-with-a-failing-disk-hands-its-copies-over",
        ARestartWithAFailingDiskHandsItsCopiesOver, kDisks},
       {"a-crash-in-a-restart-is-repaired", ACrashInARestartIsRepaired, kDisks},
+      {"a-machine-that-is-lost-in-a-restart-is-repaired", AMachineThatIsLostInARestartIsRepaired,
+       kDisks},
+      {"a-restarted-server-keeps-the-third-copy",
+       ARestartedServerKeepsTheThirdCopy,
+       {.chunk_bytes = 64 * kKiB,
+        .memory_budget = 16 * kMiB,
+        .disks = true,
+        .backlog_bytes = 64 * kMiB}},
       {"a-server-that-overstays-is-repaired", AServerThatOverstaysIsRepaired},
       {"a-crash-in-maintenance-is-repaired-in-full", ACrashInMaintenanceIsRepairedInFull},
       {"without-a-disk-maintenance-copies-once", WithoutADiskMaintenanceCopiesOnce},

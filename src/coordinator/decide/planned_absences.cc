@@ -36,6 +36,16 @@ bool KeepsItsState(const Context& context, ServerId id) {
   return server == nullptr || std::ranges::all_of(server->shards, saves);
 }
 
+// A machine that loses its power leaves no witness.
+bool FellSilentWithItsDiskOpen(const Context& context, ServerId id) {
+  const auto is_open = [](const Reports::Shard& shard) {
+    return shard.report.disk.state == DiskState::kOpen;
+  };
+  const Reports::Server* server = context.reports.Find(id);
+  return server != nullptr && !context.reports.Hears(id) &&
+         std::ranges::any_of(server->shards, is_open) && !Planted("absence.excuses_a_crash");
+}
+
 // Loading brings the copy back about as soon as a repair would. The limit is for a server that
 // keeps crashing as it loads.
 bool IsBeingReloaded(const Context& context, ServerId id) {
@@ -175,6 +185,11 @@ void ReviewPlannedAbsences(const Context& context) {
     const WallMs left = server.expected_by - context.clock.WallNow();
     if (server.absence == PlannedAbsence::kRestart && server.state != ServerState::kDown) {
       if (left < TimeToRestart(context, id)) RecordRestart(context, server);
+    } else if (server.absence == PlannedAbsence::kRestart &&
+               FellSilentWithItsDiskOpen(context, id)) {
+      RecordPlan(context, server, PlannedAbsence::kNone, 0);
+      context.events.Add("server", "{} is no longer waited for: it fell silent before it had saved",
+                         server.name);
     } else if (left <= 0 && !Planted("absence.never_expires")) {
       Mark("coordinator.planned_absence_expired");
       RecordPlan(context, server, PlannedAbsence::kNone, 0);

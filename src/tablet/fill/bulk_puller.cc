@@ -53,6 +53,18 @@ uint64_t RateMaxOf(const Context& context, const SlotTable& slots, const Fill& f
   return context.map.RateMaxOf(lineage);
 }
 
+// The coordinator replaces a filler that lacks memory within 3 s, or after its own failover. If it
+// has not by then, no server has the room, and the tablet would never get three members again.
+constexpr Duration kWaitForRoomElsewhere = 10s;
+
+// A clean stop is no crash, so what it saved still counts as one of the three copies.
+bool HasLoadedTheThirdCopy(const Context& context, const Tablet& tablet, const Copy& copy) {
+  const Copy* older = copy.CompleteOlder();
+  return older != nullptr && older->loaded && !older->lacks_tail &&
+         older->installed >= tablet.settled && !tablet.IsRecovering() &&
+         context.map.CountCompleteCopies(tablet) < kCopies && !Planted("disk.heir_makes_way");
+}
+
 }  // namespace
 
 void BulkPuller::Advance() {
@@ -264,8 +276,15 @@ void BulkPuller::OnChunk(NodeId from, const SlotChunk& chunk) {
 bool BulkPuller::MakeRoomBesideLoadedCopies(Fill& fill, Pull& pull, const SlotPart& part) {
   if (slots_.FitsBesideLoadedCopies(part.slot)) return true;
   const Tablet* lineage = fills_.Lineage(fill);
-  const bool may_give_up = lineage == nullptr || slots_.MayGiveUpLoadedCopies(*lineage);
+  bool may_give_up = lineage == nullptr || slots_.MayGiveUpLoadedCopies(*lineage);
   const bool is_whole = part.version == Version{};
+  if (may_give_up && is_whole && lineage != nullptr &&
+      HasLoadedTheThirdCopy(context_, *lineage, *slots_[part.slot].copy)) {
+    const Instant now = context_.clock.Now();
+    fill.keeps_third_copy_until =
+        std::min(fill.keeps_third_copy_until, now + kWaitForRoomElsewhere);
+    may_give_up = now >= fill.keeps_third_copy_until;
+  }
   if ((is_whole && may_give_up && pull.donor != context_.self) ||
       Planted("disk.makes_way_for_an_incomplete_copy")) {
     slots_.FreeLoadedCopiesThatAreBehind(part.slot);

@@ -85,6 +85,8 @@ struct Fill {
   // When it last did, or else `began_at`.
   Instant size_heard_at;
   Instant began_at;
+  // Set once a slot has not fitted beside the copy that a clean stop had saved.
+  Instant keeps_third_copy_until = Instant::max();
   Instant next_size_query_at;
   // Holders are asked in turn.
   size_t size_queries_sent = 0;
