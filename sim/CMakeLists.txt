@@ -19,6 +19,10 @@ if(GIMBAL_PLANTED_BUGS)
            --catchers ${CMAKE_CURRENT_SOURCE_DIR}/planted.txt)
   sim_test(planted_since --cases swarm-since:60 --plant once.since_spares_every_pull)
   set_tests_properties(sim.planted_since PROPERTIES PASS_REGULAR_EXPRESSION at_most_once)
+  foreach(bug waitaof.takes_an_entry_for_a_commit_point format1.entries_pass_for_commit_points)
+    sim_test(returns.${bug} --cases swarm-of-returns:40 --plant ${bug})
+    set_tests_properties(sim.returns.${bug} PROPERTIES PASS_REGULAR_EXPRESSION "fell from")
+  endforeach()
 elseif(GIMBAL_SANITIZE)
   sim_test(campaign --cases story/,swarm:160,swarm-compound:160)
 else()
@@ -42,6 +46,7 @@ else()
            swarm-of-power-cuts-strict:12
            swarm-of-recoveries:40
            swarm-of-restarts:840
+           swarm-of-returns:100
            swarm-of-sweeps:840
            swarm-of-waits:200
            swarm-planned-restarts:100

@@ -72,6 +72,7 @@ std::vector<Case> AllCases() {
   all.push_back({"swarm-of-sweeps", RunSweepSwarm});
   all.push_back({"swarm-of-restarts", RunRestartSwarm});
   all.push_back({"swarm-of-waits", RunWaitAofSwarm});
+  all.push_back({"swarm-of-returns", RunReturnSwarm});
   all.push_back(
       {"swarm-of-power-cuts", [](World& w) { return RunPowerCutSwarm(w, DiskBacklog::kSmall); }});
   all.push_back({"swarm-of-power-cuts-strict",

@@ -47,6 +47,9 @@ Tally RunRestartSwarm(World& world);
 // WAITAOF through moves, crashes and troubled disks, and then a loss of power.
 Tally RunWaitAofSwarm(World& world);
 
+// Members that miss writes and return, beside WAITAOF, floods of commits and files of format 1.
+Tally RunReturnSwarm(World& world);
+
 // The same for crashes in a cluster that clients have filled to the last tablet.
 Tally RunFullSwarm(World& world);
 // The same with two servers to a machine. The copies must also return to three machines.
