@@ -42,8 +42,8 @@ void SetHealthOf(Story& s, NodeId node, Health health) {
 }
 
 // The count that SLOTSYNC comes to, for all that the slot has had.
-int64_t CountBySlotSync(Story& s) {
-  std::string version = "0";
+int64_t CountBySlotSync(Story& s, uint64_t first_version = 0) {
+  std::string version = std::to_string(first_version);
   RespValue value;
   std::string reply;
   for (int round = 0; round < 10; ++round) {
@@ -186,6 +186,19 @@ void WaitAofCoversAnUncertainWrite(Story& s) {
   s.See(caller.WaitAof(1, 2, 2s), Counts(1, 2));
 }
 
+void SlotSyncAwaitsAWriteInDoubt(Story& s) {
+  s.See("SET k old", "+OK");
+  s.traffic.Hush();
+  // Until no entry is guarded.
+  s.RunFor(7s);
+  auto entries = s.Lose<Append>(To(s.tablet().members[2]));
+  s.Begin("SET k new");
+  Expect(CountBySlotSync(s) == 3, "a write that is in no doubt had to wait");
+  Expect(CountBySlotSync(s, kAfterPendingEntries) == 0, "a pending write is said to be saved");
+  entries.Lift();
+  Expect(CountBySlotSync(s, kAfterPendingEntries) == 3, "its commit was not noticed");
+}
+
 void WaitAofCoversTheFirstOfTwoFlushes(Story& s) {
   LetTheDisksCatchUp(s);
   // The workload's keys must stay.
@@ -243,6 +256,7 @@ std::vector<Script> WaitAofStories() {
       {"waitaof-covers-the-first-attempt-of-a-repeat", WaitAofCoversTheFirstAttemptOfARepeat},
       {"waitaof-covers-an-uncertain-write", WaitAofCoversAnUncertainWrite<true>},
       {"waitaof-covers-an-uncertain-write-that-is-inherited", WaitAofCoversAnUncertainWrite<false>},
+      {"slotsync-awaits-a-write-in-doubt", SlotSyncAwaitsAWriteInDoubt},
       {"waitaof-covers-the-first-of-two-flushes", WaitAofCoversTheFirstOfTwoFlushes},
       {"a-write-that-a-recovery-lost-is-not-called-saved",
        AWriteThatARecoveryLostIsNotCalledSaved}};

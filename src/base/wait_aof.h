@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdint>
 #include <span>
 #include <string_view>
 
@@ -40,6 +41,11 @@ struct WaitAofArguments {
   // As Redis has it. If it is set, the rest is not.
   std::string_view error;
 };
+
+// In the version of a SLOTSYNC: the caller has a write in doubt, so the entries that are pending
+// must commit first. Until they have, the reply's version is this bit and the last of them. A
+// server of 0.2.0 takes it for any other version that it does not know.
+inline constexpr uint64_t kAfterPendingEntries = uint64_t{1} << 62;
 
 // A client that has closed its connection must not be waited for for ever. But it may have closed
 // only its sending half, so it gets this long in all.

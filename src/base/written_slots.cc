@@ -40,6 +40,7 @@ void WrittenSlots::NoteDisks(const Range& range, size_t disks) {
   if (found == ranges_.end() || found->slots != range.slots || found->serial != range.serial)
     return;
   found->disks = std::max(found->disks, disks);
+  if (disks > 0) found->in_doubt_until.reset();
   if (disks >= DisksWanted::kAll) ranges_.erase(found);
 }
 

@@ -26,6 +26,8 @@ class WrittenSlots {
     Version last{};
     // At a client: when the first of them was sent. A recovery before that has lost none.
     Instant sent_at;
+    // At a client, if one of them is in doubt: until when an attempt of that may yet run.
+    std::optional<Instant> in_doubt_until;
     size_t disks = 0;
     // Tells whether there has been another write.
     uint64_t serial = 0;
@@ -39,6 +41,7 @@ class WrittenSlots {
     Version after{};
     Version last{};
     Instant sent_at;
+    std::optional<Instant> in_doubt_until;
     // If it may have been applied before the epoch of `last`.
     std::optional<Epoch> ordered_in;
   };
@@ -49,7 +52,8 @@ class WrittenSlots {
                       write.after,
                       write.ordered_in.value_or(EpochOf(write.last)),
                       write.last,
-                      write.sent_at};
+                      write.sent_at,
+                      write.in_doubt_until};
     if (found == ranges_.end() || !found->slots.Contains(write.slot) ||
         EpochOf(found->last) < EpochOf(write.last)) {
       return Gather(range, write.tablet);
@@ -71,6 +75,7 @@ class WrittenSlots {
     range.epoch = range.disks > 0 ? write.epoch : std::min(range.epoch, write.epoch);
     range.sent_at = range.disks > 0 ? write.sent_at : std::min(range.sent_at, write.sent_at);
     range.last = std::max(range.last, write.last);
+    range.in_doubt_until = std::max(range.in_doubt_until, write.in_doubt_until);
     range.disks = 0;
     range.serial = ++writes_;
   }

@@ -3,6 +3,7 @@
 #include <list>
 #include <utility>
 
+#include "base/once.h"
 #include "client/command_kinds.h"
 #include "client/disk_waits.h"
 #include "client/net/reactor.h"
@@ -60,11 +61,14 @@ Writes::~Writes() = default;
 void Writes::Add(const Result& result) {
   for (const WritePlace& place : result.written) {
     if (slots_ == nullptr) slots_ = std::make_unique<Slots>();
+    const Instant sent_at(place.sent_at);
+    const Instant runs_by = sent_at + once::kLifetime;
     slots_->Add({place.slot,
                  {place.tablet_first, place.tablet_last},
                  Version{place.after},
                  StartOf(Epoch{place.epoch}),
-                 Instant(place.sent_at)});
+                 sent_at,
+                 result.outcome == Outcome::kUncertain ? std::optional(runs_by) : std::nullopt});
   }
 }
 

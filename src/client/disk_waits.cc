@@ -22,6 +22,10 @@ bool MayBeLost(const WrittenSlots::Range& writes, int64_t recovered, Duration kn
   return recovered > static_cast<uint32_t>(writes.epoch) && age + age / 32 >= known_for;
 }
 
+int64_t FirstVersionFor(const WrittenSlots::Range& writes) {
+  return writes.in_doubt_until ? static_cast<int64_t>(kAfterPendingEntries) : 0;
+}
+
 }  // namespace
 
 DiskWait::DiskWait(Router& router, WrittenSlots& written, const WaitAofArguments& arguments,
@@ -35,7 +39,10 @@ DiskWait::DiskWait(Router& router, WrittenSlots& written, const WaitAofArguments
       refusal_(arguments.error),
       next_round_(router.environment(), [this] { BeginRound(); }) {
   for (size_t i = 0; i < ranges_.size(); ++i) {
-    parts_.push_back({.range = i, .slots = ranges_[i].slots, .disks = ranges_[i].disks});
+    parts_.push_back({.range = i,
+                      .slots = ranges_[i].slots,
+                      .version = FirstVersionFor(ranges_[i]),
+                      .disks = ranges_[i].disks});
   }
   next_round_.Set(began_);
 }
@@ -88,7 +95,9 @@ void DiskWait::OnAnswer(size_t index, const Result& result) {
                      MayBeLost(ranges_[asked.range], numbers[4].integer,
                                std::chrono::microseconds(numbers[5].integer), Now())};
     if (last < asked.slots.last)
-      parts_.push_back({asked.range, {static_cast<Slot>(last + 1), asked.slots.last}});
+      parts_.push_back({asked.range,
+                        {static_cast<Slot>(last + 1), asked.slots.last},
+                        FirstVersionFor(ranges_[asked.range])});
     if (numbers[3].integer == 0 && arguments_.wanted.local > 0) refusal_ = kWaitAofNeedsADisk;
   }
   if (TimeLeft() <= Duration{}) next_part_ = parts_.size();
@@ -101,7 +110,9 @@ void DiskWait::EndRound() {
   std::vector<size_t> disks(ranges_.size(), DisksWanted::kAll);
   size_t least = DisksWanted::kAll;
   for (const Part& part : parts_) {
-    disks[part.range] = std::min(disks[part.range], part.disks);
+    // A count must not be kept for a write that may run after it was taken.
+    const bool lasts = ranges_[part.range].in_doubt_until < began_;
+    disks[part.range] = lasts ? std::min(disks[part.range], part.disks) : 0;
     least = std::min(least, part.disks);
   }
   for (const Part& part : parts_) {

@@ -46,6 +46,18 @@ TEST_F(WaitAofTest, AsksAboutOneCommitPointUntilEnoughDisksHaveIt) {
   EXPECT_THAT(shards_[1].received, testing::IsEmpty());
 }
 
+TEST_F(WaitAofTest, KeepsNoCountWhileAWriteMayYetRun) {
+  shards_[1].usual = "-UNCERTAIN the write may or may not be applied\r\n";
+  ASSERT_EQ(Set().outcome, Outcome::kUncertain);
+  shards_[1].usual = Synced(3);
+  EXPECT_EQ(WaitAof("2", "50"), Outcome::kOk);
+  EXPECT_THAT(shards_[1].received.back(), testing::EndsWith(" 4611686018427387904"));
+
+  shards_[1].usual = Synced(0);
+  EXPECT_EQ(WaitAof("2", "50"), Outcome::kOk);
+  EXPECT_EQ(disks_, 0);
+}
+
 TEST_F(WaitAofTest, GivesTheCountSoFarAtItsTimeout) {
   shards_[1].usual = Synced(0);
   EXPECT_EQ(WaitAof("2", "50"), Outcome::kOk);

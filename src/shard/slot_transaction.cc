@@ -52,6 +52,17 @@ std::optional<uint32_t> CutShort(const SlotStore& slot, std::vector<Key>& keys) 
   return std::nullopt;
 }
 
+// See kAfterPendingEntries.
+std::optional<Version> PendingEntryToAwait(const Replica& replica, Version asked) {
+  const auto bits = static_cast<uint64_t>(asked);
+  if ((bits & kAfterPendingEntries) == 0 || Planted("slotsync.passes_pending_entries")) {
+    return std::nullopt;
+  }
+  const Version entry =
+      bits == kAfterPendingEntries ? replica.last() : Version{bits & ~kAfterPendingEntries};
+  return entry > replica.commit() ? std::optional(entry) : std::nullopt;
+}
+
 }  // namespace
 
 void SlotTransaction::Begin(const Replica& replica, Slot slot, const Copy& copy, View view) {
@@ -225,7 +236,10 @@ Transaction::DiskCount SlotTransaction::CountDisks(Slot last_slot, Version after
   }
   DiskCounts& counts = *context_.disk_counts;
   const SlotRange slots{slot_, std::clamp(last_slot, slot_, replica_->ref().slots.last)};
-  if (!counts.IsKnown({slots, version})) {
+  const std::optional<Version> pending = PendingEntryToAwait(*replica_, version);
+  if (pending) {
+    version = Version{static_cast<uint64_t>(*pending) | kAfterPendingEntries};
+  } else if (!counts.IsKnown({slots, version})) {
     version = slots.Size() == 1 && copy_->last_write != Version{} ? copy_->last_write
                                                                   : replica_->commit();
   }
@@ -233,7 +247,7 @@ Transaction::DiskCount SlotTransaction::CountDisks(Slot last_slot, Version after
   const Epoch recovered = std::max(slots_[slot_].recovered, LastRecoveryIn(slots, context_.map));
   return {.version = version,
           .last_slot = slots.last,
-          .disks = counts.Count({slots, after, recovered, version}).value_or(0),
+          .disks = pending ? 0 : counts.Count({slots, after, recovered, version}).value_or(0),
           .owner_has_a_disk = counts.has_a_disk(),
           .recovered = recovered,
           .known_for =
