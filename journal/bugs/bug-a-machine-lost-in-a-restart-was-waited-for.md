@@ -1,7 +1,7 @@
 # A machine that was lost in a restart was waited for
 
 - Row: none
-- State: fixed
+- State: partly fixed
 - Found by: a model's review of the design; an independent model tester reproduced it
 - Cost: a restarting server whose last report is lost has its data copied until it begins to load
 
@@ -11,3 +11,5 @@ The coordinator excused a server that was down with its disk still open, unless 
 The simulator's restarting servers now stay for two reports after they have closed their disks, as real ones do.
 
 `story/a-machine-that-is-lost-in-a-restart-is-repaired` fails with `absence.excuses_a_crash` planted.
+
+**What is left,** by reading: a coordinator whose process never heard that server still waits for it, unless an earlier one had ended the plan. It cannot tell the case from a clean restart.

@@ -14,3 +14,7 @@ There were two mistakes. The connection noted an inherited entry's own version a
   This also ends a lead: a live backup could apply, on such a query, entries that the other half of a split had abandoned.
 
 `story/waitaof-lets-a-returning-backup-catch-up` shows the first mistake, and `story/a-query-about-an-entry-changes-no-copy` the second. Both fail with `waitaof.takes_an_entry_for_a_commit_point` planted.
+
+The swarms already compared all copies at their end, but none sent `WAITAOF` beside a stall. `swarm-of-returns` does. Of 40 seeds, 18 fail with this bug planted, 21 with that of format 1, and 1 with the owner that tells of a commit too early.
+
+Copies that differ stay so. In one run 0.2.0 left 16 slots stale at a backup. After an upgrade, [the documented steps](../../docs/operations.md#finding-and-mending-copies-that-differ) found all 16 and mended them. `tests/test_mending.py` runs those steps.
