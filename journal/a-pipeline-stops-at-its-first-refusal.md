@@ -23,6 +23,12 @@ A stop lasts for 0.3 s of pauses. TCP resends a lost packet after 0.2 s at the e
 The refused command itself gets through after a rest of 40 ms, which keeps the hint of 50 ms true. A stopped request stops others, but does not prolong the stop, or a steady stream would never get through.
 
 The first version let a read run behind a write that had been stopped by a refused read. It also gave stopped requests the reason of a time-out that was not theirs, which an existing test caught.
+A model tester then found that a repeat lifted only the stop of its own kind, so `SET`, `GET` was refused for the whole 0.3 s. `LetsTheRepeatOfReadsAndWritesThrough` keeps that.
+
+## What is left
+
+ioredis in cluster mode repeats each refused command by itself, at a random node. One that goes round by `MOVED` is then overtaken, though the server stopped the pipeline: 60 to 70 of 1,000 keys got no expiry.
+Holding a request for its user's next token, or for room to wait, would avoid the refusal when the wait is short. That has not been tried.
 
 ## What no server can do
 

@@ -15,5 +15,5 @@ But a watch can guard only a transaction of its own slot. So the server and the 
 
 ## What is left
 
-In the same slot the two clients cannot be told apart, and nil is the answer that loses no write. It is also given to a transaction without keys, and in every slot after watches have failed in two.
+In the same slot the two clients cannot be told apart, and nil is the answer that loses no write. It is also given to a transaction without keys, and in every slot after watches have failed in 64.
 `tests/known/test_clients.py::test_a_failed_watch_aborts_no_later_transaction` now uses the same slot, and is expected to fail. Its other case has another slot, and must pass.

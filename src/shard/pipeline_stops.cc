@@ -83,21 +83,25 @@ const PipelineStops::Refusal* PipelineStops::Find(Subject subject, const Asked& 
   const auto found = refusals_.find(subject);
   if (found == refusals_.end()) return nullptr;
   const Refusal& refusal = found->second;
-  const InputPlace& place = request.place;
-  if (place.number <= refusal.first || !refusal.Reaches(place, now)) return nullptr;
-  if (place.answered_before_rest < refusal.last || HashOf(request.args) != refusal.hash_of_first) {
-    return &refusal;
-  }
-  refusals_.erase(found);
-  size_ = refusals_.size();
-  return nullptr;
+  return request.place.number > refusal.first && refusal.Reaches(request.place, now) ? &refusal
+                                                                                     : nullptr;
 }
 
 bool PipelineStops::Stop(const Asked& request, Instant now, std::string& out) {
   const std::lock_guard lock(mutex_);
   for (const uint64_t subject : request.subjects) {
-    const Refusal* refusal = Find({subject, true}, request, now);
-    if (refusal == nullptr && request.writes) refusal = Find({subject, false}, request, now);
+    const Refusal* write = Find({subject, true}, request, now);
+    const Refusal* read = Find({subject, false}, request, now);
+    const Refusal* first =
+        write == nullptr || (read != nullptr && read->first < write->first) ? read : write;
+    if (first == nullptr) continue;
+    if (request.place.answered_before_rest >= first->last &&
+        HashOf(request.args) == first->hash_of_first) {
+      for (const bool writes : {true, false}) refusals_.erase(Subject{subject, writes});
+      size_ = refusals_.size();
+      continue;
+    }
+    const Refusal* refusal = write == nullptr && request.writes ? read : write;
     if (refusal == nullptr || Planted("request.runs_behind_a_refused_one")) continue;
     Mark("request.stopped_behind_a_refusal");
     out += *refusal->reply;

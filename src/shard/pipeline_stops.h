@@ -105,7 +105,7 @@ class PipelineStops {
   }
 
   void Keep(const Asked& refused, Refusal added, Instant now);
-  // The refusal that stops the request, if any. It forgets one that the request repeats.
+  // The subject's refusal, if it reaches the request.
   const Refusal* Find(Subject subject, const Asked& request, Instant now);
 
   std::mutex mutex_;

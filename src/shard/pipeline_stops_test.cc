@@ -63,6 +63,16 @@ TEST_F(PipelineStopsTest, TakesOnlyWhatFollowsARestForTheRepeat) {
   EXPECT_TRUE(Runs("set a"));
 }
 
+TEST_F(PipelineStopsTest, LetsTheRepeatOfReadsAndWritesThrough) {
+  for (const auto& [first, second] : {std::pair{"set a", "get a"}, {"get b", "set b"}}) {
+    Refuse(first);
+    EXPECT_FALSE(Runs(second));
+    Pause(50ms);
+    EXPECT_TRUE(Runs(first));
+    EXPECT_TRUE(Runs(second));
+  }
+}
+
 TEST_F(PipelineStopsTest, LastsWhileTheRefusalHasNotLeft) {
   Refuse("del a");
   Pause(1s, /*unanswered=*/1);

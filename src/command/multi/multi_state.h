@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <optional>
 #include <string>
@@ -19,9 +20,9 @@ struct MultiState {
   // The last EXEC got an error from its slot. Redis gives those as the commands are queued, so a
   // client may think that the transaction is still open, and DISCARD must not fail.
   bool exec_failed = false;
-  // A WATCH failed. If all that did were for one slot, this is it.
-  bool watch_failed = false;
-  std::optional<Slot> failed_slot;
+  // Those in which a WATCH failed. This many stand for all.
+  static constexpr size_t kFailedSlotsMax = 64;
+  std::vector<Slot> failed_slots;
   // It would fail again, so EXEC gets an error: nil would have the client start over for ever.
   bool watch_refused = false;
 
@@ -45,9 +46,11 @@ struct MultiState {
            (watched.capacity() - watched.size()) * sizeof(std::string);
   }
   void AddSlot(Slot added) { cross_slot |= slot.emplace(slot.value_or(added)) != added; }
+  bool WatchFailedIn(Slot of) const {
+    return failed_slots.size() == kFailedSlotsMax || std::ranges::count(failed_slots, of) > 0;
+  }
   void NoteFailedWatch(Slot of) {
-    failed_slot = !watch_failed || failed_slot == of ? std::optional(of) : std::nullopt;
-    watch_failed = true;
+    if (!WatchFailedIn(of)) failed_slots.push_back(of);
   }
   void NoteRefusedWatch(Slot of) {
     NoteFailedWatch(of);
@@ -56,7 +59,7 @@ struct MultiState {
   // Whether EXEC must behave as if a key had changed. No watch can guard a transaction of another
   // slot, so such a one comes from the connection's next user, as in a pool.
   bool LacksAWatch() const {
-    return watch_failed && (!failed_slot || !slot || slot == failed_slot || !watched.empty());
+    return !failed_slots.empty() && (!slot || WatchFailedIn(*slot) || !watched.empty());
   }
   // Unlike an assignment, this leaves no buffer behind.
   MultiState End() { return std::exchange(*this, {}); }

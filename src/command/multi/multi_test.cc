@@ -61,6 +61,7 @@ TEST(Multi, RunsNoTransactionWhoseWatchFailedItsChecks) {
   EXPECT_THAT(node("watch a b"), HasSubstr("-CROSSSLOT"));
   EXPECT_THAT(node("multi\nset b 1\nexec"), HasSubstr("+QUEUED\r\n-EXECABORT"));
   EXPECT_EQ(node.commits, 0);
+  EXPECT_THAT(node("watch a b\nmulti\nset c 1\nexec"), EndsWith("*1\r\n+OK\r\n"));
   EXPECT_THAT(node("watch a b\nunwatch\nmulti\nset b 1\nexec"), EndsWith("*1\r\n+OK\r\n"));
 }
 

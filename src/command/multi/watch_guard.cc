@@ -45,7 +45,7 @@ void NoteBadRequest(Args args, MultiState& multi) {
   if (multi.open || !IsWord(args[0], "watch")) return;
   for (const std::string_view key : args.subspan(1)) {
     multi.NoteRefusedWatch(SlotOfKey(key.substr(0, kKeyBytesMax)));
-    if (!multi.failed_slot) return;
+    if (multi.failed_slots.size() == MultiState::kFailedSlotsMax) return;
   }
 }
 
