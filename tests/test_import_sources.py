@@ -2,9 +2,7 @@
 
 import concurrent.futures
 import contextlib
-import os
 import select
-import signal
 import socket
 
 import pytest
@@ -136,18 +134,19 @@ def test_a_layout_that_a_primary_does_not_confirm_is_refused(new_redis):
 
 
 def test_a_replica_whose_link_is_up_but_silent_is_refused(new_redis):
-    (primary_address, primary), (address, replica) = new_redis(
-        "--repl-diskless-sync-delay", 0
-    ), new_redis("--repl-timeout", 600)
-    assert replica.call("REPLICAOF", *primary_address.split(":")) == "OK"
-    wait_until(
-        lambda: "master_link_status:up" in replica.call("INFO", "replication"),
-        "the replica to follow",
+    primary_address, primary = new_redis(
+        "--repl-diskless-sync-delay", 0, "--repl-ping-replica-period", 3000
     )
-    pid = figure(primary, "process_id")
-    os.kill(pid, signal.SIGSTOP)
+    address, replica = new_redis("--repl-timeout", 600)
+    assert replica.call("REPLICAOF", *primary_address.split(":")) == "OK"
+    wait_until(lambda: "master_link_status:up" in replica.call("INFO"), "the replica to follow")
+    assert primary.pipeline([("SET", "k", 1), ("DEL", "k"), ("WAIT", 1, 0)]) == ["OK", 1, 1]
+    # The last that the primary sends is the question of that WAIT.
+    wait_until(
+        lambda: figure(replica, "slave_repl_offset") == figure(primary, "master_repl_offset"),
+        "the replica to have everything",
+    )
     result = run_gimbal("import", "--redis", address, *NOWHERE)
-    os.kill(pid, signal.SIGCONT)
     assert result.returncode == 1 and "hears nothing from its primary" in result.stderr
 
 

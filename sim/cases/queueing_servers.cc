@@ -157,6 +157,7 @@ void QueueingServers::Answer(Socket& socket, std::string& out) {
     counts.map_bytes += out.size() - before;
     return;
   }
+  if (name == "CLUSTER") return reply.Integer(kTagOfStandIns);
   counts.pings += name == "PING";
   if (name == "MULTIPLEX") socket.number = 0;
   reply.Ok();
