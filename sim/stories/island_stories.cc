@@ -100,6 +100,43 @@ void AnIslandIsNotVouchedForOnceItIsDown(Story& s) {
   s.See(s.BeginAt(island.front(), "GET k"), "-TRYAGAIN");
 }
 
+void ExpectTheIslandToHaveStopped(Story& s, const Nodes& island) {
+  s.See(s.BeginAt(island.front(), "GET k"), "-TRYAGAIN");
+  s.See(s.BeginAt(island.front(), "SET k third"), "-TRYAGAIN");
+}
+
+// They are half of the servers that their own map has as up.
+void AnIslandCountsTheServersThatWereAway(Story& s) {
+  const Nodes island = WriteToASlotApart(s);
+  std::vector<ServerNumber> away;
+  while (away.size() + 2 * island.size() < s.cluster.shape().servers) {
+    s.faults.Crash(s.cluster.server(away.emplace_back(s.Outsider())));
+    s.RunFor(kRecoveryBound);
+    s.AwaitSettled();
+  }
+  CutFromCoordinators(s, island);
+  CutFromOtherServers(s, island);
+  for (const ServerNumber server : away) s.cluster.StartServer(server);
+  s.RunFor(2 * kMembershipLease);
+  s.AcceptLoss();
+  s.Await("a write", [&] { return s.Do("SET k second") == "+OK\r\n"; });
+  ExpectTheIslandToHaveStopped(s, island);
+}
+
+void AFrozenIslandWakesWithoutItsLease(Story& s) {
+  const Nodes island = WriteToASlotApart(s);
+  s.RunFor(1s);
+  for (const NodeId node : island) s.faults.Freeze(s.ServerOf(node), Process::Counter::kRunsOn);
+  CutFromCoordinators(s, island);
+  CutFromOtherServers(s, island);
+  s.RunFor(kMembershipLease);
+  s.AcceptLoss();
+  s.Await("a write", [&] { return s.Do("SET k second") == "+OK\r\n"; });
+  for (const NodeId node : island) s.ServerOf(node).Resume();
+  s.RunFor(1s);
+  ExpectTheIslandToHaveStopped(s, island);
+}
+
 // No request waits, for as long as the coordinators are away, though a minority has crashed too.
 void LeasesNeedNoCoordinator(Story& s) {
   const Nodes members = WriteToASlotApart(s);
@@ -133,6 +170,8 @@ std::vector<Script> IslandStories() {
           {"an-island-that-forms-during-an-order-stops-first",
            AnIslandThatFormsDuringAnOrderStopsFirst},
           {"an-island-is-not-vouched-for-once-it-is-down", AnIslandIsNotVouchedForOnceItIsDown},
+          {"an-island-counts-the-servers-that-were-away", AnIslandCountsTheServersThatWereAway},
+          {"a-frozen-island-wakes-without-its-lease", AFrozenIslandWakesWithoutItsLease},
           {"leases-need-no-coordinator", LeasesNeedNoCoordinator},
           {"an-owner-has-its-lease-from-its-backups", AnOwnerHasItsLeaseFromItsBackups}};
 }

@@ -19,6 +19,7 @@ std::vector<Script> ClaimStories();
 std::vector<Script> ClientStories();
 std::vector<Script> ClockStories();
 std::vector<Script> DealingStories();
+std::vector<Script> EvidenceStories();
 std::vector<Script> GapStories();
 std::vector<Script> VoidStories();
 std::vector<Script> LuaStories();
@@ -61,6 +62,7 @@ std::vector<Case> Stories() {
   for (const Script& script : ClientStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : OverwriteStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : UnattendedStories()) cases.push_back(CaseOf("story", script));
+  for (const Script& script : EvidenceStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : KnownStories()) cases.push_back(CaseOf("known", script));
   return cases;
 }

@@ -20,6 +20,7 @@ struct LogBlock {
   size_t room_to_catch_up = 0;
   // If it has not, the stream's earlier files may be removed.
   bool may_start_afresh = false;
+  bool checks_all_files = false;
 
   StreamPosition End() const { return head.position + payload.size(); }
 };

@@ -28,12 +28,15 @@ CommitPoints::Noted CommitPoints::Follow(const Replica& replica, Noted noted) co
   noted.commit = AppliedThrough(replica);
   if (noted.commit >= noted.logged) noted.at = noted.logged_at;
   const std::optional<Instant> confirmed_at = replica.promises().ConfirmedAt();
-  if (confirmed_at && noted.commit >= noted.logged) {
+  const std::optional<ClusterClock::Time> time = context_.time.Now();
+  if (confirmed_at && time && noted.commit >= noted.logged) {
+    const WallMs now =
+        Planted("disk.dates_by_its_own_clock") ? context_.clock.WallNow() : time->earliest;
     noted.logged = replica.last();
-    noted.logged_at = clock_.WallNow() - (clock_.Now() - *confirmed_at) / 1ms - 1;
+    noted.logged_at = now - (context_.clock.Now() - *confirmed_at) / 1ms - 1;
     if (noted.commit >= noted.logged) noted.at = noted.logged_at;
   }
-  if (Planted("disk.dates_a_commit_when_it_is_noted")) noted.at = clock_.WallNow();
+  if (Planted("disk.dates_a_commit_when_it_is_noted")) noted.at = context_.clock.WallNow();
   return noted;
 }
 
@@ -63,7 +66,8 @@ WallMs CommitPoints::TimeOf(const Copy& copy) const {
       noted->tablet.epoch != copy.installed) {
     return copy.as_of;
   }
-  return std::max(copy.as_of, noted->at);
+  // Not the later of the two, or a time from a clock that was wrong would never go.
+  return noted->at != 0 ? noted->at : copy.as_of;
 }
 
 }  // namespace gimbal

@@ -13,7 +13,8 @@ namespace gimbal {
 // one.
 class CommitPoints {
  public:
-  CommitPoints(const Clock& clock, const Replicas& replicas) : clock_(clock), replicas_(replicas) {}
+  CommitPoints(const Context& context, const Replicas& replicas)
+      : context_(context), replicas_(replicas) {}
 
   // Those that have moved since the last call. The stream must have every entry that was applied.
   std::optional<item::Committed> TakeChanges();
@@ -33,7 +34,7 @@ class CommitPoints {
 
   Noted Follow(const Replica& replica, Noted noted) const;
 
-  const Clock& clock_;
+  const Context& context_;
   const Replicas& replicas_;
   // In slot order.
   std::vector<Noted> noted_;

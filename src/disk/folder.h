@@ -35,6 +35,8 @@ class Folder {
   virtual size_t FreeBytes() = 0;
   // 0 if that is not known.
   virtual size_t SizeOf(const std::string& name) = 0;
+  // False if that is not known.
+  virtual bool Lacks(const std::string& name) = 0;
   virtual absl::Status Remove(const std::string& name) = 0;
   // Keeps the file for the operator, where List() no longer sees it.
   virtual absl::Status SetAside(const std::string& name) = 0;

@@ -13,6 +13,7 @@
 #include "disk/format1.h"
 #include "disk/horizons.h"
 #include "disk/replay.h"
+#include "wire/disk_status.h"
 
 namespace gimbal {
 namespace {
@@ -74,8 +75,8 @@ EndOfStream ReadEndOfStream(Folder& folder, std::span<const std::string> files) 
 
 class Loader {
  public:
-  Loader(Folder& folder, const StreamOwner& owner, Store& store)
-      : folder_(folder), owner_(owner), store_(store), replay_(store) {}
+  Loader(Folder& folder, const StreamOwner& owner, Store& store, std::set<CopyName>& set_back)
+      : folder_(folder), owner_(owner), store_(store), replay_(store, set_back) {}
 
   Loaded Run();
   Replay& replay() { return replay_; }
@@ -155,6 +156,12 @@ Loaded Loader::Run() {
   const StreamPosition past_all =
       ours.empty() ? 0 : LogFileName::Parse(ours.back()).value_or(LogFileName{}).position + 1;
   if (past_all > loaded_.end.position) Gap();
+  // A file is begun only when all before it is synced, or has been given up.
+  if (past_all > loaded_.end.position + 1 && !Planted("disk.forgets_that_it_was_failing")) {
+    loaded_.complaints.emplace(loaded_.complaints.begin(), kDiskWasFailing);
+  }
+  loaded_.lacks_its_start =
+      !ours.empty() && LogFileName::Parse(ours.front()).value_or(LogFileName{}).position > 0;
   loaded_.end.stream = stream_;
   loaded_.end.position = std::max(loaded_.end.position, past_all) + unread_bytes_;
   loaded_.end.written_at = replay_.SavedAt();
@@ -166,6 +173,12 @@ Loaded Loader::Run() {
                     torn.size(), *torn.begin(), *torn.rbegin()));
   }
   loaded_.copies = replay_.TakeCopies();
+  const auto is_behind = [](const auto& copy) { return copy->saved.run == 0; };
+  if (loaded_.has_hole && std::ranges::any_of(loaded_.copies, is_behind)) {
+    // What is written next must not seem to follow from the missing blocks, if they come back.
+    loaded_.ends_soundly = false;
+    for (const auto& copy : loaded_.copies) copy->saved.run = 0;
+  }
   return std::move(loaded_);
 }
 
@@ -217,6 +230,7 @@ std::string Loader::LoadBlock(const CheckedFrame& frame) {
   if (head.run != loaded_.end.run) replay_.EndRun();
   if (head.position != loaded_.end.position || head.follows != loaded_.end.run) {
     if (loaded_.ends_soundly && head.follows != 0) wrong = "follows data that is missing";
+    loaded_.has_hole |= loaded_.end.run != 0 && head.follows != 0;
     replay_.Gap();
   }
   // Format 1 has no floors, and does not show which outcomes its shard had erased.
@@ -237,13 +251,14 @@ std::string Loader::LoadBlock(const CheckedFrame& frame) {
 }
 
 // After a gap, a copy is held beside its next image. A pass that looks ahead can avoid that.
-Loaded LoadHoldingNoCopyTwice(Folder& folder, const StreamOwner& owner, Store& store) {
-  Loader scout(folder, owner, store);
+Loaded LoadHoldingNoCopyTwice(Folder& folder, const StreamOwner& owner, Store& store,
+                              std::set<CopyName>& set_back) {
+  Loader scout(folder, owner, store, set_back);
   scout.replay().SkipRecords();
   Loaded seen = scout.Run();
   if (!seen.refusal.empty()) return seen;
   seen.copies.clear();
-  Loader loader(folder, owner, store);
+  Loader loader(folder, owner, store, set_back);
   loader.replay().Foresee(scout.replay().ended_images());
   Loaded loaded = loader.Run();
   // If the two did not read the same, a copy may have been freed or passed over in vain.
@@ -254,11 +269,17 @@ Loaded LoadHoldingNoCopyTwice(Folder& folder, const StreamOwner& owner, Store& s
   return loaded;
 }
 
+Loaded Load(Folder& folder, const StreamOwner& owner, Store& store, std::set<CopyName>& set_back) {
+  if (Loaded loaded = Loader(folder, owner, store, set_back).Run(); loaded.fits) return loaded;
+  return LoadHoldingNoCopyTwice(folder, owner, store, set_back);
+}
+
 }  // namespace
 
 Loaded LoadFolder(Folder& folder, const StreamOwner& owner, Store& store) {
-  if (Loaded loaded = Loader(folder, owner, store).Run(); loaded.fits) return loaded;
-  return LoadHoldingNoCopyTwice(folder, owner, store);
+  std::set<CopyName> set_back;
+  if (Loaded loaded = Load(folder, owner, store, set_back); set_back.empty()) return loaded;
+  return Load(folder, owner, store, set_back);
 }
 
 }  // namespace gimbal

@@ -22,6 +22,10 @@ struct Loaded {
   BlockHead end;
   // Whether the stream can go on from there with nothing left out.
   bool ends_soundly = false;
+  // Blocks that were once synced are missing or damaged, and later ones are there.
+  bool has_hole = false;
+  // The first file is not the stream's first. Nothing in the folder tells who removed the others.
+  bool lacks_its_start = false;
   // The incarnations whose exact last state this is.
   std::vector<ServerId> heir_of;
   // One for each damaged or foreign file.

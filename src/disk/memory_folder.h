@@ -62,6 +62,7 @@ class MemoryFolder : public Folder {
   size_t SizeOf(const std::string& name) override {
     return files.contains(name) ? files[name].bytes.size() : 0;
   }
+  bool Lacks(const std::string& name) override { return !files.contains(name); }
   absl::Status Remove(const std::string& name) override {
     return Change([&] { files.erase(name); });
   }

@@ -200,6 +200,30 @@ void Replay::AbandonSweep() {
   while (store_.HasWork()) store_.Work();
 }
 
+bool Replay::PassesOver(const item::Image& image) {
+  passed_over_.erase(image.copy);
+  if (is_format1_ || set_back_.contains(image.copy) ||
+      Planted("disk.an_older_image_replaces_a_newer"))
+    return false;
+  for (const auto& copy : slots_[image.copy.slot]) {
+    if (!Is(copy.get(), image.copy) || image.through > copy->through ||
+        std::pair(image.installed, image.through) >= std::pair(copy->installed, copy->through)) {
+      continue;
+    }
+    passed_over_.insert(image.copy);
+    return true;
+  }
+  return false;
+}
+
+void Replay::NoteProgress(const CopyName& name, Epoch installed, Version through) {
+  if (!passed_over_.contains(name)) return;
+  for (const auto& copy : slots_[name.slot]) {
+    if (Is(copy.get(), name) && (installed > copy->installed || through > copy->through))
+      set_back_.insert(name);
+  }
+}
+
 bool Replay::On(const item::Image& image) {
   const uint32_t expected = skips_records_ ? 0 : std::min(image.record_count, kRecordsExpectedMax);
   if (image.swept) {
@@ -212,6 +236,7 @@ bool Replay::On(const item::Image& image) {
       sweep_in_place_ = {image.copy, item_position_, image.since};
       return true;
     }
+    if (PassesOver(image)) return true;
     if (foreseen_) {
       if (!std::ranges::binary_search(*foreseen_, item_position_)) return true;
       Remove(image.copy);
@@ -262,6 +287,7 @@ bool Replay::On(const item::Swept& swept) {
 }
 
 bool Replay::On(const item::Applied& applied) {
+  NoteProgress(applied.copy, EpochOf(applied.version), applied.version);
   for (Copy* copy : {Following(applied.copy), BeingSwept(applied.copy)}) {
     if (copy == nullptr) continue;
     KeepDeletions(*copy);
@@ -282,6 +308,7 @@ bool Replay::On(const item::Applied& applied) {
 }
 
 bool Replay::On(const item::Advanced& advanced) {
+  NoteProgress(advanced.copy, advanced.installed, advanced.through);
   for (Copy* copy : {Following(advanced.copy), BeingSwept(advanced.copy)}) {
     if (copy == nullptr) continue;
     KeepDeletions(*copy);
@@ -323,7 +350,7 @@ void Replay::TakeTo(const CommitPoint& commit, Slot slot) {
     }
     KeepDeletions(*copy);
     AdvanceTo(commit.point.version, *copy);
-    copy->as_of = std::max(copy->as_of, commit.at);
+    if (commit.at != 0) copy->as_of = commit.at;
   }
 }
 

@@ -20,7 +20,11 @@ namespace gimbal {
 // Rebuilds copies from the items of a stream, which may begin anywhere and have gaps.
 class Replay {
  public:
-  explicit Replay(Store& store) : store_(store), slots_(kSlotCount) {}
+  // A server that started while a file was missing has saved copies again in an earlier state. Such
+  // an image is passed over, unless the copy is in `set_back`. One that turns out to have gone on
+  // from there is added to that, and the replay must then be repeated.
+  Replay(Store& store, std::set<CopyName>& set_back)
+      : store_(store), set_back_(set_back), slots_(kSlotCount) {}
 
   // For the items that come next. Any other outcome stays until an entry's floor covers it.
   void LeaveOutOutcomesExpiredBy(WallMs time) { outcomes_expired_by_ = time; }
@@ -99,6 +103,8 @@ class Replay {
   bool MergeSwept(std::string_view run, Copy& copy);
   bool GoOnInPlace(const item::Swept& swept);
   void AbandonSweep();
+  bool PassesOver(const item::Image& image);
+  void NoteProgress(const CopyName& name, Epoch installed, Version through);
   void Restore(std::string_view run, Copy& copy);
   void Remove(const CopyName& name);
   void KeepDeletions(Copy& copy) const;
@@ -108,6 +114,8 @@ class Replay {
   void Finish(std::unique_ptr<Copy> copy);
 
   Store& store_;
+  std::set<CopyName>& set_back_;
+  std::set<CopyName> passed_over_;
   WallMs outcomes_expired_by_ = 0;
   std::vector<Copies> slots_;
   // The image that is being read is one of these two. A copy that has missed nothing is not built a

@@ -15,28 +15,48 @@ namespace {
 // This thread may share a core with a shard, and keeps it from one wait for the disk to the next.
 // So a write is of one block, some tens of microseconds, and only a backlog makes it larger.
 constexpr size_t kWritesPerSync = 16;
+// Ten times a second at least, so a gigabyte of files takes a second.
+constexpr size_t kFilesCheckedAtOnce = 8;
 
 }  // namespace
 
 void Scribe::WriteQueued() {
   std::vector<LogBlock> blocks = queue_.Take();
-  if (blocks.empty()) return;
+  if (blocks.empty()) {
+    const absl::Status there = CheckFilesAreThere(kFilesCheckedAtOnce);
+    if (there.ok()) return;
+    Fail(there);
+    return queue_.Finish({}, progress_);
+  }
   progress_.done = blocks.back().End();
   std::erase_if(blocks,
                 [&](const LogBlock& block) { return block.head.run == progress_.failed_run; });
   if (!blocks.empty()) {
     if (progress_.failure.empty()) rooms_seen_ = rooms_found_;
     progress_.room_if_afresh = 0;
+    last_run_ = blocks.back().head.run;
     const absl::Status written = Write(blocks);
-    progress_.failure = std::string(written.message());
-    if (!written.ok()) {
-      Mark("disk.write_failed");
-      progress_.failed_run = blocks.back().head.run;
-      // After a failed sync nothing can be known of the file.
-      open_ = false;
-    }
+    written.ok() ? progress_.failure.clear() : Fail(written);
   }
   queue_.Finish(std::move(blocks), progress_);
+}
+
+void Scribe::Fail(const absl::Status& why) {
+  Mark("disk.write_failed");
+  progress_.failure = std::string(why.message());
+  progress_.failed_run = last_run_;
+  // After a failed sync nothing can be known of the file.
+  open_ = false;
+}
+
+absl::Status Scribe::CheckFilesAreThere(size_t count) {
+  if (!open_ || Planted("disk.misses_no_file")) return absl::OkStatus();
+  const size_t older = files_.size() - 1;
+  for (size_t i = 0; i <= std::min(count, older); ++i) {
+    const std::string name = files_[i == 0 ? older : files_checked_++ % older].ToString();
+    if (folder_.Lacks(name)) return absl::DataLossError(folder_.PathOf(name) + " has been removed");
+  }
+  return absl::OkStatus();
 }
 
 absl::Status Scribe::Write(std::span<const LogBlock> blocks) {
@@ -56,7 +76,8 @@ absl::Status Scribe::Write(std::span<const LogBlock> blocks) {
   if (!Planted("disk.never_syncs")) {
     if (absl::Status synced = folder_.Sync(); !synced.ok()) return synced;
   }
-  return RemoveBefore(blocks.back().needed_from);
+  if (absl::Status gone = RemoveBefore(blocks.back().needed_from); !gone.ok()) return gone;
+  return CheckFilesAreThere(blocks.back().checks_all_files ? files_.size() : kFilesCheckedAtOnce);
 }
 
 // After a failure no file can go until one run has swept every copy. So a run that cannot get that

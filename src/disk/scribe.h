@@ -35,6 +35,9 @@ class Scribe {
   // Finds the stream's files, and sets aside those that the server wrote for another cluster.
   absl::Status TakeOverFolder(const BlockHead& head);
   absl::Status RemoveBefore(StreamPosition position);
+  // Somebody else may remove files. Looks for the newest, and for so many others in turn.
+  absl::Status CheckFilesAreThere(size_t count);
+  void Fail(const absl::Status& why);
 
   Folder& folder_;
   BlockQueue& queue_;
@@ -47,6 +50,8 @@ class Scribe {
   std::deque<LogFileName> files_;
   // Whether the last of them may be appended to.
   bool open_ = false;
+  uint64_t last_run_ = 0;
+  size_t files_checked_ = 0;
 };
 
 }  // namespace gimbal

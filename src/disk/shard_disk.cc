@@ -110,6 +110,7 @@ ShardDisk::ShardDisk(Context& context, Tablets& tablets, const Setup& setup, Loa
               .saved_at = loaded.end.written_at,
               .records_loaded = context.store.RecordCount(),
               .heir_of = loaded.heir_of},
+      missing_files_(loaded),
       stream_(context, tablets.replicas(), setup.queue, setup.limits, loaded.end),
       bases_(context, tablets.slots(), stream_),
       saver_(context, tablets.slots(), stream_, bases_, setup.limits,
@@ -122,6 +123,7 @@ ShardDisk::ShardDisk(Context& context, Tablets& tablets, const Setup& setup, Loa
       flushed_at_(next_beat_),
       next_look_for_stalls_(next_beat_) {
   tablets.slots().SetWatcher(&saver_);
+  stream_.KeepAllFiles(missing_files_.MayMatter());
 }
 
 void ShardDisk::OnMapChanged() {
@@ -186,6 +188,10 @@ void ShardDisk::PollStream(Instant now) {
 
 void ShardDisk::Beat(Instant now) {
   saver_.PublishHistory();
+  if (!awaits_map_) {
+    missing_files_.Review(context_.map, context_.self.server, tablets_.slots().loaded_count() > 0);
+    stream_.KeepAllFiles(missing_files_.MayMatter());
+  }
   if (closing_ && IsWriting() && saver_.IsExact() && (awaits_map_ || !SweepsBeforeClosing()))
     WriteClosed();
   const bool would_fit_afresh = !closing_ && stream_.room_if_afresh() > saver_.RoomForItsOwnRound();
@@ -219,6 +225,7 @@ void ShardDisk::Work() {
 
 void ShardDisk::Close() {
   closing_ = true;
+  stream_.CheckAllFiles();
   closing_from_ = stream_.position();
   failures_while_closing_ = 0;
   progressed_at_ = next_beat_ = context_.clock.Now();
@@ -260,7 +267,8 @@ void ShardDisk::WriteClosed() {
       items.emplace_back(item::Tail{closed.with_tails.back(), copy->pending});
     }
   }
-  items.emplace_back(std::move(closed));
+  // The mark would tell a load that any other copy in the files has been dropped.
+  if (!missing_files_.Matter()) items.emplace_back(std::move(closed));
   stream_.AddAll(items);
   closed_at_ = stream_.position();
 }

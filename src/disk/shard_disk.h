@@ -8,6 +8,7 @@
 #include "disk/fresh_start.h"
 #include "disk/horizons.h"
 #include "disk/loader.h"
+#include "disk/missing_files.h"
 #include "disk/saver.h"
 #include "disk/sync_answers.h"
 #include "tablet/tablets.h"
@@ -73,6 +74,7 @@ class ShardDisk {
   const std::string path_;
   // What is known of the load; the rest is filled in when it is asked for.
   DiskStatus status_;
+  MissingFiles missing_files_;
   StreamWriter stream_;
   Bases bases_;
   Saver saver_;

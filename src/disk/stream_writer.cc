@@ -25,7 +25,7 @@ StreamWriter::StreamWriter(const Context& context, const Replicas& replicas, Blo
     : context_(context),
       queue_(queue),
       limits_(limits),
-      commit_points_(context.clock, replicas),
+      commit_points_(context, replicas),
       next_(std::move(end)),
       run_(NewId()),
       done_(next_.position) {
@@ -62,8 +62,8 @@ void StreamWriter::Flush() {
   }
   if (payload_.empty()) return;
   const StreamPosition end = position();
-  payload_ =
-      queue_.Push({next_, needed_from_, std::move(payload_), room_to_catch_up_, may_start_afresh_});
+  payload_ = queue_.Push({next_, keeps_files_ ? 0 : needed_from_, std::move(payload_),
+                          room_to_catch_up_, may_start_afresh_ && !keeps_files_, checks_files_});
   payload_.reserve(limits_.block_bytes + limits_.block_bytes / 4);
   handed_.push_back({end, context_.clock.Now()});
   next_.position = end;

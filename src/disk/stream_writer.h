@@ -60,6 +60,10 @@ class StreamWriter {
   void AddAll(std::span<const Item> items);
   // Lets the scribe remove what is before that, once all that was added so far is safe.
   void SetNeededFrom(StreamPosition position) { needed_from_ = position; }
+  // Overrides that, and SetMayStartAfresh().
+  void KeepAllFiles(bool keeps) { keeps_files_ = keeps; }
+  // From now on a block counts as synced only if none of the stream's files is gone.
+  void CheckAllFiles() { checks_files_ = true; }
   // A disk that has failed is left alone until it has so much free space.
   void SetRoomToCatchUp(size_t bytes) { room_to_catch_up_ = bytes; }
   // Lets the scribe remove all the files so far, if that is the only way to such room.
@@ -104,6 +108,8 @@ class StreamWriter {
   BlockHead next_;
   bool keeps_stamp_ = false;
   bool keeps_time_ = false;
+  bool keeps_files_ = false;
+  bool checks_files_ = false;
   std::string payload_;
   StreamPosition needed_from_ = 0;
   size_t room_to_catch_up_ = 0;

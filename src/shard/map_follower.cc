@@ -62,12 +62,21 @@ void MapFollower::OnCheck(NodeId peer, const MapCheck& check) {
 bool MapFollower::OnChecked(NodeId from, const MapChecked& checked) {
   const Instant now = clock_.Now();
   if (checked.age < Duration{} || checked.check_sent_at > now) return false;
+  if (checked.check_sent_at <= stood_still_at_) return false;
   const bool was_held = lease_.IsHeld(now);
   lease_.OnAnswer(from, checked);
   const bool is_regained = !was_held && lease_.IsHeld(now);
   if (!from.IsCoordinator() || checked.version > map_.version()) return is_regained;
   current_at_ = std::max(current_at_, checked.check_sent_at - checked.age);
   return std::exchange(check_failed_, false) || is_regained;
+}
+
+void MapFollower::OnStandstill(Duration length) {
+  if (Planted("lease.outlives_a_standstill")) return;
+  length = std::min(length, kMembershipLease);
+  stood_still_at_ = clock_.Now();
+  if (current_at_ != Instant::min()) current_at_ -= length;
+  lease_.OnStandstill(length);
 }
 
 void MapFollower::Advance(Instant now) {

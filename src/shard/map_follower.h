@@ -35,6 +35,8 @@ class MapFollower {
   // Returns whether a call of IsCurrent() that failed may succeed now, or the lease is held again.
   bool OnChecked(NodeId from, const MapChecked& checked);
   void Advance(Instant now);
+  // So much time has passed that the monotonic clock did not count.
+  void OnStandstill(Duration length);
 
  private:
   const Clock& clock_;
@@ -47,6 +49,7 @@ class MapFollower {
   Nodes asked_;
 
   Instant current_at_ = Instant::min();
+  Instant stood_still_at_ = Instant::min();
   Instant checks_end_at_ = Instant::min();
   Instant next_check_at_ = Instant::min();
   bool check_failed_ = false;

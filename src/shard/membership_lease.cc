@@ -30,15 +30,30 @@ void MembershipLease::Renew(Instant live_at) {
   ends_at_ = std::max(ends_at_, live_at + kMembershipLease);
 }
 
+void MembershipLease::OnStandstill(Duration length) {
+  ends_at_ -= length;
+  votes_since_ = Instant::max();
+}
+
+// A server that is down in this map may be back in a later one, on the other side of a cut. But it
+// may as well have been taken away for good, so those that are left go on while all of them agree.
+bool MembershipLease::HasEnoughVotes() const {
+  const size_t live = std::ranges::count_if(
+      map_.servers(), [](const auto& entry) { return entry.second.state != ServerState::kDown; });
+  if (2 * votes_.size() < live) return false;
+  if (votes_.size() >= live || Planted("lease.counts_only_the_live")) return true;
+  std::set<std::string_view> names;
+  for (const auto& [id, server] : map_.servers()) names.insert(server.name);
+  return 2 * votes_.size() >= names.size();
+}
+
 void MembershipLease::OnAnswer(NodeId from, const MapChecked& answer) {
   if (!answer.lists_asker && !Planted("lease.ignores_being_down")) return;
   Renew(answer.check_sent_at - std::min(answer.age, kMembershipLease));
   if (from.IsCoordinator() || answer.check_sent_at < votes_since_) return;
 
   votes_.insert(from.server);
-  const size_t live = std::ranges::count_if(
-      map_.servers(), [](const auto& entry) { return entry.second.state != ServerState::kDown; });
-  if (2 * votes_.size() < live && !Planted("lease.needs_no_quorum")) return;
+  if (!HasEnoughVotes() && !Planted("lease.needs_no_quorum")) return;
   Mark("lease.renewed_by_servers");
   Renew(std::exchange(votes_since_, Instant::max()));
 }

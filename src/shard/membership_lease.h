@@ -23,9 +23,11 @@ class MembershipLease {
   bool IsHeld(Instant now) const { return now < ends_at_; }
   void OnAnswer(NodeId from, const MapChecked& answer);
   void Advance(Instant now);
+  void OnStandstill(Duration length);
 
  private:
   void Renew(Instant live_at);
+  bool HasEnoughVotes() const;
   void PollServers(Instant now);
 
   const NodeId self_;

@@ -230,6 +230,11 @@ void Reporter::SendLoad(Instant now) {
     }
   }
   if (disk_ != nullptr) AddSealedLogs(slots, load);
+  if (load.commits_at != 0) {
+    // So far it is by this server's clock, which may be wrong.
+    const std::optional<ClusterClock::Time> time = context_.time.Now();
+    load.commits_at = time ? time->earliest - (context_.clock.WallNow() - load.commits_at) : 0;
+  }
   if (!load.slots.empty() || !load.commits.empty()) Broadcast(std::move(load));
 }
 

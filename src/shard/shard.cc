@@ -47,7 +47,11 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
       scheduler_(clock, options.busy_poll),
       reporter_(context_, tablets_, meters_, scheduler_, group_->hot_keys(options.index),
                 disk_.get(), options_.server, options.coordinators, options.kernel),
-      standstills_(clock, [this] { tablets_.peers().OnStandstill(); }),
+      standstills_(clock,
+                   [this](Duration length) {
+                     tablets_.peers().OnStandstill();
+                     map_follower_.OnStandstill(length);
+                   }),
       expirer_(context_, tablets_),
       expiry_waits_(context_, tablets_.slots(), waitlist_),
       commands_(*this, options.users, group_->node_state()),
@@ -166,6 +170,12 @@ bool Shard::IsInALoss(const MapUpdate& update) const {
          (std::ranges::count(update.coverage, server().AddressForClients(), &Coverage::address) >
               0 ||
           std::ranges::any_of(update.tablets, is_own));
+}
+
+void Shard::On(NodeId from, const MapCheck& check) {
+  // The answer says how long ago a coordinator was heard.
+  standstills_.Check(context_.clock.Now());
+  map_follower_.OnCheck(from, check);
 }
 
 void Shard::On(NodeId from, const MapChecked& checked) {

@@ -135,7 +135,7 @@ class Shard : private TabletEvents, private NodeView {
 
   void On(NodeId from, const MapUpdate& update);
   void On(NodeId from, const MapWanted& wanted) { map_follower_.OnWanted(from, wanted); }
-  void On(NodeId from, const MapCheck& check) { map_follower_.OnCheck(from, check); }
+  void On(NodeId from, const MapCheck& check);
   void On(NodeId from, const MapChecked& checked);
   void On(NodeId from, const SweepRequest& request) { sweep_responder_.OnRequest(from, request); }
   void On(NodeId /*from*/, const SweepReply& reply) { commands_.sweep_relay().OnReply(reply); }

@@ -33,9 +33,10 @@ Instant StandstillWatch::Check(Instant now) {
   last_ = sample;
   if (gained_ns_ > kGainedNsMax && !Planted("standstill.counter_is_ignored")) {
     Mark("standstill.seen_by_the_counter");
-    gained_ns_ = 0;
+    const double ns =
+        std::min<double>(std::exchange(gained_ns_, 0) / kCounterDiscount, 24h / 1.0ns);
     noticed_at_ = sample.time;
-    on_standstill_();
+    on_standstill_(static_cast<int64_t>(ns) * 1ns);
   }
   if (now - period_began_.time >= std::max(period_, kFirstRatePeriod)) LearnRate(sample);
   return noticed_at_;

@@ -17,7 +17,8 @@ namespace gimbal {
 // one round trip, so the counter need not be a good one.
 class StandstillWatch {
  public:
-  StandstillWatch(const Clock& clock, std::function<void()> on_standstill)
+  // The function is told how long the clock stood still.
+  StandstillWatch(const Clock& clock, std::function<void(Duration)> on_standstill)
       : clock_(clock), on_standstill_(std::move(on_standstill)) {}
 
   // Call it after reading requests and before running them, and several times a second in any case.
@@ -34,7 +35,7 @@ class StandstillWatch {
   void LearnRate(const Sample& sample);
 
   const Clock& clock_;
-  const std::function<void()> on_standstill_;
+  const std::function<void(Duration)> on_standstill_;
   Sample last_{clock_.Now(), clock_.Ticks()};
   // What the counter has gained on the clock lately, beyond what drift explains.
   double gained_ns_ = 0;

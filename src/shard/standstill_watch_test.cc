@@ -26,7 +26,7 @@ class StandstillWatchTest : public testing::Test, Clock {
   Instant now_{1h};
   uint64_t ticks_ = 0;
   int alarms_ = 0;
-  StandstillWatch watch_{*this, [this] { ++alarms_; }};
+  StandstillWatch watch_{*this, [this](Duration) { ++alarms_; }};
 };
 
 TEST_F(StandstillWatchTest, ALongStandstillHidesNoLaterOne) {

@@ -30,6 +30,9 @@ inline constexpr std::string_view kDiskIsFailing = "the disk is failing";
 inline constexpr std::string_view kDiskIsSlow = "the disk is slow";
 // It ends by itself, if the disk keeps working.
 inline constexpr std::string_view kDiskIsCatchingUp = "the disk is catching up";
+// One of DiskStatus::complaints.
+inline constexpr std::string_view kDiskWasFailing =
+    "the disk was failing when the server last stopped, and lacks its last writes";
 
 struct DiskStatus {
   DiskState state = DiskState::kNone;

@@ -82,6 +82,7 @@ uint64_t FingerprintOfFragments(const std::vector<Cut>& cuts) {
 void Recovery::Start(const RecoveryRequest& request, Admin::Reply<RecoveryPlan> reply) {
   if (order_) return reply(absl::UnavailableError("another recovery is being decided"));
   if (context_.map().tablets().empty()) {
+    if (absl::Status all = CheckNobodyIsLoading(context_); !all.ok()) return reply(all);
     const absl::Status rebuilt = RebuildMap(context_, request);
     if (!rebuilt.ok()) return reply(rebuilt);
     if (request.dry_run) return reply(RecoveryPlan{.slots = {kAllSlots}});
@@ -138,6 +139,7 @@ void Recovery::Advance() {
 
 absl::StatusOr<std::vector<Tablet>> Recovery::TabletsOfTheOrder() const {
   const RecoveryRequest& request = order_->request;
+  if (absl::Status all = CheckNobodyIsLoading(context_); !all.ok()) return all;
   if (!request.accept_loss) {
     if (absl::Status sure = CheckNobodyIsInDoubt(context_); !sure.ok()) return sure;
   }

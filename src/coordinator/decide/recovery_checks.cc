@@ -65,11 +65,43 @@ bool BringsNothing(const Context& context, NodeId node) {
   });
 }
 
+// That a folder has files of the cluster proves little: a start on an empty one writes some.
+bool BringsNoCopy(const Context& context, const Tablet& tablet, NodeId node) {
+  if (BringsNothing(context, node)) return true;
+  if (Planted("recover.takes_any_files_for_the_disk")) return false;
+  const ServerId now = Successor(context, node);
+  const auto overlaps = [&](const Holding& held) { return held.slots.Overlaps(tablet.slots); };
+  const auto has_loaded = [&](const Reports::Shard& shard) {
+    return std::ranges::any_of(shard.report.disk.holdings, overlaps);
+  };
+  return std::ranges::none_of(context.reports.Find(now)->shards, has_loaded) &&
+         std::ranges::none_of(context.survey->SpansOf(tablet),
+                              [&](const HeldSpan& held) { return held.node.server == now; });
+}
+
+// Disks that end where the notes end pass for a power cut at that moment. But their servers may
+// have served on for hours, with etcd down.
+bool WereOutlivedByTheirServers(const Context& context, std::span<const HeldSpan> spans,
+                                const Cut& cut) {
+  bool any = false;
+  for (const auto& [node, span] : spans) {
+    if (span.installed != cut.installed || !Includes(cut.sources, node)) continue;
+    const Report* report = context.reports.Latest(node);
+    if (span.saved_at == 0 || report == nullptr ||
+        std::ranges::count(report->disk.complaints, kDiskWasFailing) == 0) {
+      return false;
+    }
+    any = true;
+  }
+  return any;
+}
+
 // An epoch after the cut may have served for hours while no coordinator took notes. The disks that
 // are here prove nothing, since they may have hung. Most proposals that a power cut leaves never
 // served, so one of those counts only if a member is away, or none has its files.
 bool MayLackAnEpoch(const Context& context, const Tablet& tablet, const Cut& cut) {
   const auto brings_nothing = [&](NodeId member) { return BringsNothing(context, member); };
+  const auto brings_no_copy = [&](NodeId member) { return BringsNoCopy(context, tablet, member); };
   return std::ranges::any_of(RecentEpochs(tablet), [&](const Membership& later) {
     if (later.epoch <= cut.installed || !later.slots.Overlaps(cut.slots) ||
         HasARunningMember(context, later)) {
@@ -79,6 +111,8 @@ bool MayLackAnEpoch(const Context& context, const Tablet& tablet, const Cut& cut
         tablet.recovery != RecoveryStage::kAtCut && later.epoch <= LastStarted(tablet).epoch;
     const auto is_away = [&](NodeId member) { return IsAway(context, member); };
     if (std::ranges::any_of(later.members, is_away)) return true;
+    if (later.epoch <= tablet.settled && std::ranges::all_of(later.members, brings_no_copy))
+      return true;
     return has_started ? std::ranges::any_of(later.members, brings_nothing)
                        : std::ranges::all_of(later.members, brings_nothing);
   });
@@ -106,10 +140,12 @@ std::string_view WhyInsufficient(const Context& context, const Tablet& tablet, c
 }  // namespace
 
 std::vector<Cut> MeasuredCutsOf(const Context& context, const Tablet& tablet) {
-  std::vector<Cut> cuts = ChooseCuts(tablet, context.survey->SpansOf(tablet));
+  const std::vector<HeldSpan> spans = context.survey->SpansOf(tablet);
+  std::vector<Cut> cuts = ChooseCuts(tablet, spans);
   const std::vector<Membership> epochs = RecentEpochs(tablet);
   for (Cut& cut : cuts) {
     context.commit_notes->Measure(cut);
+    if (!cut.is_behind && WereOutlivedByTheirServers(context, spans, cut)) cut.noted_at = 0;
     const auto is_lost = [&](const Membership& later) {
       return later.epoch > cut.installed && later.slots.Overlaps(cut.slots) &&
              (later.epoch <= LastStarted(tablet).epoch || !HasARunningMember(context, later));
@@ -150,7 +186,10 @@ absl::Status CheckNothingIsLeftToJudge(const Context& context, const Tablet& tab
   // Twice as far as the notes are behind while a coordinator takes them.
   constexpr WallMs kNotesLagMax = 10'000;
   for (const NodeId node : LastHolders(tablet, cuts)) {
-    if (context.map().IsLive(node.server) || !BringsNothing(context, node)) continue;
+    const bool lacks_files = Includes(LastStarted(tablet).members, node)
+                                 ? BringsNoCopy(context, tablet, node)
+                                 : BringsNothing(context, node);
+    if (context.map().IsLive(node.server) || !lacks_files) continue;
     return Refusal("{} is back without its files. Bring them, or run `gimbal recover`",
                    context.Server(node.server).name);
   }
@@ -158,6 +197,16 @@ absl::Status CheckNothingIsLeftToJudge(const Context& context, const Tablet& tab
     if (cut.noted_at != 0 && cut.saved_at <= cut.noted_at + kNotesLagMax) continue;
     return Refusal("no coordinator saw how far {} were written. See `gimbal recover --dry-run`",
                    Describe(cut.slots));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckNobodyIsLoading(const Context& context) {
+  for (const auto& [name, id] : context.reports.Loaders()) {
+    const ServerInfo* joined = context.map().FindServer(id);
+    if ((joined != nullptr && joined->name == name) || Planted("loss.awaits_no_load")) continue;
+    return absl::UnavailableError(
+        name + " is loading its disk, which may have the newest state. Try again when it is up");
   }
   return absl::OkStatus();
 }

@@ -24,6 +24,9 @@ absl::Status CheckDisksSuffice(const Context& context, const Tablet& tablet,
 absl::Status CheckHoldersAreBack(const Context& context, const Tablet& tablet,
                                  std::span<const Cut> cuts);
 
+// Nothing is known of a disk until it has been loaded.
+absl::Status CheckNobodyIsLoading(const Context& context);
+
 // Every server is heard, or known to be down.
 absl::Status CheckNobodyIsInDoubt(const Context& context);
 

@@ -8,6 +8,8 @@ namespace {
 
 // Bounds the memory that one report can claim.
 constexpr size_t kShardsMax = 1024;
+// It covers a stall of the process, and the time from its last notice until it has joined.
+constexpr Duration kLoaderIsAwaitedFor = 3s;
 
 Duration Bounded(Duration claimed) { return std::clamp(claimed, Duration{}, kReportsKeptFor); }
 
@@ -69,7 +71,19 @@ void Reports::NoteDeath(ServerId id) {
     server->second.has_died = true;
 }
 
+std::map<std::string, ServerId> Reports::Loaders() const {
+  std::map<std::string, ServerId> loaders;
+  for (const auto& [name, notice] : load_notices_) {
+    if (clock_.Now() - notice.second < kLoaderIsAwaitedFor) loaders.emplace(name, notice.first);
+  }
+  return loaders;
+}
+
 void Reports::NoteLoading(ServerId loader, std::string_view name) {
+  std::erase_if(load_notices_, [&](const auto& entry) {
+    return clock_.Now() - entry.second.second >= kLoaderIsAwaitedFor;
+  });
+  load_notices_[std::string(name)] = {loader, clock_.Now()};
   for (auto& [id, server] : servers_) {
     if (id == loader || server.info.name != name) continue;
     server.reloading_at = clock_.Now();

@@ -85,6 +85,9 @@ class Reports {
   // Another incarnation with that name is heard.
   bool HasHeardRival(const ServerInfo& server) const;
 
+  // By name, the processes that have just said that they are loading their disks.
+  std::map<std::string, ServerId> Loaders() const;
+
   // Nearly every decision looks up the servers that it concerns, so this measures their work.
   uint64_t look_ups() const { return look_ups_; }
 
@@ -95,6 +98,7 @@ class Reports {
   std::map<ServerId, Server> servers_;
   // The same servers.
   std::set<std::pair<std::string, ServerId>> by_name_;
+  std::map<std::string, std::pair<ServerId, Instant>> load_notices_;
   mutable uint64_t look_ups_ = 0;
   BySweep<Instant> swept_at_{Instant::min(), Instant::min()};
   Instant scanned_since_;

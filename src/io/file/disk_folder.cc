@@ -90,6 +90,11 @@ size_t DiskFolder::SizeOf(const std::string& name) {
   return error ? 0 : bytes;
 }
 
+bool DiskFolder::Lacks(const std::string& name) {
+  std::error_code error;
+  return !fs::exists(path_ / name, error) && !error;
+}
+
 absl::Status DiskFolder::Remove(const std::string& name) {
   return unlink(PathOf(name).c_str()) == 0 || errno == ENOENT ? absl::OkStatus() : Failure(name);
 }

@@ -20,6 +20,7 @@ class DiskFolder final : public Folder {
   absl::Status Sync() override;
   size_t FreeBytes() override;
   size_t SizeOf(const std::string& name) override;
+  bool Lacks(const std::string& name) override;
   absl::Status Remove(const std::string& name) override;
   absl::Status SetAside(const std::string& name) override;
 

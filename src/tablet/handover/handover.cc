@@ -107,7 +107,8 @@ std::optional<Install> Handover::Advance(Instant now) {
     if (warming_ || !MaySeal()) return std::nullopt;
     Mark("handover.sealing");
     sealing_began_ = now;
-    sealed_at_ = context_.clock.WallNow();
+    const std::optional<ClusterClock::Time> time = context_.time.Now();
+    sealed_at_ = time ? time->earliest : context_.clock.WallNow();
   }
   SendSeals(now);
   if (std::ranges::any_of(earlier_, [&](NodeId member) { return WorthWaitingFor(member); })) {
