@@ -11,3 +11,4 @@ Planning drains during repairs, within each shard's limit of two copies, did not
 Stand-ins, which copy nothing, no longer count against them.
 
 `a-drain-ends-beside-a-repair` failed before the fix, with three seeds of three. The large run has not been repeated.
+An independent model tester had also seen a drain hang during another server's maintenance. That script showed it at 389f8540, and has passed twice since this fix.
