@@ -79,10 +79,17 @@ void BackupWriter::AddLabel(const SalvageLabel& label) {
   Add({.key = {"", KeySpace::kPage}, .value = value, .version = Version{1}});
 }
 
+// A tag shares the frame of the part before it. 0.2.0 may read the frame after a last part before
+// that part, and would take a tag there for a new beginning of the load.
 void BackupWriter::Add(const Record& record) {
+  const auto end_a_full_frame = [this] {
+    if (records_.size() >= kFrameRecordBytes) WriteFrame(/*last=*/false);
+  };
+  const bool is_tag = collection::TagIn(record).has_value();
+  if (!is_tag) end_a_full_frame();
   AppendRecord(record, records_);
   tally_.Count(record);
-  if (records_.size() >= kFrameRecordBytes) WriteFrame(/*last=*/false);
+  if (is_tag) end_a_full_frame();
 }
 
 absl::Status BackupWriter::AddSlot(std::span<const std::string_view> runs) {
