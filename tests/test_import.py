@@ -325,3 +325,20 @@ def test_a_failed_import_has_run_all_earlier_commands_and_no_later_deletion(new_
     result = transfer(cluster, "import", "--file", file)
     assert cluster.client().pipeline([("LLEN", "log"), ("GET", "old")]) == [100, "the only copy"]
     assert result.returncode == 1 and result.stderr.endswith("All before command 101 have run\n")
+
+
+def test_a_failed_import_has_run_just_the_deletions_before_the_failure(new_cluster, tmp_path):
+    cluster, file = new_cluster(servers=3, disks=False), tmp_path / "commands"
+    client, numbers = cluster.client(), range(1000)
+    client.pipeline([("SET", f"old:{i}", i) for i in numbers] + [("SET", "new:700", "a string")])
+    file.write_text("".join(f"HSET new:{i} value {i}\nDEL old:{i}\n" for i in numbers))
+    result = transfer(cluster, "import", "--file", file)
+    assert client.pipeline([("EXISTS", f"old:{i}") for i in numbers]) == [0] * 700 + [1] * 300
+    assert result.returncode == 1 and "All before command 1401 have run" in result.stderr
+
+
+def test_a_deletion_that_waits_in_an_import_keeps_its_place_in_its_slot(new_cluster, tmp_path):
+    cluster, file = new_cluster(servers=3, disks=False), tmp_path / "commands"
+    file.write_text("RPUSH log 1\nSET a 1\nDEL log\nSET b 1\nRPUSH log 2\nDEL a\n")
+    assert transfer(cluster, "import", "--file", file).returncode == 0
+    assert cluster.client().pipeline([("LRANGE", "log", 0, -1), ("GET", "a")]) == [["2"], None]

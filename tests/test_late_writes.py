@@ -194,3 +194,25 @@ def test_an_import_repeats_any_write_under_its_name(tmp_path, command):
     # The fake server knows a write by the word SET.
     names, result = import_with_replies(tmp_path, f"{command} SET\n", ["-UNCERTAIN"])
     assert result.returncode == 0 and sequences(names) == ["1", "1"]
+
+
+class NotesCommands(OwnsEverySlot):
+    def write(self, words):
+        return "+OK"
+
+    def reply_to(self, words):
+        self.server.commands.extend({"SET", "DEL"} & set(words))
+        return super().reply_to(words)
+
+
+def test_the_removals_of_an_import_share_one_wait_for_the_writes_before_them(tmp_path):
+    (tmp_path / "commands").write_text("".join(f"SET new:{i} 1\nDEL old:{i}\n" for i in range(20)))
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), NotesCommands) as server:
+        server.commands = []
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            result = run_gimbal("import", "--file", tmp_path / "commands",
+                                "--servers", f"127.0.0.1:{server.server_address[1]}")
+        finally:
+            server.shutdown()
+    assert (result.returncode, server.commands) == (0, ["SET"] * 20 + ["DEL"] * 20), result.stderr

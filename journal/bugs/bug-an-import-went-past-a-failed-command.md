@@ -3,7 +3,7 @@
 - Row: none
 - State: partly fixed
 - Found by: an independent model tester of the operator's tools
-- Cost: a deletion that follows other keys' writes waits a round for them; not measured
+- Cost: a deletion that follows other keys' writes [waits for them](bug-an-import-waited-at-every-removal.md)
 
 Slots were sent side by side, and a failure dropped the rest. A `DEL` after the failed command had run, and 99 of the 100 commands before it had not. The error named no command.
 

@@ -1,9 +1,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bitset>
 #include <deque>
 #include <fstream>
 #include <map>
+#include <utility>
 #include <vector>
 
 #include "client/resp_writer.h"
@@ -19,6 +21,8 @@ namespace {
 // At least what ONCE adds to a request.
 constexpr size_t kNameWords = 4;
 constexpr size_t kNameBytes = 128;
+// Later writes may need the memory that a removal frees.
+constexpr uint64_t kHeldForCommandsMax = 1024;
 
 // What some editors put at the start of a file.
 constexpr std::string_view kUtf8Mark = "\xEF\xBB\xBF";
@@ -74,19 +78,8 @@ class StepRunner {
         }) {}
 
   absl::Status Run(std::span<Step> steps) {
-    bool has_queued_a_write = false;
-    for (size_t i = 0; i < steps.size(); ++i) {
-      // What it removes may be the only copy of what an earlier command fails to write.
-      if (has_queued_a_write && steps[i].only_removes && !IsPartOfAWrite(steps, i)) {
-        if (absl::Status delivered = Deliver(); !delivered.ok()) return delivered;
-        has_queued_a_write = false;
-      }
-      has_queued_a_write |= !steps[i].only_removes;
-      const Slot slot = SlotOfKey(steps[i].key);
-      queued_[slot].push_back(steps[i].job.number);
-      courier_.Add(slot, std::move(steps[i].job));
-    }
-    return Deliver();
+    done_.clear();
+    return WithWhatHasRun(Send(steps));
   }
 
   absl::Status Finish() const { return courier_.CheckNoneWasUndone(); }
@@ -101,10 +94,44 @@ class StepRunner {
                                     (i + 1 < steps.size() && writes_it(steps[i + 1])));
   }
 
-  absl::Status Deliver() {
+  // What a command removes may be the only copy of what an earlier one fails to write. So it is
+  // held back, while the writes of other slots go on, and many removals share one wait.
+  absl::Status Send(std::span<Step> steps) {
+    bool has_queued_a_write = false;
+    for (size_t i = 0; i < steps.size(); ++i) {
+      Step& step = steps[i];
+      const Slot slot = SlotOfKey(step.key);
+      const bool is_overdue =
+          !held_.empty() && step.job.number > held_.front().second.number + kHeldForCommandsMax;
+      if (is_overdue || (held_slots_[slot] && !step.only_removes)) {
+        if (absl::Status released = Release(); !released.ok()) return released;
+        has_queued_a_write = false;
+      }
+      queued_[slot].push_back(step.job.number);
+      has_queued_a_write |= !step.only_removes;
+      if (held_slots_[slot] ||
+          (has_queued_a_write && step.only_removes && !IsPartOfAWrite(steps, i))) {
+        held_slots_.set(slot);
+        held_.emplace_back(slot, std::move(step.job));
+      } else {
+        courier_.Add(slot, std::move(step.job));
+      }
+    }
+    const absl::Status released = Release();
+    return released.ok() ? courier_.Deliver() : released;
+  }
+
+  // Delivers what is queued, and queues what was held.
+  absl::Status Release() {
+    const absl::Status delivered = courier_.Deliver();
+    for (auto& [slot, job] : std::exchange(held_, {})) courier_.Add(slot, std::move(job));
+    held_slots_.reset();
+    // Those that come before a failed command still run.
+    return courier_.failed_job() ? courier_.Deliver() : delivered;
+  }
+
+  absl::Status WithWhatHasRun(absl::Status status) {
     constexpr size_t kShownMax = 20;
-    done_.clear();
-    absl::Status status = courier_.Deliver();
     const std::optional<uint64_t> failed = courier_.failed_job();
     if (!failed) return status;
     uint64_t first_undone = *failed;
@@ -123,7 +150,9 @@ class StepRunner {
   }
 
   Courier courier_;
-  // The numbers of the commands that have no reply yet, and of those that got one in this delivery.
+  std::vector<std::pair<Slot, Courier::Job>> held_;
+  std::bitset<kSlotCount> held_slots_;
+  // The numbers of the commands that have no reply yet, and of those that got one in this run.
   std::map<Slot, std::deque<uint64_t>> queued_;
   std::vector<uint64_t> done_;
 };

@@ -55,7 +55,8 @@ uint32_t Courier::OwnerOf(Slot slot) const {
 }
 
 absl::Status Courier::Deliver() {
-  if (jobs_.empty()) return failure_;
+  const auto outcome = [this] { return failed_job_ ? failure_of_job_ : failure_; };
+  if (jobs_.empty() || !failure_.ok()) return outcome();
   if (absl::Status ready = AwaitMap(); !ready.ok()) return ready;
   for (const auto& [slot, queue] : jobs_) {
     if (!queue.front().writes) break;
@@ -65,8 +66,7 @@ absl::Status Courier::Deliver() {
   while (!jobs_.empty() && failure_.ok()) RunRound();
   // Other writes may still be on their way.
   PollUntil(Instant::max(), [this] { return router_.unfinished() == 0; });
-  if (failed_job_) failure_ = failure_of_job_;
-  return failure_;
+  return outcome();
 }
 
 // See the summary of SLOTSYNC for the reply.

@@ -46,7 +46,8 @@ class Courier {
     // The same for all the jobs of a courier.
     bool writes = true;
     client::Repeats repeats = client::Repeats::kHarmlessly;
-    // If it is refused, or its outcome is unknown, the jobs with lower numbers are still done.
+    // If it is refused, or its outcome is unknown, the jobs with lower numbers are still done,
+    // even in a later delivery.
     uint64_t number = 0;
   };
   // Gets each reply that is no error, and may add jobs.
