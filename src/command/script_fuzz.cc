@@ -19,12 +19,21 @@ constexpr std::string_view kLibraryCalls = R"(
   pcall(function() for _ in text:gmatch(pattern) do end end)
   assert(cjson.decode(cjson.encode(text)) == text and cmsgpack.unpack(cmsgpack.pack(text)) == text))";
 
+// These are empty views of the real tables. `next` looks through a view, and cjson does not.
 constexpr std::string_view kCountChanges = R"(
   local changes = 0
   for _, shared in ipairs({_G, string, table, math, bit, cjson, cmsgpack, redis, KEYS, ARGV}) do
-    if next(shared) ~= nil then changes = changes + 1 end
+    if cjson.encode(shared) ~= '{}' then changes = changes + 1 end
   end
   return changes + ('a'):len() - 1)";
+
+constexpr std::string_view kListShared = R"(
+  local names = {}
+  for _, shared in ipairs({_G, string, table, math, bit, cjson, cmsgpack, redis}) do
+    for name, value in pairs(shared) do names[#names + 1] = name .. ' ' .. type(value) end
+  end
+  table.sort(names)
+  return names)";
 
 }  // namespace
 
@@ -35,6 +44,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const ProcessorClock clock;
   FakeNode node;
   node.script_clock = &clock;
+  const std::string shared = node.Run(Request{"eval", kListShared, "0"});
   CHECK(node.Run(Request{"eval", input, "1", "k", "argument"}).ends_with("\r\n"));
 
   const std::string_view first_line = input.substr(0, input.find('\n'));
@@ -42,5 +52,6 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string reply = node.Run(Request{"eval", kLibraryCalls, "0", first_line, last_line});
   CHECK(reply.find("user_script") == std::string::npos);
   CHECK(node.Run(Request{"eval", kCountChanges, "0"}) == ":0\r\n");
+  CHECK(shared.starts_with('*') && node.Run(Request{"eval", kListShared, "0"}) == shared);
   return 0;
 }

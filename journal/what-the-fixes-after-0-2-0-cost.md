@@ -1,0 +1,15 @@
+# What the fixes after 0.2.0 cost
+
+Several fixes add work to the request path: a count of each connection's refusals, guards that travel with a request, and checks of the cluster's time. They were timed together, not one by one.
+
+On a quiet machine of 32 cores, six servers without disks served auctions to an outside load generator that behaves as a stock client and checks every answer. None was wrong.
+Capacity is the highest rate with p99 within 3 ms and at most 0.1% of auctions over 10 ms. The two programs ran in turn.
+
+| millions of keys a second | 389f8540 | a483cac0 |
+|---|---|---|
+| capacity | 1.72, 1.78, 1.75 | 1.83, 1.97, 1.79 |
+| saturation | 2.32, 2.41, 2.55 | 2.48, 2.60, 2.67 |
+
+So no cost shows. We claim no gain: saturation rose from run to run for both, and nothing was made faster on purpose.
+
+This does not cover the fixes after a483cac0, a caller's own `ONCE`, `WAITAOF`, the proxy, a fourth member that takes only the log, the speed of a move or the time of a failover.
