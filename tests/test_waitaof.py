@@ -127,3 +127,14 @@ def test_it_waits_for_a_flush_of_a_slot_that_has_moved_away(new_cluster):
         assert connection.pipeline([("FLUSHALL",), ("WAITAOF", 1, 0, 200)]) == ["OK", [0, 0]]
     assert connection.call("WAITAOF", 1, 2, 0) == [1, 2]
     assert owner.call("GET", key_in(5)) is None
+
+
+def test_the_proxy_waits_for_the_first_of_two_flushes(new_cluster):
+    cluster = new_cluster(servers=3)
+    name = cluster.add_proxy().name
+    first, second = cluster.connect(name), cluster.connect(name)
+    assert first.pipeline([("SET", "k", "v"), ("WAITAOF", 1, 2, 0)]) == ["OK", [1, 2]]
+    with hung_disks(cluster):
+        assert first.call("FLUSHALL") == "OK"
+        assert second.pipeline([("FLUSHALL",), ("WAITAOF", 1, 0, 200)]) == ["OK", [0, 0]]
+    assert second.call("WAITAOF", 1, 2, 0) == [1, 2]

@@ -81,6 +81,7 @@ class Flush : public std::enable_shared_from_this<Flush> {
 
   void OnScan(const Result& result) {
     if (!NoteOutcome(result)) return Finish();
+    if (tablets_.empty()) NoteTablets();
     const std::string_view cursor = result.reply->elements[0].text;
     const std::vector<Reply>& keys = result.reply->elements[1].elements;
     if (!keys.empty()) {
@@ -94,6 +95,28 @@ class Flush : public std::enable_shared_from_this<Flush> {
     } else {
       ScanFrom(cursor);
     }
+  }
+
+  void NoteTablets() {
+    const Duration now = router_.environment().now().time_since_epoch();
+    for (Slot slot = 0; slot < kSlotCount; ++slot) {
+      const WritePlace place = router_.routes().PlaceOf(slot);
+      if (slot > 0 && place.tablet_first < slot && place.epoch == tablets_.back().epoch) {
+        tablets_.back().tablet_last = slot;
+      } else {
+        tablets_.push_back({slot, slot, slot, place.epoch, /*after=*/0, now});
+      }
+    }
+  }
+
+  // WAITAOF must cover the slots that were found empty too: what emptied them may be on no disk.
+  void CoverEverySlot() {
+    for (WritePlace place : tablets_) {
+      for (; place.slot <= place.tablet_last; ++place.slot) written_.push_back(place);
+    }
+    // A write that is added after one of a later epoch would get a range of its own.
+    std::ranges::stable_sort(written_, {}, &WritePlace::epoch);
+    router_.writes().Add({.outcome = Outcome::kOk, .written = written_});
   }
 
   void Empty(Slot slot, int64_t cursor) {
@@ -140,6 +163,7 @@ class Flush : public std::enable_shared_from_this<Flush> {
   void Finish() {
     if (!error_.empty())
       return done_({.outcome = Outcome::kUncertain, .error = error_, .written = written_});
+    CoverEverySlot();
     const Reply ok{.type = Reply::Type::kStatus, .text = "OK"};
     done_({.outcome = Outcome::kOk, .value = ok.text, .reply = &ok, .written = written_});
   }
@@ -157,6 +181,8 @@ class Flush : public std::enable_shared_from_this<Flush> {
   bool deleted_any_ = false;
   std::string lacked_memory_;
   std::vector<WritePlace> written_;
+  // As of the first scan, so that a recovery during the flush shows.
+  std::vector<WritePlace> tablets_;
 };
 
 }  // namespace
