@@ -253,6 +253,38 @@ void AFrozenMachineShortensNoLife(Story& s) {
   s.See("GET k", "alive");
 }
 
+// Of three machines, the one with the wrong clock is the first to answer after the stall.
+template <int kStallMs>
+void AStallLetsNoWrongClockSetADeadline(Story& s) {
+  // Its machine is the smallest, so it has several peers on each of the others.
+  constexpr ServerNumber kStalled = 8;
+  if (NumberOf(s.tablet().Owner()) != kStalled) s.MoveTo(kStalled);
+  s.traffic.Hush();
+  s.RunFor(kSweepOfExpiry);
+  const auto host_of = [&](NodeId node) { return s.ServerOf(node).info().host; };
+  const Nodes members = s.tablet().members;
+  const NodeId owner = members[0];
+  const auto step = [&](Duration by) {
+    for (ServerProcess& server : s.cluster.servers()) {
+      if (server.info().host == host_of(members[1])) server.StepWallClock(by);
+    }
+    s.RunFor(200ms);
+  };
+  s.faults.CrashEveryCoordinator();
+  step(1h);
+  const auto slow = s.Hold<Pong>(50ms, [&](const Envelope& pong) {
+    return pong.to == owner && host_of(pong.from) == host_of(members[2]);
+  });
+  s.faults.Pause(s.ServerOf(owner));
+  s.RunFor(kStallMs * 1ms);
+  s.ServerOf(owner).Resume();
+  s.See("SET k alive EX 10", "+OK");
+  s.RunFor(1s);
+  const int64_t left = IntegerIn(s.Do("TTL k"));
+  Expect(left > 0 && left < 10, "the key has {} s to live", left);
+  step(-1h);
+}
+
 // Just before, the owner has told it the time, which it carries forward on its monotonic clock.
 void AFrozenBackupShowsNoKeyThatHasExpired(Story& s) {
   s.traffic.Hush();
@@ -303,6 +335,7 @@ void AnExpiredKeyIsAbsentOnlyOnceThatIsLogged(Story& s) {
 
 std::vector<Script> ClockStories() {
   constexpr Shape kTwoMachines{.servers_per_machine = 5};
+  constexpr Shape kThreeMachines{.servers_per_machine = 4, .tablets_per_shard = 4};
   return {
       {"an-expired-key-is-absent-only-once-that-is-logged",
        AnExpiredKeyIsAbsentOnlyOnceThatIsLogged},
@@ -332,6 +365,10 @@ std::vector<Script> ClockStories() {
       {"a-frozen-machine-shortens-no-life",
        AFrozenMachineShortensNoLife,
        {.servers_per_machine = 5, .tablets_per_shard = 4}},
+      {"a-short-stall-lets-no-wrong-clock-set-a-deadline", AStallLetsNoWrongClockSetADeadline<250>,
+       kThreeMachines},
+      {"a-long-stall-lets-no-wrong-clock-set-a-deadline", AStallLetsNoWrongClockSetADeadline<6000>,
+       kThreeMachines},
       {"a-wrong-clock-gains-nothing-from-late-answers", AWrongClockGainsNothingFromLateAnswers}};
 }
 

@@ -12,6 +12,8 @@ namespace {
 // Clock rates differ by at most 2%.
 constexpr int kClockDriftShare = 50;
 constexpr Duration kQuickClockReading = 10ms;
+// Between zones, sound readings differ this much in width.
+constexpr WallMs kClockSlack = kQuickClockReading / 1ms;
 // A leap of the monotonic clock looks like a stall of the thread. None ends a key earlier than by
 // this, and after a longer stall a round trip is needed to learn the time, as it is to read.
 constexpr Duration kGapBetweenVotesMax = 200ms;
@@ -98,7 +100,8 @@ void ClusterClock::ForgetReadingsAcrossALeap(Instant now) {
   readings_.clear();
   is_known_ = false;
   // Questions that have been asked since the gap are sound.
-  forgot_at_ = std::max(forgot_at_, std::exchange(voted_at_, now) + kGapBetweenVotesMax);
+  forgot_at_ = std::max({forgot_at_, voted_at_ + kGapBetweenVotesMax, now - kGapBetweenVotesMax});
+  voted_at_ = now;
 }
 
 std::string_view ClusterClock::HostOf(ServerId server) const {
@@ -131,6 +134,15 @@ void ClusterClock::Vote() {
   if (votes.size() == 2) {
     earliest_ = Ranked(votes, 0, 0);
     latest_ = Ranked(votes, 1, 1);
+    // A third machine would settle a dispute. It has as long to answer as a reading counts.
+    if (is_known_ && forgot_at_ > now - kClockReadingTimeout) {
+      const WallMs own = clock_.WallNow();
+      const auto is_unheard = [&](const auto& at) {
+        return map_.IsLive(at.first) && !by_machine.contains(HostOf(at.first));
+      };
+      is_known_ = latest_.NearestTo(own) - earliest_.NearestTo(own) <= kClockSlack ||
+                  std::ranges::none_of(map_.servers(), is_unheard);
+    }
     if (Planted("clock.a_tie_shortens_lives")) latest_ = earliest_;
   } else {
     earliest_ = latest_ = Median(std::move(votes));
@@ -168,15 +180,14 @@ std::optional<ClusterClock::Time> ClusterClock::At(Instant now) const {
   const Bounds fresh = as_if_fresh_.After(age);
   const WallMs low = fresh.low / 1ms;
   const WallMs high = fresh.high / 1ms;
-  // Between zones, sound readings differ this much in width.
-  constexpr WallMs kSlack = kQuickClockReading / 1ms;
   // A clock that is outside even the loose bounds has no say.
   if (const WallMs bound = loose.latest;
-      bound == loose.earliest && std::abs(own - bound) > kSlack) {
+      bound == loose.earliest && std::abs(own - bound) > kClockSlack) {
     const WallMs time = own > bound ? std::min(bound, high) : std::max(bound, low);
     return Time{time, time};
   }
-  return Time{std::min(loose.earliest, high + kSlack), std::max(loose.latest, low - kSlack)};
+  return Time{std::min(loose.earliest, high + kClockSlack),
+              std::max(loose.latest, low - kClockSlack)};
 }
 
 bool ClusterClock::IsBefore(WallMs deadline, Instant now) const {
