@@ -111,7 +111,7 @@ def test_it_waits_for_what_a_script_wrote_before_it_failed(new_cluster, way):
     connection = cluster.connect(entrance(cluster, way))
     script = "redis.call('SET', KEYS[1], 'v') return redis.error_reply('ERR failed')"
     with hung_disks(cluster):
-        assert connection.call("EVAL", script, 1, key_in(0)) == "ERR failed"
+        assert connection.call("EVAL", script, 1, key_in(0)) == "APPLIED ERR failed"
         assert connection.call("WAITAOF", 1, 0, 200) == [0, 0]
     assert connection.call("WAITAOF", 1, 2, 0) == [1, 2]
 
