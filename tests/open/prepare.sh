@@ -4,12 +4,12 @@
 set -uo pipefail
 cd "$(dirname "$0")/../.." || exit
 OTHERS=$PWD/build/others
-COMMIT_OF_0_1_0=60206d17ef0d5b27bfff3475a4427b17cc3e625d
 
-old_gimbal() (
-  [[ ! -x $OTHERS/0.1.0/build/gimbal ]] || return 0
-  mkdir -p "$OTHERS/0.1.0" && git archive $COMMIT_OF_0_1_0 | tar -x -C "$OTHERS/0.1.0" &&
-    cd "$OTHERS/0.1.0" && cmake --preset release >/dev/null &&
+# gimbal VERSION COMMIT
+gimbal() (
+  [[ ! -x $OTHERS/$1/build/gimbal ]] || return 0
+  mkdir -p "$OTHERS/$1" && git archive "$2" | tar -x -C "$OTHERS/$1" &&
+    cd "$OTHERS/$1" && cmake --preset release >/dev/null &&
     ninja -C build -j "${JOBS:-$(nproc)}" gimbal
 )
 
@@ -22,6 +22,9 @@ node_libraries() (
   cd tests/clients && { npm ls &>/dev/null || timeout 300 npm ci --ignore-scripts --no-audit; }
 )
 
-old_gimbal || echo "Going on without Gimbal 0.1.0, which is built from the git history."
+gimbal 0.1.0 60206d17ef0d5b27bfff3475a4427b17cc3e625d ||
+  echo "Going on without Gimbal 0.1.0, which is built from the git history."
+gimbal 0.2.0 389f854014151810630091d974bc9664ee3d1fd6 ||
+  echo "Going on without Gimbal 0.2.0, which is built from the git history."
 peers || echo "Going on without Redis 8.8 and redis-py 7.4, which micromamba installs."
 node_libraries || echo "Going on without the Node libraries, which npm installs."
