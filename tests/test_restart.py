@@ -2,10 +2,11 @@
 
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import SLOTS, key_in, members, wait_until
+from harness import SLOTS, key_in, members, pause_together, wait_until
 
 KEYS = [key_in(slot) for slot in range(0, SLOTS, 16)]
 
@@ -34,6 +35,24 @@ def test_restarted_servers_keep_their_process_ids_and_every_key(new_cluster, dis
     assert set(read_all(cluster.client())) == {"v"}
     cluster.wait_healthy()
     cluster.assert_copies_identical()
+
+
+def test_a_restart_outlasts_a_stall_of_its_server(new_cluster):
+    cluster = new_cluster(servers=4)
+    write_all(cluster.client(), "v")
+    before = incarnations(cluster)
+    # While half of the servers are silent none is declared down, so the order is taken.
+    pause_together([cluster["s2"], cluster["s3"]])
+    with ThreadPoolExecutor() as pool:
+        command = pool.submit(cluster.admin, "restart", "s2")
+        wait_until(lambda: cluster.events("s2 is being restarted"), "the order")
+        cluster["s3"].resume()
+        wait_until(lambda: cluster.events("s2 is no longer waited for"), "the end of the plan")
+        cluster["s2"].resume()
+        assert command.result() == {"restarted": ["s2"]}
+    assert incarnations(cluster)["s2"] != before["s2"]
+    assert "it is being restarted" in cluster["s2"].log()
+    assert set(read_all(cluster.client())) == {"v"}
 
 
 def test_a_restart_runs_the_program_that_is_there_now(new_cluster, tmp_path):

@@ -7,20 +7,17 @@
 #include "base/marks.h"
 #include "coordinator/decide/proposal.h"
 #include "coordinator/decide/refusal.h"
+#include "coordinator/restart_time.h"
 
 namespace gimbal::coordination {
 namespace {
 
-// A server that is being restarted gets this long, and the time to load its data at a slow pace.
-constexpr Duration kTimeToStart = 30s;
-constexpr double kLoadedBytesPerSecondMin = 200e6;
 // From the last one until the server has joined.
 constexpr Duration kLoadNoticeLasts = 1s;
 
 WallMs TimeToRestart(const Context& context, ServerId id) {
   const Reports::Server* server = context.reports.Find(id);
-  const double bytes = server == nullptr ? 0 : static_cast<double>(server->memory_used);
-  return static_cast<WallMs>((kTimeToStart + bytes / kLoadedBytesPerSecondMin * 1s) / 1ms);
+  return static_cast<WallMs>(TimeToRestartWith(server == nullptr ? 0 : server->memory_used) / 1ms);
 }
 
 // Its disk has its last state, or may yet get it. If it stopped before this coordinator began, it
