@@ -271,7 +271,8 @@ std::optional<Version> Collection::ReviewOrigin() {
   if (!before) return std::nullopt;
   if (changed_) {
     // A change in its pages may leave the head as it is.
-    if (before->version == transaction_.WriteVersion()) ForgetOrigin(key_, transaction_);
+    const bool keeps_version = before->version == transaction_.WriteVersion();
+    if (keeps_version || Get().Size() == 0) ForgetOrigin(*before, transaction_);
     return std::nullopt;
   }
   const Version origin = OriginOf(*before, transaction_);

@@ -1,8 +1,10 @@
 #include "command/collection/origin.h"
 
+#include <array>
 #include <string>
 
 #include "command/collection/element.h"
+#include "command/collection/head.h"
 
 namespace gimbal::collection {
 namespace {
@@ -10,47 +12,106 @@ namespace {
 // Far longer than it takes to fetch a backup after a loss.
 constexpr WallMs kOriginKeptMs = WallMs{30} * 24 * 3'600'000;
 
+// A note is the key's digest, a seal and the origin. A record of its own would take more than the
+// expiry frees, so notes share records, called sheets.
+constexpr size_t kOriginNoteBytes = 2 * sizeof(uint64_t) + sizeof(Version);
+constexpr size_t kSheetBytesMax = 32 * kOriginNoteBytes;
+
+// A note goes on the first sheet with room, of those that these bits of the key's digest name.
+constexpr std::array<uint64_t, 4> kSheetMasks = {0, 0x7, 0xff, ~uint64_t{0}};
+
 // It is shorter than the key of a page.
-std::string OriginKey(const Key& key) {
-  std::string name = "o";
-  AppendFixed(DigestOf(key.bytes), name);
+std::string SheetName(uint64_t digest, size_t level) {
+  std::string name = {'o', static_cast<char>(level)};
+  AppendFixed(digest & kSheetMasks[level], name);
   return name;
 }
 
 // Tells the record from any other that its key has later.
-std::string SealOf(const Record& record) {
+uint64_t SealOf(const Record& record) {
   std::string seal;
   AppendFixed(record.version, seal);
   AppendFixed(DigestOf(record.value), seal);
   AppendFixed(record.expires_at, seal);
-  return seal;
+  return DigestOf(seal);
+}
+
+std::optional<size_t> FindNote(std::string_view sheet, uint64_t digest) {
+  for (size_t at = 0; at + kOriginNoteBytes <= sheet.size(); at += kOriginNoteBytes) {
+    std::string_view note = sheet.substr(at);
+    if (TakeFixed<uint64_t>(note) == digest) return at;
+  }
+  return std::nullopt;
+}
+
+// Visits the sheets that may have a key's note, but pulls none that was last written by `since`.
+void VisitSheets(uint64_t digest, Version since, Transaction& transaction,
+                 absl::FunctionRef<void(const Key&, const Record&)> visit) {
+  for (size_t level = 0; level < kSheetMasks.size(); ++level) {
+    const std::string name = SheetName(digest, level);
+    const Key key{name, KeySpace::kPage};
+    if (const std::optional<Record> sheet = transaction.Peek(key, since)) visit(key, *sheet);
+  }
+}
+
+void EraseNote(uint64_t digest, Version since, Transaction& transaction) {
+  VisitSheets(digest, since, transaction, [&](const Key& key, const Record& sheet) {
+    const std::optional<size_t> at = FindNote(sheet.value, digest);
+    if (!at) return;
+    if (sheet.value.size() == kOriginNoteBytes) return transaction.Delete(key);
+    transaction.Put(key, ValueType::kString, std::string(sheet.value).erase(*at, kOriginNoteBytes),
+                    sheet.expires_at, Transaction::Growth::kNone);
+  });
+}
+
+bool IsHash(const Record& record) {
+  const std::optional<Head> head = HeadOf(record);
+  return head && head->kind == Kind::kHash;
 }
 
 }  // namespace
 
 Version OriginOf(const Record& record, Transaction& transaction) {
-  const std::optional<Record> note =
-      transaction.Peek({OriginKey(record.key), KeySpace::kPage}, Previous(record.version));
-  if (!note) return record.version;
-  std::string_view value = note->value;
-  const auto origin = TakeFixed<Version>(value);
-  return value == SealOf(record) ? origin : record.version;
+  Version origin = record.version;
+  if (!IsHash(record)) return origin;
+  const uint64_t digest = DigestOf(record.key.bytes);
+  VisitSheets(digest, Previous(record.version), transaction, [&](const Key&, const Record& sheet) {
+    const std::optional<size_t> at = FindNote(sheet.value, digest);
+    if (!at) return;
+    std::string_view note = sheet.value.substr(*at + sizeof digest);
+    if (TakeFixed<uint64_t>(note) == SealOf(record)) origin = TakeFixed<Version>(note);
+  });
+  return origin;
 }
 
 void NoteOrigin(const Key& key, Version origin, Transaction& transaction) {
+  const uint64_t digest = DigestOf(key.bytes);
+  EraseNote(digest, Version{}, transaction);
   const std::optional<Record> record = transaction.Peek(key);
   if (!record) return;
-  std::string value;
-  AppendFixed(origin, value);
-  // Fields must expire at a full server too.
-  transaction.Put({OriginKey(key), KeySpace::kPage}, ValueType::kString, value + SealOf(*record),
-                  transaction.LatestNow() + kOriginKeptMs, Transaction::Growth::kNone);
+  for (size_t level = 0; level < kSheetMasks.size(); ++level) {
+    const std::string name = SheetName(digest, level);
+    const std::optional<Record> sheet = transaction.Peek({name, KeySpace::kPage});
+    if (sheet && sheet->value.size() >= kSheetBytesMax) continue;
+    std::string notes(sheet ? sheet->value : "");
+    AppendFixed(digest, notes);
+    AppendFixed(SealOf(*record), notes);
+    AppendFixed(origin, notes);
+    // Fields must expire at a full server too.
+    return transaction.Put({name, KeySpace::kPage}, ValueType::kString, notes,
+                           transaction.LatestNow() + kOriginKeptMs, Transaction::Growth::kNone);
+  }
 }
 
-void ForgetOrigin(const Key& key, Transaction& transaction) {
-  const std::string name = OriginKey(key);
-  const Key note{name, KeySpace::kPage};
-  if (transaction.Peek(note, Previous(transaction.WriteVersion()))) transaction.Delete(note);
+void ForgetOrigin(const Record& record, Transaction& transaction) {
+  if (!IsHash(record) || transaction.LastRecovery() == Epoch{}) return;
+  EraseNote(DigestOf(record.key.bytes), Previous(transaction.WriteVersion()), transaction);
+}
+
+void ForgetOriginsNear(const Key& key, Transaction& transaction) {
+  if (transaction.LastRecovery() == Epoch{}) return;
+  VisitSheets(DigestOf(key.bytes), Previous(transaction.WriteVersion()), transaction,
+              [&](const Key& sheet, const Record&) { transaction.Delete(sheet); });
 }
 
 }  // namespace gimbal::collection

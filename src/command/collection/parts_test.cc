@@ -1,5 +1,7 @@
 // Collections as a backup or an import carries them.
 
+#include <gtest/gtest-spi.h>
+
 #include <utility>
 
 #include "command/collection/collection_testing.h"
@@ -76,6 +78,51 @@ TEST_F(CollectionTest, AnExpiredFieldDoesNotMakeAHashFromAnOldDiskNewer) {
       EXPECT_EQ(Say("type z"), later == "hget z e0" ? "string" : "hash") << fields << later;
     }
   }
+}
+
+TEST_F(CollectionTest, TheNotesOfExpiredFieldsAreSmallAndGoWithTheirHashes) {
+  constexpr size_t kHashes = 10'000;
+  const auto key = [](size_t i) { return fmt::format("{{z}}{}", i); };
+  for (const std::string_view way : {"del", "hdel", "flush"}) {
+    for (size_t i = 0; i < kHashes; ++i) {
+      Say(fmt::format("hset {} name x session y", key(i)));
+      Say(fmt::format("hexpire {} 10 fields 1 session", key(i)));
+    }
+    const Version cut = node_.FindStored({key(kHashes - 1)})->version;
+    node_.recovered = Next(node_.recovered);
+    node_.now += 11'000;
+    for (size_t i = 0; i < kHashes; ++i) ASSERT_EQ(Say("hlen " + key(i)), "1");
+    std::string hidden;
+    for (const std::string& name : node_.PageKeys()) {
+      AppendRecord(*node_.FindStored({name, KeySpace::kPage}), hidden);
+    }
+    EXPECT_LT(hidden.size(), 36 * kHashes);
+
+    for (size_t i = 0; i < kHashes; ++i) {
+      if (way == "del") Say("del " + key(i));
+      if (way == "hdel") Say("hdel " + key(i) + " name");
+      if (way != "flush") continue;
+      for (const Version version : {Version{1}, Next(cut)}) {
+        std::string backup;
+        AppendRecord({{key(i)}, "saved", version}, backup);
+        Load("newer", {backup});
+        ASSERT_EQ(Say("type " + key(i)), version > cut ? "string" : "hash");
+      }
+    }
+    while (way == "flush" && Run({"slotflush", "z", "0"})[1] != "0") {
+    }
+    EXPECT_EQ(node_.PageKeys().size(), 0) << way;
+  }
+}
+
+TEST_F(CollectionTest, KnownIssueTheNoteOfAnOverwrittenHashGoes) {
+  Say("hset z name x session y");
+  Say("hexpire z 10 fields 1 session");
+  node_.recovered = Next(node_.recovered);
+  node_.now += 11'000;
+  ASSERT_EQ(Say("hlen z"), "1");
+  Say("set z other");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(node_.PageKeys().empty()), "");
 }
 
 TEST_F(CollectionTest, ALoadRefusesAPartThatFollowsAGap) {

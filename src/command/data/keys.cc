@@ -1,5 +1,6 @@
 #include "command/arguments.h"
 #include "command/collection/collection.h"
+#include "command/collection/origin.h"
 #include "command/data/handlers.h"
 #include "command/data/values.h"
 
@@ -51,7 +52,9 @@ void Copy(Args args, Transaction& transaction, Reply& reply) {
 void Del(Args args, Transaction& transaction, Reply& reply) {
   int64_t deleted = 0;
   for (const std::string_view key : args.subspan(1)) {
-    if (!transaction.Peek({key})) continue;
+    const std::optional<Record> record = transaction.Peek({key});
+    if (!record) continue;
+    collection::ForgetOrigin(*record, transaction);
     transaction.Delete({key});
     ++deleted;
   }

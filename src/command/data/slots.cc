@@ -149,6 +149,7 @@ void SlotFlush(Args args, Transaction& transaction, Reply& reply) {
       transaction.Scan(*cursor, kStepRecords, [&](const Record& record) {
         ++records;
         bytes += record.key.bytes.size() + record.value.size();
+        collection::ForgetOriginsNear(record.key, transaction);
         transaction.Delete(record.key);
       });
   reply.Array(3);

@@ -13,6 +13,7 @@
 
 #include "base/marks.h"
 #include "command/arguments.h"
+#include "command/collection/origin.h"
 #include "command/node/handlers.h"
 #include "command/node/node_sweep.h"
 
@@ -63,7 +64,10 @@ class SlotFlusher {
     // Here, because a step may have been held.
     if (IsPastItsDeadline()) return;
     progress.next = transaction.Scan(progress.from, kFlushKeysPerRound / active_.size(),
-                                     [&](const Record& record) { transaction.Delete(record.key); });
+                                     [&](const Record& record) {
+                                       collection::ForgetOriginsNear(record.key, transaction);
+                                       transaction.Delete(record.key);
+                                     });
   }
 
   // Gives up the slots of the last round, and those that wait.
