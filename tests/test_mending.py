@@ -7,7 +7,7 @@ import struct
 import subprocess
 from pathlib import Path
 
-from harness import GIMBAL, key_in, wait_until
+from harness import GIMBAL, key_in, members, wait_until
 
 PAGE = (Path(__file__).parent.parent / "docs" / "operations.md").read_text()
 FIND, MEND = re.findall(r"```sh\n(.*?)```", PAGE.partition("## Finding and mending")[2], re.S)[:2]
@@ -28,13 +28,13 @@ def replace_in_frames(path, old, new):
     path.write_bytes(data)
 
 
-def follow(steps, cluster, **variables):
+def follow(steps, cluster, code=0, **variables):
     addresses = [server.address for server in cluster.servers]
     variables.update(PATH=f"{Path(GIMBAL).resolve().parent}:{os.environ['PATH']}",
                      GIMBAL_AT=cluster.at, SERVERS=" ".join(addresses))
     result = subprocess.run(["sh", "-c", steps], cwd=cluster.folder, env=os.environ | variables,
                             capture_output=True, text=True, timeout=300)
-    assert result.returncode == 0, result.stderr
+    assert result.returncode == code, result.stderr
     return result.stdout
 
 
@@ -57,11 +57,28 @@ def test_a_copy_that_differs_is_found_and_mended(new_cluster):
     wait_until(lambda: follow(FIND, cluster) == "7\n", "the slot to be found")
 
     now = cluster.tablet(7)
-    members = {now["owner"], *now["backups"]}
-    right = min(members & set(tablet["backups"]))
-    follow(MEND, cluster, SLOT="7", RIGHT=right, OTHERS=" ".join(members - {right}),
+    names = set(members(now))
+    right = min(names & set(tablet["backups"]))
+    follow(MEND, cluster, SLOT="7", RIGHT=right, OTHERS=" ".join(names - {right}),
            SEED=cluster[cluster.outsiders(now)[0]].address)
     cluster.assert_copies_identical()
     assert follow(FIND, cluster) == ""
     reads = [("GET", key) for key in [*stored, key_in(7, "a key-old")]]
     assert cluster.client().pipeline(reads) == [*stored.values(), None]
+
+
+def test_mending_goes_on_after_it_stopped_with_the_slot_empty(new_cluster):
+    cluster = new_cluster(servers=4)
+    assert cluster.client().call("SET", key_in(7), "v") == "OK"
+    right, *others = members(cluster.tablet(7))
+    variables = dict(SLOT="7", RIGHT=right, OTHERS=" ".join(others), SEED=cluster[right].address)
+    failing_restore = 'gimbal() { test $1 != restore && command gimbal "$@"; }\n'
+    follow(failing_restore + MEND, cluster, code=1, **variables)
+    assert cluster.client().call("GET", key_in(7)) is None
+    follow(MEND, cluster, **variables)
+    assert cluster.client().call("GET", key_in(7)) == "v"
+
+    # The backup of a mending that has ended is not used again.
+    assert cluster.client().call("SET", key_in(7), "later") == "OK"
+    follow(MEND, cluster, **variables)
+    assert cluster.client().call("GET", key_in(7)) == "later"
