@@ -2,6 +2,7 @@
 """0.2.0 leaves a backup without the writes that extended some keys' expiry. docs/operations.md says: "To be sure, make each the owner in turn,
 and compare". As owner, the wrong copy expires those keys, and its deletions reach the two right copies, before any backup has been taken.
 CONTROL=1 makes only the right members the owner."""
+# Takes: 16 s
 # Needs: RELEASE_GIMBAL
 import random
 from rig_disks import *

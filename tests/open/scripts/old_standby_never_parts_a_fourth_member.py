@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """In the middle of the upgrade, c1 is new and its standby c2 is 0.2.0. The third machine comes back, c1 seats fourth members, and c1
 crashes. c2 then never copies anything to the third machine. In the control both coordinators are of 0.2.0."""
+# Takes: 51 s
 # Needs: RELEASE_GIMBAL
 from rig_moves import *
 

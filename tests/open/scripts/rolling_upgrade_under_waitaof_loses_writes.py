@@ -2,6 +2,7 @@
 """A sound cluster of 0.2.0 is upgraded as documented, with no fault, while its clients send SET and WAITAOF. The upgrade's own restarts
 set off 0.2.0's bug at the servers that are not upgraded yet, and copies lack acknowledged, synced writes for good. Nothing tells the operator to stop
 WAITAOF first. CONTROL=1 sends PING in its place."""
+# Takes: 32 s
 # Needs: RELEASE_GIMBAL
 from rig_disks import *
 from rig_copies import ClusterOf

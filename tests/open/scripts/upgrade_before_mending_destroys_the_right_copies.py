@@ -4,6 +4,7 @@ upgrade, and after that to find and mend. But the rolling upgrade promotes and c
 all three, and the documented search then no longer prints their slots.
 HOW=term restarts by SIGTERM, as systemd and Kubernetes do; HOW=restart by SIGUSR2, where keys whose expiry was extended are lost.
 CONTROL=1 looks before the upgrade."""
+# Takes: 48 s
 # Needs: RELEASE_GIMBAL
 import random
 from rig_disks import *
