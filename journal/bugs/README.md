@@ -25,6 +25,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | P27 | [A server that no fault has hit is now and then declared down](bug-a-sound-server-is-declared-down.md) | partly fixed | a server of which only some shards are stuck is replaced after 0.7 s, not 0.3 s |
 |  | [A backup redirected reads of keys that had just expired](bug-a-backup-redirected-reads-of-expired-keys.md) | partly fixed | format 4 has two more messages, `ExpiryWanted` and `ExpiryRefused`; such a read is held for a round trip or two, and for 500 ms if the owner does not answer |
 |  | [A blip of two machines changes the layout](bug-a-blip-of-two-machines-changes-the-layout.md) | open | none |
+|  | [A client that lacked CPU time took its own backlog for the servers' silence](bug-a-busy-client-took-its-backlog-for-silence.md) | partly fixed | one poll can take longer; not measured |
 |  | [The proxy refused a busy connection's fresh writes as too old](bug-a-busy-connections-fresh-writes-were-too-old.md) | partly fixed | a connection that sends its own `ONCE` writes, and has been ahead of the proxy for a second, may take about 1 MiB more of the clients' memory; the effect on speed is unmeasured |
 |  | [One busy writer stopped expiry in its tablet](bug-a-busy-writer-stopped-expiry.md) | partly fixed | on a server that is over about 60% full, expiry can take more CPU time, and up to 16 steps of a saturated shard's turn; the effect on p99 is unmeasured |
 |  | [A capped move filled its empty target with tombstones](bug-a-capped-move-filled-its-target-with-tombstones.md) | partly fixed | a move exceeds its `--max-rate` while its tombstones are filling a server that has less than an eighth of its memory left for writes, or, if they are in the slot that is being pulled, less than the move still has to bring. |
@@ -32,19 +33,29 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A failed WATCH aborts a later transaction on its connection](bug-a-failed-watch-aborts-a-later-transaction.md) | partly fixed | a transaction that watches one slot and writes another, and so always gets `CROSSSLOT`, runs without a watch if its `WATCH` has got an error |
 |  | [A limp near the limit is found late on a crowded machine](bug-a-limp-near-the-limit-is-found-late.md) | open | none |
 |  | [The longest MGET is refused when its keys have just expired](bug-a-long-mget-of-expired-keys-is-refused.md) | open | none |
+|  | [A machine that was lost in a restart was waited for](bug-a-machine-lost-in-a-restart-was-waited-for.md) | partly fixed | a restarting server whose last report is lost has its data copied until it begins to load |
 |  | [A move between throttled servers on a very slow link can eject sound members](bug-a-move-on-a-very-slow-link-ejects-members.md) | open | none |
 |  | [A move without faults shows some requests other errors than `MOVED`](bug-a-move-shows-sweeps-other-errors-than-moved.md) | partly fixed | none |
+|  | [`gimbal recover` missed a new server's disk](bug-a-new-servers-disk-was-missed.md) | partly fixed | one more sync when a server first joins |
+|  | [A pipeline went on behind a refused command, which the library then repeated](bug-a-pipeline-went-on-behind-a-refusal.md) | partly fixed | after `TRYAGAIN`, a connection's other commands in that slot may be refused for 0.3 s more; the work for each request was not measured |
 |  | [A proxy whose seeds are all gone does not find a cluster whose map was rebuilt](bug-a-proxy-without-a-seed-misses-a-rebuilt-map.md) | open | none |
+|  | [A restarted server freed its copy before there was another](bug-a-restarted-server-freed-the-third-copy.md) | partly fixed | such a tablet goes to another server; where none has room, the restart ends 10 s later |
+|  | [A rolling upgrade under WAITAOF lost writes](bug-a-rolling-upgrade-under-waitaof-lost-writes.md) | partly fixed | clients do without `WAITAOF` during the upgrade |
 |  | [After a second power cut, the decider of a recovery needed a slot twice](bug-a-second-recovery-needed-a-slot-twice.md) | partly fixed | a decider that has no room for a slot twice folds up to 64 MiB in one step, and briefly holds a few times that beyond its `--memory`; unmeasured |
-|  | [A second shutdown reports a loss that did not happen](bug-a-second-shutdown-reports-a-false-loss.md) | open | none |
 |  | [A slot can run out of epochs](bug-a-slot-runs-out-of-epochs.md) | partly fixed | a slot can no longer be moved, merged, drained or taken off a limping server in its last 4,096 epochs |
+|  | [A leap of 4 s ended keys early](bug-a-small-leap-ended-keys-early.md) | partly fixed | after a thread has stalled for 0.2 s, requests that need the time wait for one or two round trips to its peers |
+|  | [An import made its source evict keys](bug-an-import-made-its-source-evict-keys.md) | partly fixed | one more command for each string, and two for each collection (not timed); a source that allows neither is read a key at a time; an import from a source that evicts for other reasons fails too |
+|  | [An import went past a failed command](bug-an-import-went-past-a-failed-command.md) | partly fixed | a deletion that follows other keys' writes [waits for them](bug-an-import-waited-at-every-removal.md) |
+|  | [Disks that failed together with etcd seemed fresh](bug-disks-that-failed-with-etcd-seemed-fresh.md) | partly fixed | `--auto-recover` waits for an operator if all of a tablet's disks were failing |
 |  | [HMGET indexed a whole hash, which the meter undercharged](bug-hmget-indexed-a-whole-hash.md) | partly fixed | a transaction may hold about half as many `HMGET`s or `HSET`s of many names on a very large hash; any single one still fits |
+|  | [The notes of expired fields filled a recovered cluster](bug-notes-of-expired-fields-filled-a-cluster.md) | partly fixed | in a slot that was once recovered, up to four more lookups for each hash that is deleted or is written again in one transaction, and for each key that is flushed; an expiry there rewrites one or two records of up to 768 bytes; not measured |
 |  | [Parting copies can fill a machine's last server, and so stop all writes](bug-parting-fills-a-machines-last-server.md) | partly fixed | On three machines or more, a server that is 97% full passes copies to a neighbour on its machine, even with the balancer off, and whatever filled it. If no other copy can go, that moves ownership, or a tablet that an operator has just placed. |
 |  | [Recoveries and rebalancing crawl on starved cores](bug-recoveries-and-rebalancing-crawl-on-starved-cores.md) | partly fixed | between throttled servers a move now builds a queue on a slow link, which a tester saw peak at 86 to 316 ms on links of 8 to 16 Mbit/s, against 8 to 214 before; the effect on requests is unmeasured. In a recovery, a tablet whose decider has not finished gets its other copies after the other repairs; that is unmeasured too |
 |  | [Room that was made bit by bit on a full disk went to the server's own files](bug-room-made-bit-by-bit-was-eaten.md) | partly fixed | availability. After a failed write a disk stays stale until it has free space for 1.25 times the memory that the server's data takes, though somewhat less might have done |
 |  | [On saturated cores the check sees outages of over 2 s with no fault near](bug-saturated-cores-give-outages-of-over-2-s.md) | open | none |
 |  | [The proxy sends one key's writes singly](bug-the-proxy-sends-one-keys-writes-singly.md) | open | none |
 |  | [Two faults during a move cost over 2 s](bug-two-faults-in-a-move-cost-over-2-s.md) | open | none |
+|  | [Upgrading before mending spread a wrong copy](bug-upgrading-before-mending-spread-a-wrong-copy.md) | partly fixed | writers stop for the search before the upgrade |
 | L1 | [Copies came to share a machine while the cluster said that it was healthy](bug-copies-shared-a-machine-in-a-healthy-cluster.md) | fixed | While copies share a machine no server is ready, so a rolling restart waits; parting copies data with the balancer off too, and may take a server's room to serve; a tablet with an unheard member or a full target may stay unsettled rather than share a machine; a new note in etcd, `forced-drains`. |
 | L2 | [A move with new backups put all three copies on one machine](bug-a-move-put-all-copies-on-one-machine.md) | fixed | Such a move is refused. |
 | L3 | [A move during a recovery gave a tablet two owners](bug-a-move-during-a-recovery-made-two-owners.md) | fixed | the map records each recovery (a field added in format 4); a tablet cannot be moved until its first owner after the loss has a complete copy |
@@ -145,41 +156,68 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | P25 | [A capped move holds up a rebalance and a drain](bug-a-capped-move-holds-up-a-rebalance-and-a-drain.md) | fixed | one more request to the coordinator for each round of a rebalance |
 | P25 | [Capped moves starved a drain](bug-capped-moves-starved-a-drain.md) | fixed | a shard may take part in two of the balancer's copies beside any number of capped moves; the effect on latency is unmeasured |
 |  | [In a recovery a backup frees its copy although the other backup has none](bug-a-backup-freed-its-copy-while-the-other-had-none.md) | fixed | two backups without room, whose disks are too old for just the changes, both wait |
+|  | [A backup with a closed standard error was corrupt](bug-a-backup-with-closed-stderr-was-corrupt.md) | fixed | none |
 |  | [After several power cuts, a backup's loaded copies blocked its own fill](bug-a-backups-loaded-copies-blocked-its-fill.md) | fixed | a backup that lacks memory in a recovery frees its loaded copies of a whole tablet at once, and not slot by slot |
 |  | [A new member with a blank disk makes a recovery refuse](bug-a-blank-new-member-makes-recover-refuse.md) | fixed | a server that has joined has one small file, even if it never had a copy |
 |  | [One broken link left copies on two machines](bug-a-broken-link-left-copies-on-two-machines.md) | fixed | none |
 |  | [A burst of TLS handshakes held connected users up](bug-a-burst-of-handshakes-held-users-up.md) | fixed | one more descriptor for each event loop, and a few more system calls for each TLS connection; not measured |
 |  | [A burst of writes left long files, or got a shutdown refused](bug-a-burst-of-writes-left-long-files-or-refused-a-shutdown.md) | fixed | after such a burst a clean stop takes one round of sweeps longer, at up to 200 MB/s for each shard; `gimbal shutdown` takes 10 s to refuse a disk that hangs |
+|  | [A cancel silently left waves at the target](bug-a-cancel-left-arrived-waves.md) | fixed | A cancel may be told to try again for the few milliseconds in which a wave arrives, which the command does by itself. |
+|  | [A cancel put copies on two machines](bug-a-cancel-put-copies-on-two-machines.md) | fixed | none |
 |  | [A cancel waited for a later move](bug-a-cancel-waited-for-a-later-move.md) | fixed | none |
+|  | [A cancelled drain sent only one step back](bug-a-cancelled-drain-went-on.md) | fixed | none |
 |  | [A cancelled move put two copies on one machine](bug-a-cancelled-move-put-two-copies-on-one-machine.md) | fixed | none |
 |  | [A capped move keeps a server that was told to stop](bug-a-capped-move-keeps-a-leaver.md) | fixed | none |
 |  | [A proxy wrote to a cluster that was made from copies of its own cluster's disks](bug-a-client-followed-a-copy-of-its-cluster.md) | fixed | after a rebuild of the map, clients come back through a seed, after at least 1 s, and a `gimbal backup` that spans it fails. A coordinator of format 3 forgets what the new tag is made of (docs/upgrades.md) |
 |  | [A client that was polled seldom never connected to a name](bug-a-client-that-polled-seldom-never-connected.md) | fixed | none |
+|  | [A comment at the top of a file became the token](bug-a-comment-became-the-token.md) | fixed | a cluster whose peer secret was such a comment needs a shutdown to change it |
+|  | [A user with key patterns could run `SLOWLOG LEN`](bug-a-confined-user-ran-slowlog-len.md) | fixed | none |
 |  | [A coordinator that slowed down by degrees kept its place](bug-a-coordinator-that-slowed-by-degrees-kept-its-place.md) | fixed | an etcd that slows down by degrees costs two or three takeovers, as a sudden slowdown does; when etcd was slow for every coordinator, a tester saw 5 to 8 claims before the elections settled |
+|  | [A copy that had not begun kept its room, while writes got `OOM`](bug-a-copy-that-had-not-begun-kept-its-room.md) | fixed | that third copy can come later |
 |  | [A SLOTCOUNT behind many pending writes was not woken](bug-a-count-behind-many-writes-was-not-woken.md) | fixed | none |
+|  | [A crowd of FLUSHALLs made each wait for all the others](bug-a-crowd-of-flushes-had-no-bound.md) | fixed | a `FLUSHALL` that arrives during another's sweep waits for that one to end |
 |  | [While no new epoch could start, a dead owner's last acknowledged writes were on no disk](bug-a-dead-owners-last-writes-are-on-no-disk.md) | fixed | entries that are pending at a seal, an install, a sweep or a stall are written more than once, and those of a seal or an install are copied during the handover's pause; not measured. No format's number changed. |
+|  | [One user's deeply nested reply broke the proxy for all](bug-a-deep-reply-broke-the-proxy-for-all.md) | fixed | none |
 |  | [A deletion that was acknowledged in a recovery seemed to be lost](bug-a-deletion-in-a-recovery-seemed-lost.md) | refuted | none |
+|  | [A drain never ended beside repairs](bug-a-drain-never-ended-beside-repairs.md) | fixed | a drain's one copy can share a shard with repairs; not measured |
+|  | [A dry run against a coordinator of 0.1.0 really accepted the loss](bug-a-dry-run-against-0-1-0-accepted-the-loss.md) | fixed | an admin command makes one more call before its first question, and none but `shutdown` works with a coordinator of 0.1.0 |
+|  | [One fast clock made "whole as of" too late](bug-a-fast-clock-dated-a-loss.md) | fixed | none |
 |  | [A crash or a SIGTERM in a copy-first move put two copies on one machine](bug-a-fault-in-a-move-put-two-copies-on-one-machine.md) | fixed | what the move had copied to the member that is passed over is copied again, to another machine; unmeasured |
 |  | [A fill that never heard its size took the room to serve](bug-a-fill-never-heard-its-size.md) | fixed | none |
 |  | [A firewall in front of one server hung a rolling restart](bug-a-firewall-hung-a-rolling-restart.md) | fixed | none |
+|  | [A FLUSHALL through the proxy never ended, and outlived its client](bug-a-flush-through-the-proxy-never-ended.md) | fixed | a client that closes its sending half gets `UNCERTAIN` if the flush takes over one more timeout |
+|  | [A forked child went on with its parent's FLUSHALL](bug-a-forked-child-went-on-with-a-flush.md) | fixed | none |
+|  | [A parent was told that a write was not applied, though its child had applied it](bug-a-forked-parent-was-told-not-applied.md) | fixed | a write that is unfinished at a `fork()` and then fails is `kUncertain` in the parent too |
 |  | [A proxy that was frozen with its clock applied a write twice](bug-a-frozen-proxy-applied-a-write-twice.md) | fixed | that of [the floor](../a-floor-under-forgotten-outcomes.md) |
 |  | [A third machine that was over 90% full did not get all its copies back after a restart](bug-a-full-third-machine-never-gets-all-its-copies-back.md) | fixed | availability: parting copies may fill the third machine's servers to 98.8%, and writes then soon get `OOM` |
 |  | [A huge hash in the source stalled an import](bug-a-huge-hash-stalled-an-import.md) | fixed | a reply of over 4 MiB may be noticed late, by the time that it takes to parse |
+|  | [A large hash dropped writes after the clocks were put right](bug-a-large-hash-remembered-a-wrong-time.md) | fixed | the first such write erases the fields that expired too soon; if they are more than a request may erase, it gets an error until they are purged |
 |  | [A donor whose disk came back could exit with a stream that did not end as closed](bug-a-late-pull-spoiled-a-closed-stream.md) | fixed | none |
+|  | [A stopping server left though a draining one could take its copies](bug-a-leaver-did-not-count-a-draining-server.md) | fixed | the map has one more field for a server, in format 7 |
 |  | [A leaver whose disk had failed kept the last copy to itself](bug-a-leaver-with-a-failed-disk-gave-nothing.md) | fixed | none |
+|  | [`accept-loss` gave up a server that was loading](bug-a-loading-server-was-given-up.md) | fixed | a recovery waits for every load, and for 3 s after a loading server was stopped |
 |  | [`accept-loss` dropped a slot's older keys while a live server was catching it up](bug-a-loss-skipped-a-slot-that-was-being-caught-up.md) | fixed | the decider of a loss asks again, without a pause, until that server has moved its records |
 |  | [One lost priority pull doubled the wait for the next donor too](bug-a-lost-pull-slowed-the-next-donor.md) | fixed | a slow link takes one more timeout before the wait grows |
+|  | [A minority counted itself as half of the servers](bug-a-minority-counted-itself-as-half.md) | fixed | with no coordinator, and half of the listed servers down already, one more failure stops the rest |
+|  | [With one file missing, a server deleted the others](bug-a-missing-file-cost-the-others.md) | fixed | such a folder is not shortened until its slots are repaired or recovered, and with a hole in it a clean stop counts as a crash until then |
+|  | [A user's line without a password took its next word for it](bug-a-missing-password-became-the-next-word.md) | fixed | a password may no longer begin with `~` |
 |  | [A move across a link that was known to be broken paused its slots](bug-a-move-across-a-known-cut-paused.md) | fixed | none |
+|  | [A move to a backup's neighbour could not be given again](bug-a-move-could-not-be-given-again.md) | fixed | none |
 |  | [A move that was sent on to a second target kept restarted servers unready](bug-a-move-that-was-sent-on-kept-servers-unready.md) | fixed | while copies that share a machine are being parted, a move that would drop an unfinished copy from the third machine is refused |
 |  | [One part of a move waited for another, which waited for its memory](bug-a-move-waited-for-its-own-memory.md) | fixed | in a move that lacks memory, clients may have to load the map more than once |
 |  | [A move could be confirmed before its record was in etcd](bug-a-move-was-confirmed-before-its-record-was-written.md) | fixed | A decision with more notes than one transaction takes is confirmed a transaction or more later. |
+|  | [A move said `done` though its target did not own the range](bug-a-move-was-done-without-its-slots.md) | fixed | none |
 |  | [A new copy could be loaded with a commit point and no epoch](bug-a-new-copy-was-saved-without-an-epoch.md) | fixed | none |
 |  | [A new server with a wrong address kept its copies if the coordinator changed](bug-a-newcomer-keeps-its-copies-after-a-takeover.md) | fixed | one more note in etcd, `newcomers`, which a coordinator of format 3 ignores |
+|  | [A raised `max-rate` left a user locked out](bug-a-raised-max-rate-left-a-user-locked-out.md) | fixed | none |
+|  | [A rebuilt map took the shortest log, and lost a write that had been shown](bug-a-rebuilt-map-took-the-shortest-log.md) | fixed | a write that got no answer takes effect more often after etcd is lost |
+|  | [A recovery dropped one branch of forked logs](bug-a-recovery-dropped-a-branch-of-forked-logs.md) | fixed | a span has one more field, in format 7. With servers of format 6, which lack it, `gimbal recover` can take logs for forked that are not, and ask for `gimbal accept-loss` |
 |  | [A recovery joined copies across a gap](bug-a-recovery-joined-copies-across-a-gap.md) | fixed | `gimbal recover` refuses a gap, and `gimbal accept-loss` salvages the writes above it |
 |  | [A recovery left slots on one disk for seconds](bug-a-recovery-left-slots-on-one-disk.md) | fixed | `gimbal recover` returns only when all three copies are saved, and members that lack the room for two copies wait for each other's disks. Slots serve as early as before. It was not measured at scale |
 |  | [A recovery on slow disks left a slot on no disk at all](bug-a-recovery-on-slow-disks-left-a-slot-on-none.md) | fixed | while no member's disk has saved a tablet, `gimbal recover` waits, and members that lack the room for a second copy do not begin theirs. If the decider's disk hangs for good, that lasts until its server is stopped. Slots serve as early as before |
 |  | [After an upgrade, a refused cancel named a move that could not be cancelled](bug-a-refused-cancel-named-a-move-that-could-not-be-cancelled.md) | fixed | none |
 |  | [A relayed read gave an older value than the read before it](bug-a-relayed-read-passed-a-read-of-a-pending-entry.md) | fixed | such a read waits for its connection's earlier requests |
+|  | [A relayed `EXEC` was run unchecked](bug-a-relayed-transaction-was-not-checked.md) | fixed | a relayed transaction is parsed once more; not measured |
 |  | [A server may refuse writes for a repair that cannot end](bug-a-repair-takes-the-room-to-serve.md) | fixed | a flag in the map. While the servers are too small for three copies of everything, some tablets that could have had their third copy do not get it. |
 |  | [A repeat behind a pipeline outlived the proxy's pause](bug-a-repeat-behind-a-pipeline-outlived-a-pause.md) | fixed | after a pause of over 8 s, a connection's own `ONCE` writes get `UNCERTAIN` until it has caught up, which takes at least a second or two |
 |  | [A repeat that waited behind its client's unread replies was applied twice](bug-a-repeat-waited-behind-unread-replies.md) | fixed | a connection that is [over 1 MiB ahead](bug-a-busy-connections-fresh-writes-were-too-old.md) of the proxy for 8 s on end gets `UNCERTAIN` for its own `ONCE` writes until the proxy has caught up |
@@ -187,57 +225,107 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A move that had been repeated or overtaken could not be cancelled](bug-a-repeated-move-could-not-be-cancelled.md) | fixed | a move's record in etcd has one more field, and an overtaken move's record is kept for as long as any of its tablets moves. A move that a later one sent elsewhere now exits with 1. |
 |  | [A filler whose log was behind asked in a loop](bug-a-replaced-filler-asked-in-a-loop.md) | fixed | a fill rests for 20 ms each time that a slot's sweep ends too early, from the seventeenth time on |
 |  | [A replaced owner that was full answered `OOM` to the repeat of an applied write](bug-a-replaced-owner-refused-a-repeat.md) | fixed | a full owner that cannot reach a backup holds writes and says `TRYAGAIN`, where it said `OOM` at once |
+|  | [After a reset, a pipeline's later writes were applied without the earlier ones](bug-a-reset-dropped-the-start-of-a-pipeline.md) | fixed | none |
+|  | [A restart seated stand-ins on two machines](bug-a-restart-seated-stand-ins-on-two-machines.md) | fixed | The neighbour of a server that is away holds all of the new writes to its tablets. |
 |  | [A new server with a wrong address kept its copies if it was restarted](bug-a-restarted-newcomer-kept-its-copies.md) | fixed | none |
 |  | [A plain restore kept a key whose saved record had expired](bug-a-restore-kept-a-key-whose-saved-record-had-expired.md) | fixed | one more lookup for each expired record. A plain restore now deletes a key that was written after the backup, if the backup's record of it has expired; `--keep-newer` keeps it |
+|  | [The restore of a salvage lost a renamed collection](bug-a-restore-lost-a-renamed-collection.md) | fixed | a small record in a backup for each large collection |
+|  | [A restore went on after a recovery had taken its writes back](bug-a-restore-outlasted-a-recovery.md) | fixed | two more requests for each tablet that a tool writes to |
+|  | [A restore of several files read an old backup again for each slot](bug-a-restore-reread-an-old-backup.md) | fixed | 24 bytes of memory for each slot of each frame |
 |  | [A full member that returned asked for the room to hold each slot twice](bug-a-returning-member-asked-for-twice-the-room.md) | fixed | none |
 |  | [A server that returned revived the name of a torn slot](bug-a-returning-server-revived-a-name.md) | fixed | after a power cut, `gimbal status` shows the earlier names only once the recovery has begun. A name can end early if all of the slot's members crash in turn and the coordinator is replaced too. |
 |  | [A salvage could hide a better backup](bug-a-salvage-can-hide-a-better-backup.md) | fixed | a restore of several files holds one slot of each in memory, and is not striped within a slot |
+|  | [A salvage dropped the end of a list](bug-a-salvage-dropped-the-end-of-a-list.md) | fixed | jobs whose pops were all lost come back, as other lost deletions do |
+|  | [A salvage lacked a slot's first writes](bug-a-salvage-lacked-a-slots-first-writes.md) | fixed | none |
 |  | [A scan of the cluster became slow](bug-a-scan-of-the-cluster-became-slow.md) | fixed | none |
+|  | [A script that had written answered "not applied"](bug-a-scripts-error-said-not-applied.md) | fixed | such an error has one more word than in Redis |
+|  | [A sealed log made `gimbal recover` refuse sound disks](bug-a-sealed-log-made-recover-refuse-sound-disks.md) | fixed | load reports have the ends of sealed logs; not measured |
+|  | [A second shutdown reports a loss that did not happen](bug-a-second-shutdown-reports-a-false-loss.md) | fixed | a shutdown ends one write to etcd later |
+|  | [A second start on an empty folder passed for the disk](bug-a-second-start-passed-for-a-disk.md) | fixed | `--auto-recover` waits for an operator if a member had saved nothing yet of a tablet that it had just been given |
 |  | [A server did not start after several power cuts in a recovery](bug-a-server-does-not-start-after-cuts-in-a-recovery.md) | fixed | a load that finds such an image unfinished erases what it brought, and a load that does not fit at first reads the files twice more, also before it refuses; unmeasured |
 |  | [A cluster was not healthy while only its peers heard a server](bug-a-server-that-only-its-peers-heard-was-unhealthy.md) | fixed | `gimbal status` takes about 1.5 s longer while such a cut lasts |
 |  | [A server took a certificate that no client accepts](bug-a-server-took-a-certificate-that-clients-refuse.md) | fixed | a server whose certificate does not name its `--host` no longer starts |
 |  | [A server without a map said OK to FLUSHALL, and gave an empty scan](bug-a-server-without-a-map-said-ok-to-flushall.md) | fixed | the three commands get `TRYAGAIN` before `gimbal init`, as requests for keys do |
+|  | [A shutdown in a move put copies on two machines](bug-a-shutdown-in-a-move-put-copies-on-two-machines.md) | fixed | none |
 |  | [A shutdown during a recovery succeeded, and the restart needed an operator](bug-a-shutdown-in-a-recovery-needed-an-operator.md) | fixed | such a shutdown is now refused without `--force` |
 |  | [A shutdown went ahead while a move's donors were out of reach](bug-a-shutdown-missed-donors-out-of-reach.md) | fixed | an unforced shutdown is also refused while three holders of a tablet are down and no member is complete, even if a live donor has all of it |
+|  | [A capped move kept copies on two machines](bug-a-slow-move-kept-copies-on-two-machines.md) | fixed | Such tablets move at full speed, whatever `--max-rate` or a pause says. |
 |  | [After a stale answer from the name server, a sound server stayed unreachable](bug-a-stale-name-blamed-a-sound-server.md) | fixed | while two servers' dials lead to one place, the coordinator looks up both names, about twice a second |
+|  | [After a stall, one wrong clock of three set deadlines](bug-a-stall-let-a-wrong-clock-set-deadlines.md) | fixed | if a live third machine is unheard after a start or a stall, and the other two clocks differ by over 10 ms, requests that need the time wait for up to 5 s |
 |  | [After 5 s without a write, `WATCH` through the proxy failed for good](bug-a-stamp-was-held-to-an-old-deadline.md) | fixed | a `WATCH` or `Stamp()` on a connection that has been quiet for 25 s takes one more round trip, as a write does |
 |  | [A client that streamed requests and read its replies steadily was closed](bug-a-steady-reader-of-a-long-stream-was-closed.md) | fixed | a pipeline of over 32 MiB that is sent whole can wait a second longer |
+|  | [Each step that made room for a repair first waited for 5 s](bug-a-step-that-made-room-waited-for-its-grant.md) | fixed | such a step takes its server's room for writes sooner |
+|  | [A stop or a crash in a move put copies on two machines](bug-a-stop-in-a-move-put-copies-on-two-machines.md) | fixed | What the target had copied is copied again, to a server on another machine. |
 |  | [A stopping proxy dropped the replies to writes that stood behind large reads](bug-a-stopping-proxy-dropped-replies-behind-large-reads.md) | fixed | requests that are unfinished one timeout after SIGTERM get an error, though their time was excused |
 |  | [The story of making room for a repair missed its mark on seed 22](bug-a-story-missed-its-mark.md) | fixed | none |
+|  | [A peer without the secret kept an upgraded cluster from serving](bug-a-stranger-blocked-the-upgrade.md) | fixed | one more read of etcd while an older cluster is awaited |
 |  | [The swarm of full clusters overwrote its own ballast](bug-a-swarm-overwrote-its-own-ballast.md) | fixed | none |
+|  | [Without a coordinator, a sweep asked only 16 servers for the map](bug-a-sweep-asked-only-sixteen-servers.md) | fixed | while no coordinator answers, a sweep dials every server, and gets `TRYAGAIN` if any is silent |
 |  | [A scan or `FLUSHALL` of every primary missed slots across a rolling restart](bug-a-sweep-missed-slots-across-a-restart.md) | fixed | none |
+|  | [A disk's sweep repeated for ever](bug-a-sweep-of-the-disk-repeated-for-ever.md) | fixed | a sweep waits for the backlog to drain before a large record |
+|  | [A tag cut a collection short in an older restore](bug-a-tag-cut-a-collection-short-in-an-older-restore.md) | fixed | 0.2.0 reads a new backup of mostly large collections at fewer places at once, so it may restore it more slowly; not measured |
 |  | [A test of freed pages ran ahead of the pager](bug-a-test-of-freed-pages-ran-ahead-of-the-pager.md) | fixed | none |
+|  | [A callback that threw gave later requests the wrong replies](bug-a-throwing-callback-shifted-the-replies.md) | fixed | of several exceptions in one `Poll()`, only the first is seen |
 |  | [A transaction ended its own watch](bug-a-transaction-ended-its-own-watch.md) | fixed | none |
 |  | [A real loss answered `TRYAGAIN` after a server with nothing useful came back](bug-a-useless-holder-hid-a-loss.md) | fixed | one priority pull for each lost slot and live holder, whenever a holder returns |
+|  | [A void copy made three good ones void, which lost their slot](bug-a-void-copy-made-three-good-ones-void.md) | fixed | none |
+|  | [EXEC ran though a field of the watched hash had expired](bug-a-watch-missed-an-expired-field.md) | fixed | a stamp of a hash whose fields have deadlines reads its first deadlines, and may log their expiry; not measured |
 |  | [A watched EXEC was told to try again, and was then sent without its watches](bug-a-watched-exec-was-told-to-try-again.md) | fixed | such an `EXEC` gets nil and no reason, so the client learns of the trouble only from its next `WATCH` |
 |  | [A worn epoch was not renewed during a move](bug-a-worn-epoch-waited-for-a-move.md) | fixed | none |
+|  | [A wrong clock and a broken link ended a lock early](bug-a-wrong-clock-gained-from-a-broken-link.md) | fixed | while only an old or slow reading agrees with a server, its keys can live longer by their difference; taking the time has a few more steps, not measured |
 |  | [In a move, a read of very many absent keys never ended on a slow server](bug-absent-keys-aged-out-during-a-read.md) | fixed | absent keys stay in their cache until it is full, or 3 s after the last was added |
 |  | [After a power cut, accept-loss called every slot lost](bug-accept-loss-called-saved-slots-lost.md) | fixed | the status has one more field for each tablet, and the command's result two |
 |  | [accept-loss dropped its list of lost slots when a reply was lost](bug-accept-loss-dropped-its-list-with-a-lost-reply.md) | fixed | none |
+|  | [accept-loss gave up slots that were not named](bug-accept-loss-gave-up-slots-that-were-not-named.md) | fixed | a range must have all of each unavailable tablet that it touches |
 |  | [The restore that `accept-loss` printed revived deleted keys in slots that had lost nothing](bug-accept-loss-named-slots-that-were-sound.md) | fixed | `gimbal accept-loss` takes 3 s longer for a tablet with a live member, and must then reach the servers, with their password if they have one |
+|  | [`gimbal accept-loss` said that no slot was unavailable, though some were](bug-accept-loss-said-that-nothing-was-unavailable.md) | fixed | that answer comes only after a survey |
 |  | [Admin commands refused a certificate whose name had other capitals](bug-admin-commands-refused-a-name-with-capitals.md) | fixed | none |
 |  | [An accepted loss keeps half of a transaction](bug-an-accepted-loss-keeps-half-of-a-transaction.md) | fixed | writes above a gap go to a salvage file, and are not served until an operator restores them |
+|  | [An empty copy stayed in memory for good](bug-an-empty-copy-was-never-freed.md) | fixed | none |
+|  | [An empty setting in quotes was taken](bug-an-empty-setting-was-taken.md) | fixed | a settings file with such a line no longer starts a program |
+|  | [An epoch that never served hid a write from a recovery](bug-an-epoch-that-never-served-hid-a-write.md) | fixed | none |
+|  | [An expired field made a stale hash newer than its backup](bug-an-expired-field-made-a-stale-hash-newer.md) | fixed | in a slot that was once recovered, one more lookup for each write of a hash, not measured; [a hidden note](bug-notes-of-expired-fields-filled-a-cluster.md) for each surviving hash whose field expires |
 |  | [An heir that was stopped on a full disk, before it had a map, spoilt its clean stop](bug-an-heir-on-a-full-disk-spoilt-its-clean-stop.md) | fixed | such a server stays until its disk works or a second signal comes |
 |  | [A server that came back from a clean stop undid an accepted loss](bug-an-heir-undid-an-accepted-loss.md) | fixed | none |
+|  | [A client that rested left its healthy cluster for a seed's](bug-an-idle-client-left-a-healthy-cluster.md) | fixed | a client that polls seldom takes five polls to follow a seed to a rebuilt cluster |
+|  | [An import missed a node that its seed had not heard of](bug-an-import-believed-a-stale-seed.md) | fixed | none |
+|  | [An import missed keys of a slot that left and came back](bug-an-import-missed-a-slot-that-came-back.md) | fixed | none |
+|  | [An import of `SADD`s stopped at a failover](bug-an-import-of-sadds-stopped-at-a-failover.md) | fixed | the outcomes of more commands count against the tool's share of memory |
+|  | [An import from the target's own proxy undid writes](bug-an-import-read-the-targets-own-proxy.md) | fixed | no proxy can be a source; a server of that cluster can |
+|  | [An import shuffled the fields of small hashes](bug-an-import-shuffled-small-hashes.md) | fixed | none |
+|  | [An import took the time of a seed that had not joined](bug-an-import-took-the-time-of-a-lone-seed.md) | fixed | one more round trip for an import |
+|  | [An import trusted a replica whose link was silent](bug-an-import-trusted-a-silent-replica.md) | fixed | an import from the replica of an idle primary waits up to 10 s before it begins |
+|  | [An import waited at every removal](bug-an-import-waited-at-every-removal.md) | fixed | writes of other slots among the next 1,024 commands may run before a removal |
 |  | [The outcomes of an imported file fill the cluster](bug-an-imports-outcomes-fill-the-cluster.md) | fixed | once its outcomes have taken their share, an import or a restore stops with an error if a failover leaves a write's outcome unknown; it asks each shard for `INFO` once a second |
 |  | [The incomplete target of an earlier move counted as a copy](bug-an-incomplete-donor-counted-as-a-copy.md) | fixed | If it is the incomplete donor that is lost, one copy too many is called missing until the move ends. |
 |  | [An interrupted acceptance of a loss is noticed late](bug-an-interrupted-acceptance-is-noticed-late.md) | fixed | none |
 |  | [An interrupted `accept-loss` may log abandoned entries as committed](bug-an-interrupted-loss-commits-a-tail.md) | refuted | none |
+|  | [Servers that were cut off during `accept-loss` gave stale reads](bug-an-island-that-formed-during-an-order-gave-stale-reads.md) | fixed | such an order waits for their leases too |
+|  | [A ONCE that was born an hour ago ran](bug-an-old-name-still-ran.md) | fixed | a caller whose clock is over 75 s behind gets `UNCERTAIN` in every slot, with a time that it may use |
+|  | [An old salvage kept a backup out](bug-an-old-salvage-kept-a-backup-out.md) | fixed | after a further recovery, or with a salvage of 0.2.0, keys that were deleted before the cut come back from the backup |
+|  | [An owner read behind its backup](bug-an-owner-read-behind-its-backup.md) | fixed | none |
 |  | [With `--allow-clusterdown`, `gimbal check` called keys durable that it could not read](bug-check-called-unread-keys-durable.md) | fixed | none |
 |  | [`gimbal check` wrote to a temporary file whose name could be guessed](bug-check-followed-a-link-in-tmp.md) | fixed | none |
 |  | [`gimbal check` passed an outage of 4.5 s of a narrow tablet](bug-check-missed-an-outage-of-held-requests.md) | fixed | none |
+|  | [`CLIENT LIST` and `CLIENT KILL` failed with thousands of connections](bug-client-list-failed-on-a-busy-server.md) | fixed | none |
 |  | [The commits of many tablets were applied in one turn](bug-commits-were-applied-with-no-budget.md) | fixed | after 2 MiB of commits, a shard's other tablets wait for the next turn |
 |  | [etcd's history was no longer compacted after etcd had been emptied](bug-compaction-stopped-after-etcd-was-emptied.md) | fixed | none |
+|  | [Comparing copies as documented deleted keys](bug-comparing-copies-deleted-keys.md) | fixed | keys that only a backup has cannot be listed |
 |  | [Costly requests starved a proxy's shared connection](bug-costly-requests-starved-a-shared-connection.md) | fixed | after a large read of a multiplexed connection, the next costly request can wait for as long as the last one ran |
+|  | [DBSIZE lacked a key that had been read](bug-dbsize-lacked-a-key-that-was-read.md) | fixed | while clients read from the backups, `DBSIZE` waits a round trip for each tablet with writes in flight, and for the replacement of a silent member; not measured |
 |  | [A move's donors kept acknowledged writes off their disks](bug-donors-kept-their-last-writes-off-their-disks.md) | fixed | an earlier member looks once at each slot of a tablet that it has left, which was not measured |
 |  | [`gimbal drain` said that a server held nothing while etcd had no map](bug-drain-said-that-a-loaded-server-held-nothing.md) | fixed | none |
 |  | [Servers that held mostly `ONCE` outcomes did not start after a clean stop](bug-erased-outcomes-were-loaded-from-images.md) | fixed | a load looks at each record of an image once more, which was not measured. A server whose wall clock is ahead both when it stops and when it starts now forgets outcomes early from images too, beyond a 32nd of its memory for each shard. |
+|  | [`EVALSHA` escaped a user's key patterns](bug-evalsha-escaped-a-users-patterns.md) | fixed | none |
+|  | [EXEC ran after a WATCH that got CROSSSLOT](bug-exec-ran-after-a-watch-across-slots.md) | fixed | a program that goes on after such an error must send `UNWATCH`, or its next `EXEC` in one of those slots gets `EXECABORT` |
 |  | [Fillers threw acknowledged writes away while two members were only paused](bug-fillers-threw-acknowledged-writes-away.md) | fixed | [the bug that the shedding had mended](bug-tombstones-outgrow-a-waiting-filler.md) is back |
+|  | [`gimbal flush --yes=false` emptied the cluster](bug-flush-took-a-no-for-a-yes.md) | fixed | `--name=` with no value is refused by every command |
 |  | [`FLUSHALL` at a server ignored `GIMBAL DEADLINE`](bug-flushall-ignored-its-deadline.md) | fixed | none |
 |  | [Full machines kept copies that shared a machine for good](bug-full-machines-never-swapped-their-copies.md) | fixed | Parting now takes servers' room to serve in more cases, so writes may get `OOM` during it. In a cluster filled to `OOM` it goes in small pieces, and can take about a minute at the simulator's sizes. It was not measured at larger ones. |
 |  | [If half of the servers stayed away after a power cut, no command got the cluster going](bug-half-of-the-servers-could-not-be-given-up.md) | fixed | none |
 |  | [Finding the disks that have a tablet took time in proportion to all the tablets](bug-holders-were-found-in-quadratic-time.md) | fixed | none |
 |  | [Idle backups never forgot their `ONCE` outcomes](bug-idle-backups-kept-outcomes-for-good.md) | fixed | none |
+|  | [Epochs without a write passed for lost writes](bug-idle-epochs-passed-for-lost-writes.md) | fixed | a commit point in a load report has one more field, in format 7 |
 |  | [A slow import made keys live longer than in Redis](bug-import-made-keys-live-longer.md) | fixed | none |
 |  | [In a move, `INFO` counted only the keys that had arrived](bug-info-counts-only-keys-that-have-arrived.md) | fixed | `SizeReply` has two more fields |
 |  | [`INFO` said that no key expires](bug-info-said-that-no-key-expires.md) | fixed | a few instructions for each write, which were not measured |
@@ -247,41 +335,74 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A trickle of late answers hid a broken link](bug-late-answers-hid-a-broken-link.md) | fixed | a link whose round trip exceeds 400 ms stays silent once it has been called so |
 |  | [Late reports admitted a dead server under another name, and `gimbal recover` waited for it](bug-late-reports-admitted-a-dead-server.md) | fixed | a second process with one name is admitted or refused up to one report later |
 |  | [Servers that were full of loaded copies seemed to have no room, and repairs never ended](bug-loaded-copies-looked-like-no-room.md) | fixed | a server with loaded copies lists their sizes in its reports |
+|  | [The local etcd needed no certificate at its port for peers](bug-local-etcd-was-open-at-its-peer-port.md) | fixed | an older folder with several members of etcd starts them once more, at its first `up` |
+|  | [`gimbal local` followed a link that others could replace](bug-local-followed-a-link-that-others-could-replace.md) | fixed | none |
 |  | [`gimbal local up` wiped a folder that lacked its `cluster.json`](bug-local-up-wiped-a-folder-without-its-shape.md) | fixed | if the first `up` of a folder is killed before it has written that file, the folder must be removed by hand |
+|  | [Maintenance was granted beside a lost server](bug-maintenance-was-granted-beside-a-lost-server.md) | fixed | `gimbal maintenance` and `gimbal restart` are refused until the repair of the server's tablets has ended. |
+|  | [Matching a user's key patterns could get a server declared down](bug-matching-key-patterns-had-no-limit.md) | fixed | a request or a scan's page whose matching is estimated at over 30 ms, or a request over its user's `max-cost-ms`, is refused |
+|  | [Mending a slot again replaced its only backup](bug-mending-again-replaced-the-only-backup.md) | fixed | one backup of the cluster for each slot that is mended |
+|  | [redis-py lost its watch in a move, and ioredis when the proxy restarted](bug-more-libraries-lost-their-watches.md) | fixed | their `WATCH` is refused, unless the connection has sent `CLIENT CAPA KEEPS-WATCH`; that includes a plain redis-py at a server, which was safe |
 |  | [The tests installed npm packages without a lock file](bug-npm-packages-were-not-locked.md) | fixed | none |
+|  | [A `ONCE` outcome answered any request with its name](bug-once-names-crossed-key-patterns.md) | fixed | a write under its caller's own name stores a second record, of 50 bytes, for as long as its outcome, and takes a SHA-256. The library's names are up to 19 bytes longer on the wire. Times were not measured |
 |  | [One slow read of etcd made a standby refuse requests](bug-one-slow-read-made-a-standby-refuse.md) | fixed | a standby that has lost etcd names its last known holder for up to 2 s |
 |  | [One unheard server got three others declared down](bug-one-unheard-server-got-three-declared-down.md) | fixed | none |
 |  | [A connection's own large replies timed out the rest of its pipeline](bug-own-large-replies-timed-a-pipeline-out.md) | fixed | a request behind its own connection's replies of over 4 KiB may be answered later than `--timeout-ms` after it was read, as the documents already said |
 |  | [phpredis fell a reply behind after a move](bug-phpredis-fell-a-reply-behind-after-a-move.md) | fixed | one `DISCARD` without `MULTI` succeeds after an `EXEC` that got an error from its slot, where Redis would refuse it |
 |  | [Quick reads kept a coordinator from waiting for slow writes](bug-quick-reads-hid-slow-writes.md) | fixed | after two takeovers within 8 s, and then while beats are over 333 ms apart, a standby waits longer for a coordinator that has crashed: up to 4 s, and 500 ms again after at most 24 prompt beats |
+|  | [`gimbal rebalance` reported moves that it never made](bug-rebalance-reported-moves-that-it-never-made.md) | fixed | One more request for the status. |
 |  | [`gimbal recover` spoke of losing half of the servers while one was booting](bug-recover-hinted-at-a-loss-too-early.md) | fixed | none |
+|  | [`gimbal recover` succeeded, and left a tablet with a gap behind](bug-recover-passed-over-a-gap.md) | fixed | none |
 |  | [A second `gimbal recover` passed over tablets whose loss had not shown yet](bug-recover-passed-over-interrupted-tablets.md) | fixed | a tablet whose interrupted recovery might have ended by itself begins it again |
 |  | [`gimbal recover` took a move's donors, though no disk had the epoch that had been serving](bug-recover-took-the-donors-of-an-old-move.md) | fixed | `recover` refuses in one more case, in which the operator must bring a disk or run `gimbal accept-loss`. That includes a cut in the first tenths of a second of a move, if one of its members then has no files |
 |  | [In the middle of an upgrade, the way back from an emptied etcd hung](bug-recover-waits-for-older-servers.md) | fixed | the status has one more field; the older servers must still be restarted |
+|  | [redis-py could not send a script under `ONCE`](bug-redis-py-could-not-send-a-script-under-once.md) | fixed | redis-py in cluster mode asks `COMMAND GETKEYS` before each `ONCE` command, which is one more round trip |
+|  | [A relayed read escaped `max-cost-ms`](bug-relayed-reads-ignored-max-cost.md) | fixed | one more field in a relayed read, in format 7 |
+|  | [Files that somebody had removed counted as saved](bug-removed-files-counted-as-saved.md) | fixed | up to nine `stat` calls for each sync, on the disk's thread; not measured |
+|  | [`gimbal restart` gave up on a server that stalled](bug-restart-gave-up-on-a-server-that-stalled.md) | fixed | after `gimbal maintenance --end`, the command still waits out the server's time |
 |  | [A restore after a loss kept values that were older than the backup](bug-restore-kept-values-older-than-the-backup.md) | fixed | `SLOTLOAD` has a third mode, which servers of format 3 refuse with a syntax error |
 |  | [A restore kept an old value that an expired record had replaced](bug-restore-kept-what-an-expired-record-had-replaced.md) | fixed | none |
 |  | [Scans from new client addresses keep failing while the cluster is scanned](bug-scans-from-new-addresses-keep-failing.md) | fixed | none |
+|  | [Some scripts gave other results than in Redis](bug-scripts-gave-other-results-than-redis.md) | fixed | each step of `pairs` looks for a metatable; not measured |
+|  | [Settings kept invisible characters](bug-settings-kept-invisible-characters.md) | fixed | such a line no longer starts a program |
 |  | [Short timeouts kept a stale map](bug-short-timeouts-kept-a-stale-map.md) | fixed | a client whose writes time out asks for the map up to 50 times a second, as one whose writes are late already did |
 |  | [`gimbal shutdown` exited with 0 while the only copies were out of reach](bug-shutdown-said-ok-with-the-only-copies-out-of-reach.md) | fixed | a cluster with unavailable slots stops only with `--force` |
 |  | [Skipping a gap could read an empty queue](bug-skipping-a-gap-could-read-an-empty-queue.md) | fixed | none |
 |  | [`SLOTLOAD` stored a hash that had a field twice](bug-slotload-stored-a-hash-with-a-field-twice.md) | fixed | a restore or an import reads the fields of each hash once more, which was not measured |
+|  | [The bodies of some HTTP requests were run as commands](bug-some-http-requests-were-run-as-commands.md) | fixed | none |
 |  | [`SCAN`, `DBSIZE` and an `EXEC` that only reads ignored `--read-deadline-ms`](bug-some-reads-ignored-the-read-deadline.md) | fixed | with that flag, these commands get `TRYAGAIN` sooner |
 |  | [Sound disks passed for old ones after a merge](bug-sound-disks-passed-for-old-after-a-merge.md) | fixed | with disks, a merged tablet whose parts were several epochs apart shows as moving for 2 s. It serves meanwhile, but the balancer leaves it alone. For those 2 s, disks are judged by the lowest epoch of its parts. A move or repair that overtakes such a merge, or whose members have changed three times, ends no sooner than 2 s after its last change, and its donors keep their copies that long. |
 |  | [Standbys depose each other over a large map](bug-standbys-depose-each-other-over-a-large-map.md) | fixed | none |
 |  | [Spells of stolen CPU time pass for limping](bug-stolen-cpu-time-passes-for-limping.md) | fixed | a server that limps for good is copied 20 s later, and 10 s more for each GB that it holds |
+|  | [Strangers' TLS key updates stalled a shard](bug-strangers-key-updates-stalled-a-shard.md) | fixed | a callback for each TLS record; not measured |
+|  | [Strangers outstayed their five seconds](bug-strangers-outstayed-their-five-seconds.md) | fixed | none |
 |  | [Strangers could take all of a coordinator's descriptors](bug-strangers-took-a-coordinators-descriptors.md) | fixed | none |
 |  | [After a clean restart of the cluster, a stock client's sweeps failed once for each shard](bug-sweeps-failed-once-for-each-shard-after-a-restart.md) | fixed | after a rolling restart a scan lists many keys twice |
+|  | [The admin API took three slots for a range](bug-the-api-took-three-slots-for-a-range.md) | fixed | none |
 |  | [`gimbal recover` never ended when a backup had the best disk and no room for a slot twice](bug-the-backup-with-the-best-disk-filled-up-in-a-recovery.md) | fixed | none |
 |  | [The balancer handed the same slots back and forth at a light load](bug-the-balancer-swung-at-a-light-load.md) | fixed | at a light load, slots may stay uneven where evening them would give a shard 150 requests a second |
 |  | [The check from outside tried only two survivors of an accepted loss](bug-the-check-tried-only-two-survivors.md) | fixed | none to Gimbal; the check may judge a key once more for each old value that was read after the loss |
 |  | [The client's clock stopped while its machine was suspended](bug-the-clients-clock-stopped-in-a-suspension.md) | fixed | none |
+|  | [The membership lease outlived a standstill](bug-the-lease-outlived-a-standstill.md) | fixed | after a standstill of seconds, writes wait for a renewal too |
+|  | [The library emptied the cluster for FLUSHDB 3](bug-the-library-flushed-despite-a-syntax-error.md) | fixed | none |
 |  | [The library and the proxy waited on a dead connection to a server that was back](bug-the-library-sat-out-tcps-backoff.md) | fixed | a connection that loses everything for about 1.5 s is dropped, so a write on it that has no name ends as uncertain even if the link would have come back within its timeout |
+|  | [The proxy closed its only client amid a pipeline of pops](bug-the-proxy-closed-a-pipeline-of-pops.md) | fixed | a connection has at most eight large or costly writes under way, and those put off then go one at a time; `Call()` and `Execute()` have one more optional argument |
 |  | [The proxy held some reads to the deadline of writes](bug-the-proxy-held-reads-to-the-deadline-of-writes.md) | fixed | none |
+|  | [CLIENT KILL ID at the proxy closed another client](bug-the-proxy-killed-the-wrong-client.md) | fixed | none |
+|  | [The proxy believed whatever had a dead server's address](bug-the-proxy-trusted-whatever-had-a-dead-servers-address.md) | fixed | a server that puts off `GIMBAL CLUSTER` is dialled again |
+|  | [The proxy's WAITAOF missed the first of two flushes](bug-the-proxys-waitaof-missed-an-earlier-flush.md) | fixed | `WAITAOF` after a flush asks about every tablet; a flush briefly lists all 16,384 slots; neither is measured |
+|  | [The proxy's WAITAOF vouched for a write that committed later](bug-the-proxys-waitaof-vouched-for-a-pending-write.md) | fixed | for 75 s after an `UNCERTAIN` write, each `WAITAOF` of that connection asks about its tablet again |
 |  | [The simulator's scanner excused a failed scan whether or not a slot had left](bug-the-scanner-excused-every-failed-scan.md) | fixed | none |
+|  | [The upgrade from 0.1.0 made a returning backup skip writes](bug-the-upgrade-made-a-returning-backup-skip-writes.md) | fixed | a member that is behind at the upgrade from 0.1.0 gets whole slots, not only the changes; not measured |
 |  | [A tablet seemed to be out for 2.09 s when its three members were told to stop at once](bug-three-sigterms-at-once-cost-over-2-s.md) | refuted | none |
 |  | [Three tests had races of their own](bug-three-tests-had-races.md) | fixed | none |
+|  | [`TRANSACT`, and any `MULTI` through the proxy, escaped `max-rate`](bug-transact-escaped-max-rate.md) | fixed | none |
 |  | [TSan saw a race in a process's first two HTTP requests](bug-tsan-saw-a-race-in-the-first-http-requests.md) | fixed | none |
 |  | [Two members that reached neither the coordinator nor each other were not replaced](bug-two-unheard-members-that-are-apart-are-not-replaced.md) | fixed | pings and reports each have one more list, in format 4, which is empty unless somebody is silent. One of the two servers is declared down, and so loses its other tablets too |
 |  | [WAIT had the proxy's read deadline](bug-wait-had-the-read-deadline.md) | fixed | none |
+|  | [WAITAOF counted a provisional copy](bug-waitaof-counted-a-provisional-copy.md) | fixed | one more sync for a `WAITAOF` just after a member has joined; not measured |
+|  | [WAITAOF ignored a write that got UNCERTAIN](bug-waitaof-ignored-an-uncertain-write.md) | fixed | a connection keeps about 80 bytes for each slot with such a write, until its next `WAITAOF`; a request is 24 bytes larger |
+|  | [WAITAOF counted hung disks after a repeated FLUSHALL](bug-waitaof-ignored-the-first-of-two-flushes.md) | fixed | a flush notes each of its slots in its connection; not measured |
+|  | [WAITAOF made a returning backup skip writes](bug-waitaof-made-a-returning-backup-skip-writes.md) | fixed | a backup that has not heard of a commit asks its owner before it syncs, which adds a round trip to a `WAITAOF` that needs its disk; a former member with a disk logs one more item for each slot after a handover; neither was measured |
 |  | [Waiting for a size passed for a lack of memory, and a recovery never ended](bug-waiting-for-a-size-passed-for-a-lack-of-memory.md) | fixed | a filler that hears no size keeps its seat until it really runs out of memory |
 |  | [Near the memory limit a tablet admits about one write per round trip](bug-writes-queue-for-claims-near-the-memory-limit.md) | fixed | none |
+|  | [Writes were acknowledged on two machines while a third was up](bug-writes-were-acknowledged-on-two-of-three-machines.md) | fixed | A fourth copy of each write while copies share a machine (not measured). A SIGTERM on a full third machine refuses writes once they have filled it to 95%. |
