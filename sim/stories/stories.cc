@@ -54,8 +54,8 @@ std::vector<Case> Stories() {
         MachineStories()}) {
     for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
   }
-  for (const auto& scripts : {StandInStories(), PlannedAbsenceStories(), RefusalStories(),
-                              InheritanceStories(), MachineStories()}) {
+  for (const auto& scripts :
+       {StandInStories(), PlannedAbsenceStories(), RefusalStories(), InheritanceStories()}) {
     for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
   }
   for (const Script& script : ClaimStories()) cases.push_back(CaseOf("story", script));
