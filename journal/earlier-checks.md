@@ -2,6 +2,20 @@
 
 Newest first, roughly. [promises.md](../docs/promises.md#latest-evidence) has the latest.
 
+**At `b6f044bf`, 80 of 82 runs of [the check from outside](../docs/testing.md#the-check-from-outside) passed. Only an accepted loss gave answers that its judge refused.** Someone who wrote none of the code ran it once,
+with seed 942034: 23 M operations, 211 moves and 441 faults. The 61 original scenarios all passed, and the longest outage was 1.56 s. Of its 106 rows, 55 were kept, **nine were broken**, and 25 were not checked.
+The other 17 were kept in part, since five scenarios were left out: `upgrade`, two of merges and two of clock rates. None runs `gimbal restart` or `gimbal maintenance`.
+
+| rows | run | what was seen |
+|---|---|---|
+| 3, 4, 7, 8, 10, 16, 79, 89 | three donors are lost in a move, and the loss is accepted | 242 violations on 21 keys, all in slots that the command named. The judge expects a key to go back as the command starts: 16 keys pass if that may happen up to 0.3 s later, and three more then fail only by reads that overlap the command. Two lack a write that was acknowledged after the crashes. Both writes are in [the salvage file](../docs/operations.md#accepting-a-loss), which the judge does not read. |
+| 65 | an import | The rule demands that an import fail at a list. Lists are now imported. |
+
+Both rules are older than the behaviour that they judge. **They have not been replaced, so these rows stay broken.**
+
+Of the 144 scripts of earlier reviews, 134 passed at `cfa7e94d`, on saturated cores and before the last fix of recovery. None showed a wrong answer or lost data. Two showed [known issues](../README.md#known-issues) F4 and C3.
+Eight did not finish their set-up, one of them probably by [a bug that is now fixed](bugs/bug-idle-epochs-passed-for-lost-writes.md). Four of those passed once they had been adapted.
+
 **At `27fce74d`, [the check from outside](../docs/testing.md#the-check-from-outside) saw no wrong answer and no lost write, but six of its 75 rows were broken.** Someone who wrote none of the code ran it once,
 with seed 407621: 61 runs, 19 M operations, 169 moves and 321 faults. 56 runs passed, and 11 rows are not checked by it. The rows from 76 on, and the scripts of earlier reviews, were not run.
 
