@@ -1,7 +1,7 @@
 # A server refused to start on the files of its clean stop
 
 - Row: H16
-- State: partly fixed
+- State: fixed
 - Found by: the outside review of 3e19b13
 - Cost: a shard rewrites its files when the server's files might no longer load, and a stop waits for that, at up to 200 MB/s for each shard
 
@@ -18,10 +18,4 @@ Loading the shards one after another was considered. It does not help when two o
 `PeaksThatNeverMet` in `src/disk/shard_disk_test.cc` has one test for a clean stop and one for a running server, and both fail without the
 fix.
 
-After a crash in the seconds before such a sweep ends, the files can still need more than `--memory`. The oldest file can also begin with up
-to 16 MiB that is no longer needed but is replayed. The server then refuses to start and changes nothing, and it starts with more `--memory`.
-`KnownIssueDoNotKeepACrashedServerFromStarting`, beside the two tests above, shows it and is expected to fail.
-
-A slot that was rewritten while it filled could also keep a server from starting after a clean stop. That had [another cause](bug-a-server-does-not-start-after-cuts-in-a-recovery.md), and is mended.
-The second try of a load, which that entry describes, does not help here, and the test above still fails with it. It leaves out only images, and here the deleted data is in the entries after a copy's last image.
-To leave those out a load would have to know each key's last write beforehand, which takes memory for every key. That was not built.
+After a crash in the seconds before such a sweep ended, the files could still need more than `--memory`. That was D5, which [a load in shares](bug-a-full-server-did-not-load-its-own-files.md) has mended.

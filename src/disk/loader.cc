@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <limits>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "base/bytes.h"
+#include "base/check.h"
 #include "base/marks.h"
 #include "disk/checked_frame.h"
 #include "disk/format1.h"
@@ -17,16 +19,6 @@
 
 namespace gimbal {
 namespace {
-
-// What a full server held must load again, although it is laid out differently and the files are
-// read through buffers. So a load may pass the budget by a little, and writes are refused
-// meanwhile.
-bool IsOverLimit(const MemoryPool& pool) {
-  constexpr size_t kSlackShare = 16;
-  constexpr size_t kSlackBytesMin = 16 * kMiB;
-  const size_t slack = std::max(pool.Budget() / kSlackShare, kSlackBytesMin);
-  return pool.Used() + pool.Overhead() > pool.Budget() + slack;
-}
 
 // Decodes the blocks of one stream, in order, whatever their format.
 class BlockReader {
@@ -73,13 +65,24 @@ EndOfStream ReadEndOfStream(Folder& folder, std::span<const std::string> files) 
   return end;
 }
 
+struct Job {
+  Folder& folder;
+  const StreamOwner& owner;
+  Store& store;
+  JointLoad& joint;
+};
+
+// One pass through the files.
 class Loader {
  public:
-  Loader(Folder& folder, const StreamOwner& owner, Store& store, std::set<CopyName>& set_back)
-      : folder_(folder), owner_(owner), store_(store), replay_(store, set_back) {}
+  Loader(const Job& job, std::set<CopyName>& set_back, KeyShare keys)
+      : folder_(job.folder),
+        owner_(job.owner),
+        store_(job.store),
+        joint_(job.joint),
+        replay_(job.store, set_back, keys) {}
 
   Loaded Run();
-  Replay& replay() { return replay_; }
 
  private:
   // Returns the files of the server's stream.
@@ -98,6 +101,7 @@ class Loader {
   Folder& folder_;
   const StreamOwner& owner_;
   Store& store_;
+  JointLoad& joint_;
   BlockReader reader_;
   Replay replay_;
   Loaded loaded_;
@@ -244,42 +248,80 @@ std::string Loader::LoadBlock(const CheckedFrame& frame) {
   loaded_.ends_soundly = replay_.Take(block.items) && block.verdict == kSound;
   if (!loaded_.ends_soundly) replay_.Gap();
   loaded_.peak_bytes = std::max(loaded_.peak_bytes, store_.NeededBytes());
-  if (IsOverLimit(store_.pool())) replay_.ForgetDeletions();
-  while (IsOverLimit(store_.pool()) && store_.HasWork()) store_.Work();
-  loaded_.fits = replay_.skips_records() || !IsOverLimit(store_.pool());
+  if (JointLoad::IsOverLimit(store_.pool())) replay_.ForgetDeletions();
+  loaded_.fits = joint_.MakeRoom(store_);
   return loaded_.ends_soundly ? wrong : "is malformed";
 }
 
-// After a gap, a copy is held beside its next image. A pass that looks ahead can avoid that.
-Loaded LoadHoldingNoCopyTwice(Folder& folder, const StreamOwner& owner, Store& store,
-                              std::set<CopyName>& set_back) {
-  Loader scout(folder, owner, store, set_back);
-  scout.replay().SkipRecords();
-  Loaded seen = scout.Run();
-  if (!seen.refusal.empty()) return seen;
-  seen.copies.clear();
-  Loader loader(folder, owner, store, set_back);
-  loader.replay().Foresee(scout.replay().ended_images());
-  Loaded loaded = loader.Run();
-  // If the two did not read the same, a copy may have been freed or passed over in vain.
-  const bool is_as_foreseen = loader.replay().ended_images() == scout.replay().ended_images() &&
-                              loaded.complaints == seen.complaints &&
-                              loaded.end.position == seen.end.position;
-  if (!is_as_foreseen && loaded.refusal.empty()) return {.fits = false};
-  return loaded;
+Loaded LoadShare(const Job& job, KeyShare keys) {
+  std::set<CopyName> set_back;
+  if (Loaded loaded = Loader(job, set_back, keys).Run(); set_back.empty() || !loaded.fits)
+    return loaded;
+  return Loader(job, set_back, keys).Run();
 }
 
-Loaded Load(Folder& folder, const StreamOwner& owner, Store& store, std::set<CopyName>& set_back) {
-  if (Loaded loaded = Loader(folder, owner, store, set_back).Run(); loaded.fits) return loaded;
-  return LoadHoldingNoCopyTwice(folder, owner, store, set_back);
+// No record is held twice for long.
+void MoveRecords(const Job& job, SlotStore& from, SlotStore& to) {
+  std::string bytes;
+  LogCursor cursor{};
+  for (bool ended = false; !ended; bytes.clear()) {
+    ended = from.Export(cursor, 256 * kKiB, {}, bytes);
+    CHECK(to.MergeBulk(bytes));
+    std::string_view run = bytes;
+    while (const std::optional<Record> record = TakeRecord(run)) from.Erase(record->key);
+    job.joint.MakeRoom(job.store);
+  }
+  to.EndRestoring();
+}
+
+bool HaveReadTheSame(const Loaded& one, const Loaded& other) {
+  const auto state = [](const std::unique_ptr<Copy>& copy) {
+    return std::tuple(copy->slot, copy->id, copy->installed, copy->since, copy->through);
+  };
+  return one.complaints == other.complaints && one.end.position == other.end.position &&
+         std::ranges::equal(one.copies, other.copies, {}, state, state);
+}
+
+// A replay holds data that is deleted later in the stream, and after a gap a copy beside its next
+// image. A pass for a share of the keys holds only that share of them. The share is halved whenever
+// a pass does not fit.
+Loaded LoadInShares(const Job& job) {
+  Loaded all;
+  for (KeyShare keys; keys.first < KeyShare::kParts;) {
+    const size_t held = job.store.NeededBytes();
+    Loaded share = LoadShare(job, keys);
+    if (!share.refusal.empty() || (!share.fits && keys.count == 1)) return share;
+    if (!share.fits) {
+      keys.count /= 2;
+      continue;
+    }
+    if (keys.first == 0) {
+      all = std::move(share);
+    } else if (HaveReadTheSame(all, share)) {
+      all.peak_bytes += share.peak_bytes - std::min(share.peak_bytes, held);
+      for (size_t i = 0; i < all.copies.size(); ++i) {
+        MoveRecords(job, *share.copies[i]->records, *all.copies[i]->records);
+        share.copies[i].reset();
+      }
+    } else {
+      return {.refusal = job.folder.PathOf("") + " gave other bytes when it was read again"};
+    }
+    keys.first += keys.count;
+  }
+  return all;
 }
 
 }  // namespace
 
-Loaded LoadFolder(Folder& folder, const StreamOwner& owner, Store& store) {
-  std::set<CopyName> set_back;
-  if (Loaded loaded = Load(folder, owner, store, set_back); set_back.empty()) return loaded;
-  return Load(folder, owner, store, set_back);
+Loaded LoadFolder(Folder& folder, const StreamOwner& owner, Store& store, JointLoad* joint) {
+  JointLoad alone(1);
+  const Job job{folder, owner, store, joint == nullptr ? alone : *joint};
+  Loaded loaded = LoadShare(job, {});
+  job.joint.Finish(store, loaded.copies, [&] {
+    if (!loaded.fits) loaded = LoadInShares(job);
+    return loaded.fits;
+  });
+  return loaded;
 }
 
 }  // namespace gimbal

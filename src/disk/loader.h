@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "disk/folder.h"
+#include "disk/joint_load.h"
 #include "disk/log_format.h"
 #include "store/store.h"
 #include "tablet/slots/copy.h"
@@ -30,7 +31,7 @@ struct Loaded {
   std::vector<ServerId> heir_of;
   // One for each damaged or foreign file.
   std::vector<std::string> complaints;
-  // The most that the store's slots needed during the load.
+  // The most that the store's slots need during a load in one pass.
   size_t peak_bytes = 0;
   // False if the data needs more memory than the server has. Then all the rest is empty.
   bool fits = true;
@@ -40,6 +41,9 @@ struct Loaded {
 };
 
 // Reads the owner's stream. It changes no file, and is safe on any bytes. It reads no clock.
-Loaded LoadFolder(Folder& folder, const StreamOwner& owner, Store& store);
+// What the stream ends with must fit in the pool; what it held on the way need not.
+// With `joint` it returns only when all of those shards have loaded.
+Loaded LoadFolder(Folder& folder, const StreamOwner& owner, Store& store,
+                  JointLoad* joint = nullptr);
 
 }  // namespace gimbal

@@ -153,11 +153,12 @@ void Replay::Finish(std::unique_ptr<Copy> copy) {
 }
 
 bool Replay::LeavesOut(const Record& record) const {
+  // Every share needs the floor, to forget its outcomes by.
+  if (!keys_.Has(record.key) && record.key != OutcomeFloor::kKey) return true;
   return record.key.space == KeySpace::kOnce && record.ExpiredAt(outcomes_expired_by_);
 }
 
 bool Replay::MergeSwept(std::string_view run, Copy& copy) {
-  if (skips_records_) return true;
   std::string kept;
   std::string_view rest = run;
   while (const std::optional<Record> record = TakeRecord(rest)) {
@@ -169,7 +170,6 @@ bool Replay::MergeSwept(std::string_view run, Copy& copy) {
 }
 
 void Replay::Restore(std::string_view run, Copy& copy) {
-  if (skips_records_) return;
   std::string_view rest = run;
   bool raises_the_floor = false;
   while (const std::optional<Record> record = TakeRecord(rest)) {
@@ -225,7 +225,8 @@ void Replay::NoteProgress(const CopyName& name, Epoch installed, Version through
 }
 
 bool Replay::On(const item::Image& image) {
-  const uint32_t expected = skips_records_ ? 0 : std::min(image.record_count, kRecordsExpectedMax);
+  const uint32_t expected =
+      std::min(image.record_count, kRecordsExpectedMax) * keys_.count / KeyShare::kParts;
   if (image.swept) {
     AbandonSweep();
     if (Copy* same = Following(image.copy)) {
@@ -237,10 +238,6 @@ bool Replay::On(const item::Image& image) {
       return true;
     }
     if (PassesOver(image)) return true;
-    if (foreseen_) {
-      if (!std::ranges::binary_search(*foreseen_, item_position_)) return true;
-      Remove(image.copy);
-    }
   }
   auto copy = std::make_unique<Copy>();
   copy->slot = image.copy.slot;
@@ -281,7 +278,6 @@ bool Replay::On(const item::Swept& swept) {
   if (sweep_ == nullptr) return true;
   if (!MergeSwept(swept.records, *sweep_)) return false;
   if (!swept.last) return true;
-  ended_images_.push_back(sweep_->saved.image_at);
   Finish(std::move(sweep_));
   return true;
 }

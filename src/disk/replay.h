@@ -17,14 +17,30 @@
 
 namespace gimbal {
 
+// A share of all keys, by their hashes: `count` of the kParts parts, from `first` on.
+struct KeyShare {
+  static constexpr uint32_t kParts = 64;
+
+  uint32_t first = 0;
+  uint32_t count = kParts;
+
+  bool IsAll() const { return count == kParts; }
+  bool Has(const Key& key) const { return IsAll() || DigestOf(key.bytes) % kParts - first < count; }
+};
+
 // Rebuilds copies from the items of a stream, which may begin anywhere and have gaps.
 class Replay {
  public:
   // A server that started while a file was missing has saved copies again in an earlier state. Such
   // an image is passed over, unless the copy is in `set_back`. One that turns out to have gone on
   // from there is added to that, and the replay must then be repeated.
-  Replay(Store& store, std::set<CopyName>& set_back)
-      : store_(store), set_back_(set_back), slots_(kSlotCount) {}
+  // The copies get only the records of `keys`, and have no horizons unless that is all of them.
+  Replay(Store& store, std::set<CopyName>& set_back, KeyShare keys)
+      : store_(store),
+        set_back_(set_back),
+        keys_(keys),
+        slots_(kSlotCount),
+        forgot_deletions_(!keys.IsAll()) {}
 
   // For the items that come next. Any other outcome stays until an entry's floor covers it.
   void LeaveOutOutcomesExpiredBy(WallMs time) { outcomes_expired_by_ = time; }
@@ -39,16 +55,6 @@ class Replay {
   }
   // Gives up those tombstones, for good.
   void ForgetDeletions();
-
-  // Where the images that were built anew, and have ended, began.
-  using Images = std::vector<StreamPosition>;
-  const Images& ended_images() const { return ended_images_; }
-  // For a pass that only looks for those.
-  void SkipRecords() { skips_records_ = true; }
-  bool skips_records() const { return skips_records_; }
-  // With the result of such a pass no copy is held twice: one is freed when the image that replaces
-  // it begins, and an image that never ends is passed over.
-  void Foresee(Images ended) { foreseen_ = std::move(ended); }
 
   // False if their records are malformed, which the caller must treat as a gap.
   bool Take(std::span<const DecodedBlock::PlacedItem> items);
@@ -115,6 +121,7 @@ class Replay {
 
   Store& store_;
   std::set<CopyName>& set_back_;
+  const KeyShare keys_;
   std::set<CopyName> passed_over_;
   WallMs outcomes_expired_by_ = 0;
   std::vector<Copies> slots_;
@@ -122,9 +129,6 @@ class Replay {
   // second time: a complete one equals its next image, and a partial one lacks only pulled records.
   std::unique_ptr<Copy> sweep_;
   std::optional<SweepInPlace> sweep_in_place_;
-  Images ended_images_;
-  std::optional<Images> foreseen_;
-  bool skips_records_ = false;
   StreamPosition item_position_ = 0;
   // Counts the gaps, from 1.
   uint64_t run_ = 1;
@@ -137,7 +141,7 @@ class Replay {
   // In format 1: the copies whose last item was an entry from before their epoch.
   std::set<CopyName> amid_inherited_;
   bool keeps_deletions_ = false;
-  bool forgot_deletions_ = false;
+  bool forgot_deletions_;
   // The horizon that `sweep_` began with.
   Version sweep_horizon_{};
 };

@@ -31,9 +31,9 @@ constexpr size_t kComplaintsMax = 8;
 constexpr size_t kAncestorsMax = 8;
 constexpr size_t kAncestorsWithoutMapMax = 2 * kAncestorsMax;
 
-Loaded Load(const Context& context, const std::string& server, Folder& folder) {
+Loaded Load(const Context& context, const std::string& server, const ShardDisk::Setup& setup) {
   const StreamOwner owner{server, context.self.shard};
-  Loaded loaded = LoadFolder(folder, owner, context.store);
+  Loaded loaded = LoadFolder(setup.folder, owner, context.store, setup.joint_load.get());
   loaded.end.owner = owner;
   if (!loaded.ends_soundly) loaded.end.run = 0;
   if (loaded.complaints.size() > kComplaintsMax) loaded.complaints.resize(kComplaintsMax);
@@ -98,7 +98,7 @@ std::vector<Holding> ListHoldings(const SlotTable& slots) {
 
 ShardDisk::ShardDisk(Context& context, Tablets& tablets, const std::string& server,
                      const Setup& setup)
-    : ShardDisk(context, tablets, setup, Load(context, server, setup.folder)) {}
+    : ShardDisk(context, tablets, setup, Load(context, server, setup)) {}
 
 ShardDisk::ShardDisk(Context& context, Tablets& tablets, const Setup& setup, Loaded loaded)
     : context_(context),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -24,6 +25,8 @@ class ShardDisk {
     Folder& folder;
     BlockQueue& queue;
     DiskLimits limits;
+    // Null if no other shard loads at the same time.
+    std::shared_ptr<JointLoad> joint_load{};
   };
 
   ShardDisk(Context& context, Tablets& tablets, const std::string& server, const Setup& setup);

@@ -167,9 +167,8 @@ TEST_F(PeaksThatNeverMet, AreSweptAwayWhileTheServerRuns) {
   EXPECT_TRUE(FilesLoad());
 }
 
-// A known issue, so this is expected to fail: the server crashes before it has swept.
-TEST_F(PeaksThatNeverMet, KnownIssueDoNotKeepACrashedServerFromStarting) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(FilesLoad()), "");
+TEST_F(PeaksThatNeverMet, DoNotKeepAServerFromStartingThatCrashedBeforeItSwept) {
+  EXPECT_TRUE(FilesLoad());
 }
 
 // The files have those writes twice: as entries, and in the image of the complete copy.

@@ -11,8 +11,10 @@ constexpr Duration kSyncInterval = 100ms;
 
 }  // namespace
 
-DiskThread::DiskThread(std::filesystem::path folder)
-    : folder_(std::move(folder)), thread_([this](const std::stop_token& stop) { Run(stop); }) {}
+DiskThread::DiskThread(std::filesystem::path folder, std::shared_ptr<JointLoad> joint_load)
+    : folder_(std::move(folder)),
+      setup_{folder_, queue_, {}, std::move(joint_load)},
+      thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
 void DiskThread::Run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "disk");

@@ -12,7 +12,7 @@ namespace gimbal {
 // One shard's folder, and the thread that writes to it.
 class DiskThread {
  public:
-  explicit DiskThread(std::filesystem::path folder);
+  DiskThread(std::filesystem::path folder, std::shared_ptr<JointLoad> joint_load);
 
   const ShardDisk::Setup* setup() const { return &setup_; }
 
@@ -21,7 +21,7 @@ class DiskThread {
 
   DiskFolder folder_;
   BlockQueue queue_;
-  const ShardDisk::Setup setup_{folder_, queue_};
+  const ShardDisk::Setup setup_;
   std::jthread thread_;
 };
 

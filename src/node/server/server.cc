@@ -226,8 +226,10 @@ absl::Status Server::OpenDisks(const std::string& path, std::span<ShardThread::S
   auto dir = DataDir::Open(path, setups.size());
   if (!dir.ok()) return dir.status();
   data_dir_ = *std::move(dir);
+  const auto joint_load = std::make_shared<JointLoad>(std::ssize(setups));
   for (ShardThread::Setup& setup : setups) {
-    setup.disk = std::make_unique<DiskThread>(data_dir_.shard_folders[setup.shard.index]);
+    setup.disk =
+        std::make_unique<DiskThread>(data_dir_.shard_folders[setup.shard.index], joint_load);
   }
   return absl::OkStatus();
 }
