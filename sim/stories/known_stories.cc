@@ -104,24 +104,6 @@ void AChainOfKeysIsFollowedInASlowMove(Story& s) {
   s.See(reply, ":3000");
 }
 
-// One more key has expired whenever the owner has answered about the last.
-void AScriptAtABackupChasesNoExpiringKeys(Story& s) {
-  constexpr size_t kKeys = 1000;
-  s.traffic.Hush();
-  Command read{"EVAL_RO", "for _, k in ipairs(KEYS) do redis.call('get', k) end return 1",
-               std::to_string(kKeys)};
-  for (size_t i = 0; i < kKeys; ++i) {
-    read.push_back(NumberedKey(i));
-    s.Begin(fmt::format("SET {} alive PX {}", i, 1000 + 3 * i));
-  }
-  s.RunFor(1100ms);
-  const auto slow = s.Hold<ExpiryWanted>(5ms);
-  const Awaited reply =
-      s.console.Send(Address::Of(s.tablet().members[1]), read, /*read_only=*/true);
-  Expect(!s.Await(reply).starts_with("-TRYAGAIN"), "the script is told to try again");
-  s.See(reply, ":1");
-}
-
 // Crowding takes the typical round trip from 1 ms to 6 ms now and then, and with it the limit.
 void ALimpIsFoundOnACrowdedMachine(Story& s) {
   const NodeId slow = s.tablet().members[1];
@@ -150,7 +132,6 @@ std::vector<Script> KnownStories() {
        TheHalvesOfASlotMeetInAFullCluster,
        {.tablets_per_shard = 8, .chunk_bytes = 16 * 1024, .memory_budget = room::kBudget}},
       {"a-chain-of-keys-is-followed-in-a-slow-move", AChainOfKeysIsFollowedInASlowMove},
-      {"a-script-at-a-backup-chases-no-expiring-keys", AScriptAtABackupChasesNoExpiringKeys},
       {"a-limp-is-found-on-a-crowded-machine", ALimpIsFoundOnACrowdedMachine},
   };
 }

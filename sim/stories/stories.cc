@@ -27,6 +27,7 @@ std::vector<Script> CollectionStories();
 std::vector<Script> InheritanceStories();
 std::vector<Script> IslandStories();
 std::vector<Script> RefusalStories();
+std::vector<Script> RerunStories();
 std::vector<Script> SalvageStories();
 std::vector<Script> DeathStories();
 std::vector<Script> OverwriteStories();
@@ -59,6 +60,7 @@ std::vector<Case> Stories() {
     for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
   }
   for (const Script& script : ClaimStories()) cases.push_back(CaseOf("story", script));
+  for (const Script& script : RerunStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : ClientStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : OverwriteStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : UnattendedStories()) cases.push_back(CaseOf("story", script));

@@ -14,13 +14,13 @@
 #include <map>
 #include <sstream>
 
-#include "command/collection/encoding.h"
 #include "coordinator/decide/operation.h"
 #include "coordinator/ledger/schema.h"
 #include "disk/checked_frame.h"
 #include "disk/log_format.h"
 #include "io/peer/frame.h"
 #include "io/peer/handshake.h"
+#include "store/record/encoding.h"
 #include "transfer/backup_file.h"
 
 namespace gimbal {

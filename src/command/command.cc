@@ -58,11 +58,14 @@ void ReplyTryAgain(Reply& reply, std::string_view why) {
   reply.Error(fmt::format("TRYAGAIN {} {}", kRetryHintMs, why));
 }
 
-void ReplyTime(WallMs now, const Clock& clock, Reply& reply) {
-  const int64_t micros = std::clamp<int64_t>(clock.WallMicros() - now * 1000, 0, 999);
+int64_t InMicros(WallMs now, const Clock& clock) {
+  return std::clamp<int64_t>(clock.WallMicros(), now * 1000, now * 1000 + 999);
+}
+
+void ReplyTime(int64_t micros, Reply& reply) {
   reply.Array(2);
-  reply.Bulk(std::to_string(now / 1000));
-  reply.Bulk(std::to_string(now % 1000 * 1000 + micros));
+  reply.Bulk(std::to_string(micros / 1'000'000));
+  reply.Bulk(std::to_string(micros % 1'000'000));
 }
 
 std::string_view NameOf(const Command& command) { return command.name; }

@@ -4,11 +4,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "command/collection/encoding.h"
 #include "command/fake_node.h"
 #include "command/glob.h"
 #include "command/table.h"
 #include "command/unsupported.h"
+#include "store/record/encoding.h"
 
 namespace gimbal {
 namespace {

@@ -9,12 +9,12 @@
 #include <vector>
 
 #include "base/check.h"
-#include "command/collection/encoding.h"
 #include "command/collection/head.h"
 #include "command/collection/upkeep.h"
 #include "command/command.h"
 #include "command/data/handlers.h"
 #include "command/table.h"
+#include "store/record/encoding.h"
 #include "tablet/slots/deletion_counts.h"
 
 namespace gimbal {

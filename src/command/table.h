@@ -181,7 +181,8 @@ bool CheckKeyCount(KeyPositions keys, Args args, Reply& reply);
 // has no command and the error has been written.
 Route CheckScriptsRequest(Args args, Reply& reply);
 
-// The reply to TIME. This server's clock gives the microseconds, as far as it agrees with `now`.
-void ReplyTime(WallMs now, const Clock& clock, Reply& reply);
+// This server's clock gives the microseconds, as far as it agrees with `now`.
+int64_t InMicros(WallMs now, const Clock& clock);
+void ReplyTime(int64_t micros, Reply& reply);
 
 }  // namespace gimbal

@@ -140,16 +140,28 @@ bool Executor::Execute(const Call& call, Args args, View view, const WorkBudget&
     // counts.
     const std::optional<WallMs> time = expiry_waits_.TimeAt(state.replica->members().front());
     if (time) transaction_.LimitNow(*time);
-    // These read many keys, and show no time. A later write would seem to live too long.
-    if (call.reads_as_of != 0 && call.route.command != nullptr &&
-        call.route.command->split != Split::kNever) {
-      transaction_.LimitNow(call.reads_as_of);
-    }
   }
+  if (call.earlier.key_waits > 0) Resume(call, state.replica->IsOwner());
   const MeteredRun run =
       Commands::RunOnSlot(call.route, args, transaction_, reply, call.Limit(budget));
   work_ += run.work;
   return !run.stopped;
+}
+
+void Executor::Resume(const Call& call, bool is_owner) {
+  EarlierRuns earlier = call.earlier;
+  if (is_owner) earlier.as_of = 0;
+  // A script must not see an earlier time than one that ran before it.
+  const auto last = times_shown_.find(*call.route.slot);
+  if (last != times_shown_.end() && last->second > earlier.time_shown) earlier.time_shown = 0;
+  transaction_.Resume(earlier);
+}
+
+Executor::Result Executor::HoldForKey(const Wait& wait, WallMs as_of) {
+  runs_ = transaction_.runs();
+  runs_.as_of = as_of;
+  ++runs_.key_waits;
+  return {wait};
 }
 
 Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attempt& attempt,
@@ -206,6 +218,7 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
     ++replica.traffic().misses;
     return PullMissedKeys(call, attempt, reply);
   }
+  if (const int64_t time = transaction_.runs().time_shown; time != 0) times_shown_[slot] = time;
   // A sweep makes one shard after another look hot, and the balancer must not chase it.
   if (call.route.procedure == nullptr) Count(call, args, state);
   if (!transaction_.wrote()) return FinishRead(replica, call.route, attempt.may_wait);
@@ -214,7 +227,7 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
     out.resize(begin);
     if (!attempt.may_wait) return Hold(slot);
     if (const auto wait = expiry_waits_.Await(slot, transaction_.TakeEntry().records)) {
-      return {.wait = *wait, .read_as_of = transaction_.Now()};
+      return HoldForKey(*wait, transaction_.Now());
     }
     Mark("read.sent_to_owner_to_expire");
     return RedirectTo(replica.members().front(), call, reply);
@@ -282,7 +295,7 @@ Executor::Result Executor::PullMissedKeys(const Call& call, const Attempt& attem
   const auto& missed = transaction_.missed();
   // Each of a script's keys may name the next, and each then takes a round trip and another run.
   constexpr uint32_t kKeyWaitsMax = 32;
-  if (call.key_waits >= kKeyWaitsMax &&
+  if (call.earlier.key_waits >= kKeyWaitsMax &&
       transaction_.hits() + transaction_.misses() >= kKeyWaitsMax) {
     tablets_.LiftRateCap(tablets_.slots()[slot].replica->ref());
   }
@@ -290,7 +303,7 @@ Executor::Result Executor::PullMissedKeys(const Call& call, const Attempt& attem
   const bool is_last = missed.size() == 1 && missed.front().key().space != KeySpace::kPage;
   const auto use = is_last && !route.writes ? KeyPuller::Use::kOnce : KeyPuller::Use::kLasting;
   for (const MissedKey& key : missed) tablets_.key_puller().Want(slot, key, use);
-  return {{Wait::For::kKey, slot, missed.back().hash()}};
+  return HoldForKey({Wait::For::kKey, slot, missed.back().hash()}, /*as_of=*/0);
 }
 
 Executor::Result Executor::AwaitWholeSlot(const Replica& replica, Slot slot, Reply& reply) {

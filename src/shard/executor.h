@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <string>
 #include <string_view>
 
@@ -44,8 +46,6 @@ class Executor {
     bool lacks_room = false;
     // It is held until a whole slot has arrived.
     bool awaits_fill = false;
-    // For Call::reads_as_of.
-    WallMs read_as_of = 0;
     // For Call::log_end.
     Version log_end{};
 
@@ -61,6 +61,9 @@ class Executor {
 
   // For a write that could wait, and now has a reply behind it.
   void Hurry(Slot slot);
+
+  // For Call::earlier, if the last run is to wait for a key.
+  const EarlierRuns& runs() const { return runs_; }
 
   // An estimate for the last run.
   Duration work() const { return work_; }
@@ -80,6 +83,8 @@ class Executor {
   // Returns false if the command was stopped at its budget.
   bool Execute(const Call& call, Args args, SlotTransaction::View view, const WorkBudget& budget,
                std::string& out);
+  void Resume(const Call& call, bool is_owner);
+  Result HoldForKey(const Wait& wait, WallMs as_of);
   // Counts the request that has just run, for the reports.
   void Count(const Call& call, Args args, SlotState& state);
   void KeepUpWithDeadPages(Slot slot, const Attempt& attempt);
@@ -101,6 +106,9 @@ class Executor {
   ExpiryWaits& expiry_waits_;
   Expirer& expirer_;
   SlotTransaction transaction_;
+  EarlierRuns runs_;
+  // What TIME showed the last script that ran to its end in the slot.
+  absl::flat_hash_map<Slot, int64_t> times_shown_;
   KeyCounts key_counts_;
   Duration work_{};
   HotKeys& hot_keys_;

@@ -9,6 +9,7 @@
 #include "base/marks.h"
 #include "command/collection/head.h"
 #include "command/collection/upkeep.h"
+#include "store/record/first_expiry.h"
 
 namespace gimbal {
 namespace {
@@ -23,9 +24,10 @@ constexpr size_t kSlotsPerHurriedGrant = 4 * kSlotsPerGrant;
 constexpr size_t kSlotsPerSlice = 64;
 // One turn's requests can write several times as many keys as one step deletes.
 constexpr int kStepsInAnUrgentSlice = 16;
-// Of the round's entries in one tablet, which leaves most of the log to clients. Theirs do not
+// Of each task's entries in one tablet, which leaves most of the log to clients. Theirs do not
 // count, or a busy writer would keep anything from expiring. Nor do those that a read waits for.
 constexpr size_t kPendingEntriesMax = 256;
+constexpr size_t kUpkeepBytesMax = kPendingBytesMax / 4;
 constexpr size_t kReviewsPerSlice = 16;
 
 // A store notices only the replacement of a head that it holds. In a copy that is filling, a review
@@ -45,8 +47,9 @@ void Expirer::Advance(Instant now) {
   next_grant_at_ = now + kGrantInterval;
   ages_.Advance(now, tablets_.replicas());
   std::erase_if(logged_, [&](const auto& entry) {
-    const Owner* owner = tablets_.replicas().FindOwner(entry.first);
-    return owner == nullptr || entry.second.empty() || entry.second.back() <= owner->commit();
+    const Owner* owner = tablets_.replicas().FindOwner(entry.first.first);
+    const auto& entries = entry.second.entries;
+    return owner == nullptr || entries.empty() || entries.back().first <= owner->commit();
   });
   slots_due_ = std::min(slots_due_ + kSlotsPerGrant, kSlotCount);
   if (now <= finds_keys_until_ && IsMemoryShort()) {
@@ -57,7 +60,7 @@ void Expirer::Advance(Instant now) {
 bool Expirer::IsMemoryShort() const { return context_.pool.Room() < context_.pool.Budget() / 3; }
 
 bool Expirer::HasUrgentWork() const {
-  return (slots_due_ > kSlotsPerHurriedGrant || !hurried_.empty()) && IsMemoryShort();
+  return (slots_due_ > kSlotsPerHurriedGrant || HasHurriedWork()) && IsMemoryShort();
 }
 
 void Expirer::Work() {
@@ -66,7 +69,7 @@ void Expirer::Work() {
 }
 
 void Expirer::Step() {
-  if (!hurried_.empty()) ReviewAHurriedSlot();
+  if (HasHurriedWork()) ReviewAHurriedSlot();
   const WallMs now = context_.time.Now().value_or(ClusterClock::Time{}).earliest;
   for (size_t i = 0; i < kSlotsPerSlice && slots_due_ > 0; ++i) {
     const Slot slot = next_slot_;
@@ -75,24 +78,35 @@ void Expirer::Step() {
     if (looked && state.copy->records->InRoundOfExpiry()) return;
     if (floor_wanted_ != OutcomeFloor{}) RaiseFloor(slot, std::exchange(floor_wanted_, {}));
     const bool reviewed = state.replica != nullptr && !state.copy->records->review_list().IsEmpty();
-    if (reviewed && ReviewSome(slot, next_review_)) return;
-    next_review_.reset();
+    if (reviewed) Hurry(slot);
     next_slot_ = (slot + 1) % kSlotCount;
     --slots_due_;
     if (looked || reviewed) return;
   }
 }
 
-Owner* Expirer::OwnerThatMayLog(Slot slot) {
+Owner* Expirer::OwnerOf(Slot slot) {
   const Replica* replica = tablets_.slots()[slot].replica;
-  Owner* owner = replica == nullptr ? nullptr : tablets_.replicas().FindOwner(replica->ref());
-  return owner != nullptr && owner->CanOrder() && context_.time.IsKnown() ? owner : nullptr;
+  if (replica == nullptr || !context_.time.IsKnown()) return nullptr;
+  return tablets_.replicas().FindOwner(replica->ref());
 }
 
-bool Expirer::HasTakenItsShare(const Owner& owner) {
-  std::deque<Version>& pending = logged_[owner.ref()];
-  while (!pending.empty() && pending.front() <= owner.commit()) pending.pop_front();
-  return pending.size() >= kPendingEntriesMax;
+Owner* Expirer::OwnerThatMayLog(Slot slot) {
+  Owner* owner = OwnerOf(slot);
+  return owner != nullptr && owner->CanOrder() ? owner : nullptr;
+}
+
+bool Expirer::HasTakenItsShare(Task task, const Owner& owner) {
+  auto& [entries, bytes] = logged_[{owner.ref(), task}];
+  for (; !entries.empty() && entries.front().first <= owner.commit(); entries.pop_front()) {
+    bytes -= entries.front().second;
+  }
+  return entries.size() >= kPendingEntriesMax || bytes >= kUpkeepBytesMax;
+}
+
+void Expirer::NoteLogged(Task task, const Owner& owner) {
+  auto& [entries, bytes] = logged_[{owner.ref(), task}];
+  bytes += entries.emplace_back(owner.last(), transaction_.WrittenBytes()).second;
 }
 
 void Expirer::LogDeletions(Owner& owner) {
@@ -105,11 +119,11 @@ void Expirer::LogDeletions(Owner& owner) {
 }
 
 bool Expirer::PullMissedKey(Slot slot) {
-  if (transaction_.missed().empty()) return false;
-  if (!tablets_.key_puller().IsFull()) {
-    tablets_.key_puller().Want(slot, transaction_.missed().front(), KeyPuller::Use::kLasting);
+  for (const MissedKey& key : transaction_.missed()) {
+    if (tablets_.key_puller().IsFull()) break;
+    tablets_.key_puller().Want(slot, key, KeyPuller::Use::kLasting);
   }
-  return true;
+  return !transaction_.missed().empty();
 }
 
 bool Expirer::Expire(Slot slot, const Key& key) {
@@ -122,8 +136,7 @@ bool Expirer::Expire(Slot slot, const Key& key) {
   const bool lives = record && (record->expires_at != 0 || has_fields) && !transaction_.wrote() &&
                      transaction_.missed().empty();
   // An owner that is filling may lack the key. It will have it when the backup asks again.
-  PullMissedKey(slot);
-  LogDeletions(*owner);
+  if (!PullMissedKey(slot)) LogDeletions(*owner);
   owner->Hurry();
   tablets_.replicas().Touch(*owner);
   return lives;
@@ -131,12 +144,19 @@ bool Expirer::Expire(Slot slot, const Key& key) {
 
 void Expirer::CatchUp(Slot slot) {
   ReviewCursor cursor;
-  for (size_t steps = 0; steps < kPendingEntriesMax && ReviewSome(slot, cursor);) ++steps;
+  for (size_t steps = 0;
+       steps < kPendingEntriesMax && ReviewSome(slot, cursor) == Progress::kHasMore;) {
+    ++steps;
+  }
 }
 
 void Expirer::ReviewAHurriedSlot() {
-  const auto first = hurried_.begin();
-  if (!ReviewSome(first->first, first->second)) hurried_.erase(first);
+  auto next = hurried_.upper_bound(last_hurried_);
+  if (next == hurried_.end()) next = hurried_.begin();
+  last_hurried_ = next->first;
+  const Progress progress = ReviewSome(next->first, next->second);
+  awaits_commit_ = progress == Progress::kAwaitsCommit;
+  if (progress == Progress::kDone) hurried_.erase(next);
 }
 
 // In a copy that is filling, a head that has not arrived looks like one that was deleted.
@@ -147,14 +167,17 @@ bool Expirer::Review(Slot slot, const CollectionId& id, SlotTransaction::View vi
   return transaction_.missed().empty() || Planted("collection.reviewed_while_filling");
 }
 
-bool Expirer::ReviewSome(Slot slot, ReviewCursor& cursor) {
-  Owner* owner = OwnerThatMayLog(slot);
-  if (owner == nullptr || HasTakenItsShare(*owner)) return false;
+Expirer::Progress Expirer::ReviewSome(Slot slot, ReviewCursor& cursor) {
+  Owner* owner = OwnerOf(slot);
+  if (owner == nullptr) return Progress::kDone;
+  if (!owner->CanOrder() || HasTakenItsShare(Task::kReviews, *owner)) {
+    return Progress::kAwaitsCommit;
+  }
   SlotStore& records = *tablets_.slots()[slot].copy->records;
   ReviewList& list = records.review_list();
   for (size_t i = 0; i < kReviewsPerSlice; ++i) {
     cursor = list.FirstFrom(cursor);
-    if (!cursor) return false;
+    if (!cursor) return Progress::kDone;
     const CollectionId id = *cursor;
     // A pending entry may yet be abandoned. If it commits, the store lists the collection again.
     if (Review(slot, id, SlotTransaction::View::kCommitted) && !transaction_.wrote()) {
@@ -163,13 +186,13 @@ bool Expirer::ReviewSome(Slot slot, ReviewCursor& cursor) {
       }
     } else if (Review(slot, id, SlotTransaction::View::kLatest) && transaction_.wrote()) {
       LogDeletions(*owner);
-      logged_[owner->ref()].push_back(owner->last());
-      return true;
+      NoteLogged(Task::kReviews, *owner);
+      return Progress::kHasMore;
     }
     cursor = list.FirstAfter(id);
-    if (!cursor) return false;
+    if (!cursor) return Progress::kDone;
   }
-  return true;
+  return Progress::kHasMore;
 }
 
 bool Expirer::ExpireSome(Slot slot, WallMs now) {
@@ -182,7 +205,7 @@ bool Expirer::ExpireSome(Slot slot, WallMs now) {
   const WallMs due = std::max(now, floor.expiry + 1);
   if (!records.MayHaveExpired(due)) return false;
   Owner* owner = OwnerThatMayLog(slot);
-  if (owner != nullptr && HasTakenItsShare(*owner)) owner = nullptr;
+  if (owner != nullptr && HasTakenItsShare(Task::kRound, *owner)) owner = nullptr;
 
   std::vector<std::string> once_keys;
   const Version old_through = ages_.OldThrough(slot);
@@ -192,7 +215,8 @@ bool Expirer::ExpireSome(Slot slot, WallMs now) {
         record.version <= old_through || Planted("once.forgotten_by_the_wall_clock");
     if (record.key.space != KeySpace::kOnce) {
       // Deletes it, unless a pending entry has replaced it.
-      if (owner != nullptr) transaction_.Get(record.key);
+      const bool lives = owner != nullptr && transaction_.Get(record.key);
+      if (lives && HoldsExpiringFields(record)) collection::Expire(record.key, transaction_);
     } else if (floor.Covers(record) || (is_old && Planted("once.forgotten_without_a_floor"))) {
       once_keys.emplace_back(record.key.bytes);
     } else if (is_old && owner != nullptr) {
@@ -200,9 +224,9 @@ bool Expirer::ExpireSome(Slot slot, WallMs now) {
     }
   });
   for (const std::string& key : once_keys) records.Erase({key, KeySpace::kOnce});
-  if (owner == nullptr || !transaction_.wrote()) return true;
+  if (owner == nullptr || !transaction_.wrote() || PullMissedKey(slot)) return true;
   LogDeletions(*owner);
-  logged_[owner->ref()].push_back(owner->last());
+  NoteLogged(Task::kRound, *owner);
   return true;
 }
 
@@ -219,7 +243,7 @@ void Expirer::RaiseFloor(Slot slot, OutcomeFloor floor) {
   transaction_.Put(OutcomeFloor::kKey, ValueType::kString, floor.Encoded(), /*expires_at=*/0);
   owner->Order(transaction_.TakeEntry());
   tablets_.replicas().Touch(*owner);
-  logged_[owner->ref()].push_back(owner->last());
+  NoteLogged(Task::kRound, *owner);
 }
 
 }  // namespace gimbal

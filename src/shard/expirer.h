@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <deque>
 #include <map>
+#include <utility>
 
 #include "shard/log_ages.h"
 #include "shard/slot_transaction.h"
@@ -14,8 +15,8 @@ namespace gimbal {
 // Gives back the memory of expired records that nobody reads. It goes round the slots in the
 // background, and through the whole log of each before the next. An owner logs the deletions of
 // keys, and a floor over the old ONCE outcomes. Every member erases what that floor covers.
-// It also deletes the pages of dead collections, which one short command can leave by the megabyte,
-// so those do not wait for the round.
+// It also reviews collections, to delete the pages of dead ones and to purge expired fields. One
+// short command can leave megabytes of those, so reviews neither wait for the round nor hold it up.
 class Expirer {
  public:
   Expirer(Context& context, Tablets& tablets)
@@ -23,7 +24,8 @@ class Expirer {
 
   // Grants the slots to look at in the coming interval.
   void Advance(Instant now);
-  bool HasWork() const { return slots_due_ > 0 || !hurried_.empty(); }
+  void BeginTurn() { awaits_commit_ = false; }
+  bool HasWork() const { return slots_due_ > 0 || HasHurriedWork(); }
   // Memory is short, and the round lags because requests leave the shard no idle time.
   bool HasUrgentWork() const;
   void Work();
@@ -42,15 +44,21 @@ class Expirer {
  private:
   // The next collection of a slot's list, or nothing for the first.
   using ReviewCursor = std::optional<CollectionId>;
+  // Each has a share of a tablet's log to itself.
+  enum class Task : uint8_t { kRound, kReviews };
+  enum class Progress : uint8_t { kDone, kHasMore, kAwaitsCommit };
 
+  bool HasHurriedWork() const { return !hurried_.empty() && !awaits_commit_; }
   bool IsMemoryShort() const;
   void Step();
-  // The slot's owner, if that is here and has room in its log.
+  // The slot's owner, if that is here and knows the time.
+  Owner* OwnerOf(Slot slot);
+  // The same, if it has room in its log.
   Owner* OwnerThatMayLog(Slot slot);
-  bool HasTakenItsShare(const Owner& owner);
+  bool HasTakenItsShare(Task task, const Owner& owner);
+  void NoteLogged(Task task, const Owner& owner);
   void LogDeletions(Owner& owner);
-  // Returns whether the slot has more to do at once.
-  bool ReviewSome(Slot slot, ReviewCursor& cursor);
+  Progress ReviewSome(Slot slot, ReviewCursor& cursor);
   // Returns false if it needed a record that has not arrived, and so must be discarded.
   bool Review(Slot slot, const CollectionId& id, SlotTransaction::View view);
   void ReviewAHurriedSlot();
@@ -64,10 +72,17 @@ class Expirer {
   Tablets& tablets_;
   SlotTransaction transaction_;
   LogAges ages_;
-  // The round's entries that were not committed when it last looked.
-  std::map<TabletRef, std::deque<Version>> logged_;
-  ReviewCursor next_review_;
+  // Its entries that were not committed when it last looked, with their sizes.
+  struct Logged {
+    std::deque<std::pair<Version, size_t>> entries;
+    size_t bytes = 0;
+  };
+  std::map<std::pair<TabletRef, Task>, Logged> logged_;
+  // These take turns.
   std::map<Slot, ReviewCursor> hurried_;
+  Slot last_hurried_ = 0;
+  // That slot had no room in its log. The next is tried in the shard's next turn.
+  bool awaits_commit_ = false;
   Slot next_slot_ = 0;
   // Covers the old outcomes that the round has met in that slot, and that its floor does not.
   OutcomeFloor floor_wanted_;

@@ -16,6 +16,7 @@
 #include "base/time.h"
 #include "command/command.h"
 #include "command/table.h"
+#include "shard/earlier_runs.h"
 #include "shard/held_args.h"
 #include "shard/pipeline_stops.h"
 #include "shard/run_queue.h"
@@ -67,13 +68,9 @@ struct Call {
   bool small_only = false;
   // It is a write whose client is in no hurry; see WritePace.
   bool can_wait = false;
-  // Set once it has waited at a backup for keys to be deleted. An MGET goes on as of that time, or
-  // it could for ever meet keys that have expired since.
-  WallMs reads_as_of = 0;
+  EarlierRuns earlier;
   // Set once it has been held for guarded entries: where the log then ended.
   Version log_end{};
-  // How often it has been held for a key.
-  uint32_t key_waits = 0;
   // Its connection is not multiplexed.
   bool keeps_order = true;
   // An earlier request that it may have to follow was unanswered when it was sent to its shard.

@@ -216,9 +216,8 @@ void RequestRunner::Await(Request& request, const Executor::Result& result) {
   state.ordered = result.ordered;
   state.awaits_fill = result.awaits_fill;
   state.delayed_by_load |= result.costly || result.lacks_room;
-  if (result.read_as_of != 0) request.call.reads_as_of = result.read_as_of;
   if (result.log_end != Version{}) request.call.log_end = result.log_end;
-  request.call.key_waits += result.wait.what == Wait::For::kKey ? 1 : 0;
+  if (result.wait.what == Wait::For::kKey) request.call.earlier = services_.executor.runs();
   request.costly |= result.costly;
   const bool is_relayed = result.wait.what == Wait::For::kRelay;
   services_.waitlist.Await(request, is_relayed ? services_.read_relay.Send(request) : result.wait);

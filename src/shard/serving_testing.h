@@ -177,6 +177,10 @@ class ServingTest : public testing::Test, Clock, Outbox {
 
   uint64_t WritesRun() const { return shard_.tablets().slots()[SlotOfKey("h")].writes; }
 
+  const SlotState& SlotOf(std::string_view key) const {
+    return shard_.tablets().slots()[SlotOfKey(key)];
+  }
+
   MemoryPool& pool() { return pool_; }
 
   bool backups_acknowledge_ = true;

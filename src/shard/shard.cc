@@ -285,6 +285,7 @@ void Shard::FinishTurn(std::optional<Instant> input_found_at, absl::FunctionRef<
       std::exchange(requests_noted_, services_.requests) != services_.requests;
   scheduler_.EndForeground(now, std::exchange(served_a_peer_, false) || had_requests);
 
+  expirer_.BeginTurn();
   const std::optional<Duration> worked = scheduler_.RunBackground();
   if (!worked) return;
   meters_.NoteSlice(*worked);

@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "command/collection/encoding.h"
+#include "store/record/encoding.h"
 
 namespace gimbal {
 namespace {

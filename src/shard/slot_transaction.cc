@@ -10,6 +10,7 @@
 #include "command/collection/upkeep.h"
 #include "command/data/once_name.h"
 #include "tablet/disk_counts.h"
+#include "tablet/log/owner.h"
 
 namespace gimbal {
 namespace {
@@ -74,6 +75,8 @@ void SlotTransaction::Begin(const Replica& replica, Slot slot, const Copy& copy,
   moment_.reset();
   time_.reset();
   now_max_ = std::numeric_limits<WallMs>::max();
+  runs_ = {};
+  seeds_given_ = 0;
   missed_.clear();
   glimpsed_head_.reset();
   depends_on_ = {};
@@ -126,6 +129,24 @@ const ClusterClock::Time& SlotTransaction::ReadTime() const {
     time_.emplace();
   }
   return *time_;
+}
+
+uint64_t SlotTransaction::RandomSeed() {
+  if (runs_.seed == 0) {
+    runs_.seed = (++requests_seeded_ << 40) + static_cast<uint64_t>(clock().WallMicros()) +
+                 static_cast<uint64_t>(Moment().time_since_epoch().count());
+  }
+  return runs_.seed + seeds_given_++;
+}
+
+int64_t SlotTransaction::TimeToShow(int64_t now) {
+  if (!runs_.IsChasing() || runs_.time_shown == 0) runs_.time_shown = now;
+  return runs_.time_shown;
+}
+
+bool SlotTransaction::IsShortOfMemory() const {
+  return replica_->IsOwner() &&
+         static_cast<const Owner*>(replica_)->LeastRoom() < 4 * kValueBytesMax;
 }
 
 bool SlotTransaction::HasExpired(const Record& record) const {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "shard/earlier_runs.h"
 #include "shard/hot_keys.h"
 #include "tablet/log/admission.h"
 #include "tablet/log/replica.h"
@@ -39,6 +40,10 @@ class SlotTransaction final : public Transaction {
   void Begin(const Replica& replica, Slot slot, const Copy& copy, View view);
   // For the rest of this run, Now() is no later than this.
   void LimitNow(WallMs now) { now_max_ = std::min(now_max_, now); }
+  // For a request that has run before.
+  void Resume(const EarlierRuns& earlier) { runs_ = earlier; }
+  // With what this run has added.
+  const EarlierRuns& runs() const { return runs_; }
 
   uint64_t StampOf(const Key& key) override;
   std::optional<uint32_t> Scan(uint32_t hash_from, size_t count,
@@ -63,7 +68,14 @@ class SlotTransaction final : public Transaction {
   void RollBackTo(size_t savepoint) override;
   Version WriteVersion() const override { return Next(replica_->last()); }
   Epoch LastRecovery() const override { return slots_[slot_].recovered; }
-  WallMs Now() const override { return std::min(ReadTime().earliest, now_max_); }
+  bool IsShortOfMemory() const override;
+  bool ReadsAhead() const override { return runs_.IsChasing() && missed_.size() == 1; }
+  uint64_t RandomSeed() override;
+  int64_t TimeToShow(int64_t now) override;
+  WallMs Now() const override {
+    return runs_.as_of == 0 ? Present() : std::min(Present(), runs_.as_of);
+  }
+  WallMs Present() const override { return std::min(ReadTime().earliest, now_max_); }
   WallMs LatestNow() const override { return ReadTime().latest; }
   const Clock& clock() const override { return context_.clock; }
 
@@ -136,6 +148,9 @@ class SlotTransaction final : public Transaction {
   mutable std::optional<Instant> moment_;
   mutable std::optional<ClusterClock::Time> time_;
   WallMs now_max_ = 0;
+  EarlierRuns runs_;
+  uint64_t seeds_given_ = 0;
+  uint64_t requests_seeded_ = 0;
 
   std::vector<MissedKey> missed_;
   // The latest head of a collection with pages that was found only as a glimpse.

@@ -1,6 +1,7 @@
 // What a shard's background work and its large writes mean for other requests.
 
 #include "shard/serving_testing.h"
+#include "store/record/encoding.h"
 
 namespace gimbal {
 namespace {
@@ -68,6 +69,100 @@ TEST_F(ServingTest, KeysExpireSoonerOnceMemoryIsShort) {
       for (int slice = 0; slice < 4; ++slice) Background();
     }
   }
+}
+
+class FieldsTest : public ServingTest {
+ protected:
+  void AddFields(const std::string& key, Duration life, size_t first, size_t count) {
+    std::vector<std::string> words{
+        "HSETEX", key, "PX", std::to_string(life / 1ms), "FIELDS", std::to_string(count)};
+    for (size_t i = 0; i < count; ++i) {
+      words.insert(words.end(), {std::to_string(first + i), Repeat("v", 30)});
+    }
+    ASSERT_EQ(Ask(Encode(words)), ":1\r\n");
+  }
+
+  // Ends as the purge of its fields begins.
+  void ExpireALargeHash(const std::string& key) {
+    ASSERT_EQ(Ask(fmt::format("HSET {} lasting v\r\n", key)), ":1\r\n");
+    for (size_t first = 0; first < 40'000; first += 2000) AddFields(key, 10s, first, 2000);
+    StepWallClocks(11s);
+    Idle(4s);
+  }
+
+  void TakeAllMemory() {
+    incoming_.Resize(pool().Room());
+    incoming_.TryToGrant(1, 1);
+    for (size_t i = 0; !Ask(fmt::format("SET {{k}}{} v\r\n", i)).starts_with("-OOM"); ++i) {
+      ASSERT_LT(i, 10'000);
+      Turns(1, 10ms);
+    }
+  }
+
+  CopyReservation incoming_{pool()};
+};
+
+TEST_F(FieldsTest, APurgeLeavesRoomInTheLogForCostlyWrites) {
+  ExpireALargeHash("{k}caps");
+  std::vector<std::string> words{"MSET"};
+  for (int i = 0; i < 1000; ++i) words.insert(words.end(), {fmt::format("{{k}}{}", i), "v"});
+  const Client& writer = Connect(Encode(words));
+  Turns(6);
+  EXPECT_EQ(writer.output, "+OK\r\n");
+}
+
+TEST_F(FieldsTest, KeysOfOtherSlotsExpireDuringALongPurge) {
+  ExpireALargeHash("{k}caps");
+  ASSERT_EQ(Ask("SET page v EX 1\r\n"), "+OK\r\n");
+  StepWallClocks(2s);
+  Idle(4s);
+  ASSERT_GT(SlotOf("k").copy->records->IndexSize(), 1000);
+  EXPECT_EQ(Ask("DBSIZE\r\n"), ":2\r\n");
+}
+
+TEST_F(FieldsTest, APurgeThatHasTakenItsShareOfTheLogGoesOnAtTheNextCommit) {
+  ExpireALargeHash("{k}caps");
+  for (int commit = 0; commit < 400; ++commit) {
+    for (int slice = 0; slice < 300; ++slice) Background();
+    Turn();
+  }
+  EXPECT_LT(SlotOf("k").copy->records->IndexSize(), 10);
+}
+
+TEST_F(FieldsTest, ASmallHashLosesExpiredFieldsThoughNobodyReadsIt) {
+  const auto bytes = [&] { return SlotOf("k").copy->Find({"k"})->value.size(); };
+  ASSERT_EQ(Ask("HSET k lasting v\r\n"), ":1\r\n");
+  const size_t before = bytes();
+  AddFields("k", 1s, 0, 20);
+  AddFields("k", 60s, 20, 20);
+  const size_t with_all = bytes();
+  StepWallClocks(2s);
+  Idle(4s);
+  EXPECT_LT(bytes(), with_all);
+  EXPECT_GT(bytes(), before);
+  StepWallClocks(60s);
+  Idle(4s);
+  EXPECT_EQ(bytes(), before);
+}
+
+TEST_F(FieldsTest, AFullServerTakesFieldsOutOfALargeHashThatHasNoPages) {
+  std::string fields;
+  for (int i = 0; i < 1000; ++i) collection::AppendPair({std::to_string(i), "v"}, fields);
+  std::string run;
+  AppendRecord({{"k"}, fields, Version{1}, ValueType::kHash}, run);
+  ASSERT_EQ(Ask(Encode({"SLOTLOAD", "k", "REPLACE", run})), ":1\r\n");
+  TakeAllMemory();
+  EXPECT_EQ(Ask("HDEL k 7\r\n"), ":1\r\n");
+  EXPECT_EQ(Ask("HLEN k\r\n"), ":999\r\n");
+}
+
+TEST_F(FieldsTest, AFullServerGivesDeadlinesThatTakeAHashPastTheSizeForPages) {
+  std::vector<std::string> words{"HSET", "k"};
+  for (int i = 100; i < 200; ++i) words.insert(words.end(), {std::to_string(i), Repeat("v", 15)});
+  ASSERT_EQ(Ask(Encode(words)), ":100\r\n");
+  TakeAllMemory();
+  EXPECT_EQ(Ask("HEXPIRE k 600 FIELDS 8 100 101 102 103 104 105 106 107\r\n"),
+            "*8\r\n" + Repeat(":1\r\n", 8));
 }
 
 class PendingKeysTest : public ServingTest {

@@ -119,9 +119,9 @@ class SlotStore {
   // Whether VisitExpired() may find anything; cheap.
   bool MayHaveExpired(WallMs now) const { return log_.EarliestExpiry() <= now; }
 
-  // Visits some records that expired by `now`, in one short slice; repeated calls go round them
-  // all. Changes nothing visible: expiry is a deletion that the owner logs. `visit` must not
-  // change the store.
+  // Visits some records whose FirstExpiryIn() is by `now`, in one short slice; repeated calls go
+  // round them all. Changes nothing visible: expiry is a deletion that the owner logs. `visit` must
+  // not change the store.
   void VisitExpired(WallMs now, absl::FunctionRef<void(const Record&)> visit);
   // Whether the last such call stopped short of the end of the log.
   bool InRoundOfExpiry() const { return log_.InRoundOfExpiry(); }

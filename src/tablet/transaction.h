@@ -46,6 +46,8 @@ class Transaction {
   // Says that the page which was just looked up is missing, and where in its tree the command was
   // going. A pull of it then brings the pages on that way too. See Context::next_page.
   virtual void NoteGoal(const Key& /*page*/, std::string_view /*goal*/) {}
+  // Whether the pages beside the one that was just missed should be pulled with it.
+  virtual bool ReadsAhead() const { return false; }
 
   // Returns a number that is equal at two moments only if the key was not written in between, even
   // if it is absent at both. For an absent key it may also change without a write.
@@ -109,8 +111,14 @@ class Transaction {
     DoDelete(key);
   }
 
-  // For commands that pick elements at random. It differs with each call, but is not secret.
-  uint64_t RandomSeed() { return ++seeds_ + (static_cast<uint64_t>(Now()) << 20); }
+  // The members may refuse a write that adds a few megabytes.
+  virtual bool IsShortOfMemory() const { return false; }
+
+  // For random choices. It differs with each call, but is not secret. Each run of one request gets
+  // the same ones, or it would miss other keys each time.
+  virtual uint64_t RandomSeed() { return ++seeds_; }
+  // What a script's TIME shows, in microseconds, if the clock says `now`.
+  virtual int64_t TimeToShow(int64_t now) { return now; }
 
   virtual size_t WrittenBytes() const = 0;
   // Discards this transaction's writes, and invalidates the views that Get() gave.
@@ -131,6 +139,9 @@ class Transaction {
   // What a time to live counts from. It is later than Now() only where clocks disagree and have no
   // majority, so that the wrong one shortens no life.
   virtual WallMs LatestNow() const { return Now(); }
+  // What a remaining life is counted from. It is later than Now() only for a read that has waited,
+  // and goes on as of its first run.
+  virtual WallMs Present() const { return Now(); }
   virtual const Clock& clock() const = 0;
 
   // The meter has no budget until a command is run.

@@ -170,10 +170,22 @@ void Collection::VisitAll(ElementVisitor visit) {
   });
 }
 
-void Collection::VisitPositions(std::span<const size_t> positions, ElementVisitor visit) {
+bool Collection::AreFew(size_t elements) {
   // Looking up one position costs about as much as passing over this many.
   constexpr size_t kPassedPerLookup = 16;
-  if (Size() == Get().Size() && positions.size() * kPassedPerLookup <= Size()) {
+  return elements <= Size() / kPassedPerLookup;
+}
+
+std::optional<Element> Collection::At(size_t place) {
+  std::optional<Element> found;
+  Get().Visit(place, 1, [&](const Element& element) {
+    if (!IsHidden(element.order)) found = element;
+  });
+  return found;
+}
+
+void Collection::VisitPositions(std::span<const size_t> positions, ElementVisitor visit) {
+  if (Size() == Places() && AreFew(positions.size())) {
     for (const size_t position : positions) Get().Visit(position, 1, visit);
     return;
   }
@@ -299,6 +311,14 @@ std::string_view Collection::Save() {
   return error();
 }
 
+// Pages take more memory, and a full server must allow a command that adds no field.
+bool Collection::MustStayFlat(size_t bytes) const {
+  // `bytes` allows only two for an element's lengths. Without deadlines, the hash has only shrunk.
+  const bool fits = !head_.has_field_deadlines || bytes <= kValueBytesMax / 2;
+  return kind() == Kind::kHash && growth_ == Transaction::Growth::kNone && fits &&
+         transaction_.IsShortOfMemory();
+}
+
 void Collection::SaveFlat(FlatElements& flat) {
   size_t bytes = 0;
   bool fits_in_pages = true;
@@ -307,7 +327,7 @@ void Collection::SaveFlat(FlatElements& flat) {
     bytes += element.Bytes() + kLengthBytes + (element.order != 0 ? sizeof element.order : 0);
     fits_in_pages &= FitsInAPage(element);
   }
-  if (bytes > kFlatBytesMax && fits_in_pages) return SaveInNewPages(flat);
+  if (bytes > kFlatBytesMax && fits_in_pages && !MustStayFlat(bytes)) return SaveInNewPages(flat);
 
   // A plain hash with a name that is too long for a page stays one record, of up to 1 MiB.
   const bool is_plain_hash = head_.kind == Kind::kHash && !head_.has_field_deadlines;

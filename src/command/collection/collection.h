@@ -83,6 +83,12 @@ class Collection {
   void VisitAll(ElementVisitor visit);
   // The positions are below Size(), and in ascending order. They may repeat.
   void VisitPositions(std::span<const size_t> positions, ElementVisitor visit);
+  // Whether so many are found sooner one by one than in a pass over all.
+  bool AreFew(size_t elements);
+  // An expired field keeps its place until it is purged. At() gives nothing for it, once Size() has
+  // been called.
+  size_t Places() { return Get().Size(); }
+  std::optional<Element> At(size_t place);
   // As Elements::Scan().
   uint64_t Scan(uint64_t cursor, size_t count, ElementVisitor visit);
 
@@ -114,6 +120,7 @@ class Collection {
   // Before it is saved: the version that it is still to count as, if any. See origin.h.
   std::optional<Version> ReviewOrigin();
   std::optional<uint64_t> OrderAt(size_t rank);
+  bool MustStayFlat(size_t bytes) const;
   void SaveFlat(FlatElements& flat);
   void SaveInNewPages(FlatElements& flat);
   void SavePaged(PagedElements& paged);

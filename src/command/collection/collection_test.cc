@@ -37,6 +37,21 @@ TEST_F(CollectionTest, AChangeWritesAFewPagesWhateverTheSize) {
   }
 }
 
+TEST_F(CollectionTest, RandomFieldsAreDrawnWithoutAWalkThoughManyHaveExpired) {
+  Fill("hset", "h", 20'000);
+  for (int i = 0; i < 20'000; i += 2) Say(fmt::format("hpexpire h 1 fields 1 e{}", i));
+  node_.now += 2;
+  for (const char* count : {"50", "-50"}) {
+    const int reads = node_.reads;
+    const Words drawn = Run({"hrandfield", "h", count});
+    EXPECT_LT(node_.reads - reads, 300);
+    ASSERT_EQ(drawn.size(), 50);
+    for (const std::string& name : drawn) EXPECT_EQ(std::stoi(name.substr(1)) % 2, 1);
+  }
+  const Words many = Run({"hrandfield", "h", "600"});
+  EXPECT_EQ(std::set(many.begin(), many.end()).size(), 600);
+}
+
 TEST_F(CollectionTest, EveryCommandWorksOnAHundredThousand) {
   Fill("zadd", "z", 100'000);
   EXPECT_EQ(Say("zrank z e76543"), "76543");

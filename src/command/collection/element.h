@@ -9,7 +9,7 @@
 #include <string_view>
 
 #include "base/time.h"
-#include "command/collection/encoding.h"
+#include "store/record/encoding.h"
 #include "store/record/record.h"
 
 namespace gimbal::collection {

@@ -6,7 +6,6 @@
 namespace gimbal::collection {
 namespace {
 
-constexpr uint8_t kFieldDeadlinesFlag = 2;
 constexpr uint8_t kEarlierPartsFlag = 4;
 constexpr uint8_t kLaterPartsFlag = 8;
 

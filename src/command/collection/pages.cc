@@ -31,7 +31,7 @@ std::string_view Pages::WithoutPadding(std::string_view stored) {
   return stored.substr(0, stored.size() - std::min(padding, stored.size()));
 }
 
-std::string_view Pages::Read(PageNumber number) {
+std::string_view Pages::Load(PageNumber number) {
   if (pages_.empty()) pages_.reserve(kUsualPages);
   const auto [place, is_new] = pages_.try_emplace(number);
   Page& page = place->second;
@@ -39,7 +39,11 @@ std::string_view Pages::Read(PageNumber number) {
     const std::optional<Record> record = transaction_.Peek(PageKey(id_, number).key());
     if (record) page.stored = record->value;
   }
-  const std::string_view bytes = page.is_edited ? page.edited : WithoutPadding(page.stored);
+  return page.is_edited ? std::string_view(page.edited) : WithoutPadding(page.stored);
+}
+
+std::string_view Pages::Read(PageNumber number) {
+  const std::string_view bytes = Load(number);
   any_missing_ |= bytes.empty();
   return bytes;
 }

@@ -26,6 +26,9 @@ class Pages {
 
   // Empty if the page is missing. The view lasts until that page is changed.
   std::string_view Read(PageNumber number);
+  // For a page that the command can do without. If it has not arrived, it is pulled all the same.
+  bool Has(PageNumber number) { return !Load(number).empty(); }
+  bool ReadsAhead() const { return transaction_.ReadsAhead(); }
   // For a page that has been read. The reference lasts until the next call of any method.
   std::string& Edit(PageNumber number);
   void Write(PageNumber number, std::string bytes);
@@ -53,6 +56,8 @@ class Pages {
     std::string edited;
     bool is_edited = false;
   };
+
+  std::string_view Load(PageNumber number);
 
   Transaction& transaction_;
   const CollectionId id_;

@@ -115,6 +115,15 @@ TEST_F(CollectionTest, TheNotesOfExpiredFieldsAreSmallAndGoWithTheirHashes) {
   }
 }
 
+TEST_F(CollectionTest, ARecoveryDoesNotShortenTheLongestDel) {
+  Words words{"del"};
+  for (int i = 0; i < 55'000; ++i) {
+    Say(fmt::format("hset {} a b", words.emplace_back(fmt::format("{{z}}{}", i))));
+  }
+  node_.recovered = Next(node_.recovered);
+  EXPECT_EQ(Run(words)[0], "55000");
+}
+
 TEST_F(CollectionTest, KnownIssueTheNoteOfAnOverwrittenHashGoes) {
   Say("hset z name x session y");
   Say("hexpire z 10 fields 1 session");

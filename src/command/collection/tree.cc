@@ -116,12 +116,18 @@ std::optional<PageNumber> Tree::NextPage(std::string_view stored, std::string& g
   return children[at].page;
 }
 
+void Tree::ReadAhead(std::string_view branch) {
+  if (!pages_.ReadsAhead()) return;
+  for (const Child& child : ChildrenOf(branch)) pages_.Has(child.page);
+}
+
 std::string_view Tree::ReadChild(PageNumber number, std::string_view parent) {
   const std::string_view page = pages_.Read(number);
   if (!page.empty() && static_cast<uint8_t>(page[0]) + 1 == static_cast<uint8_t>(parent[0])) {
     return page;
   }
   pages_.NoteMissing();
+  ReadAhead(parent);
   return {};
 }
 
@@ -392,6 +398,11 @@ bool Tree::Join(PageNumber parent, size_t offset) {
   const Pair right_pair = TakePair(rest);
   const Link left = Link::Of(left_pair.value);
   const Link right = Link::Of(right_pair.value);
+  // The command goes on, and so finds the neighbours that its other joins need.
+  if (!pages_.Has(left.child) || !pages_.Has(right.child)) {
+    ReadAhead(branch);
+    return false;
+  }
   const std::string_view left_page = ReadChild(left.child, branch);
   std::string_view right_page = ReadChild(right.child, branch);
   if (pages_.any_missing()) return false;

@@ -11,8 +11,8 @@
 #include <string_view>
 #include <vector>
 
-#include "command/collection/encoding.h"
 #include "command/collection/pages.h"
+#include "store/record/encoding.h"
 
 namespace gimbal::collection {
 
@@ -74,6 +74,8 @@ class Tree {
 
   // Sets `path_` and `rank_`. It does nothing if they are already those of this key.
   void Seek(std::string_view key);
+  // After a miss of one of its children.
+  void ReadAhead(std::string_view branch);
   // Empty if the page is missing, or is not of the level that its parent implies.
   std::string_view ReadChild(PageNumber number, std::string_view parent);
   void VisitPage(PageNumber number, std::string_view page, size_t first, size_t count,

@@ -44,7 +44,7 @@ void ReplyDeadline(TimeUnit unit, Args args, Transaction& transaction, Reply& re
   if (!record) return reply.Integer(-2);
   if (DeadlineOf(*record) == 0) return reply.Integer(-1);
   const int64_t ms =
-      std::max<int64_t>(0, DeadlineOf(*record) - (unit.absolute ? 0 : transaction.Now()));
+      std::max<int64_t>(0, DeadlineOf(*record) - (unit.absolute ? 0 : transaction.Present()));
   // Rounds to the nearest, without overflowing.
   reply.Integer(ms / unit.ms + (2 * (ms % unit.ms) >= unit.ms ? 1 : 0));
 }

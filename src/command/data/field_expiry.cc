@@ -89,12 +89,14 @@ void SetDeadlines(std::string_view command, TimeUnit unit, Args args, Transactio
 }
 
 void ReplyDeadlines(TimeUnit unit, Args args, Transaction& transaction, Reply& reply) {
-  ForEachField(
-      args[1], args.subspan(2), transaction, reply, [&](Collection& hash, const auto& field) {
-        if (!field || field->order == 0) return reply.Integer(field ? kNoDeadline : kNoField);
-        const WallMs ms = static_cast<WallMs>(field->order) - (unit.absolute ? 0 : hash.Now());
-        reply.Integer((ms + unit.ms - 1) / unit.ms);
-      });
+  ForEachField(args[1], args.subspan(2), transaction, reply,
+               [&](Collection& /*hash*/, const auto& field) {
+                 if (!field || field->order == 0)
+                   return reply.Integer(field ? kNoDeadline : kNoField);
+                 const WallMs from = unit.absolute ? 0 : transaction.Present();
+                 const WallMs ms = std::max<WallMs>(static_cast<WallMs>(field->order) - from, 1);
+                 reply.Integer((ms + unit.ms - 1) / unit.ms);
+               });
 }
 
 // What comes between the key and FIELDS in HGETEX and HSETEX.

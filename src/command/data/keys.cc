@@ -50,11 +50,16 @@ void Copy(Args args, Transaction& transaction, Reply& reply) {
 }
 
 void Del(Args args, Transaction& transaction, Reply& reply) {
+  constexpr Duration kForgettingWorkMax = 1ms;
   int64_t deleted = 0;
   for (const std::string_view key : args.subspan(1)) {
     const std::optional<Record> record = transaction.Peek({key});
     if (!record) continue;
-    collection::ForgetOrigin(*record, transaction);
+    // A note that stays only takes room until it expires, unless the key can keep its version.
+    if (transaction.meter().used() < kForgettingWorkMax ||
+        record->version == transaction.WriteVersion()) {
+      collection::ForgetOrigin(*record, transaction);
+    }
     transaction.Delete({key});
     ++deleted;
   }

@@ -59,6 +59,21 @@ std::vector<Element> Draw(int64_t count, Collection& collection, Transaction& tr
     return std::uniform_int_distribution<size_t>(0, last)(random);
   };
 
+  std::vector<Element> elements;
+  // Only a pass over all could give the positions among expired fields. So it draws among all the
+  // places, and again where it meets one.
+  if (size < collection.Places() && collection.AreFew(wanted)) {
+    absl::btree_set<size_t> drawn;
+    while (elements.size() < wanted) {
+      transaction.meter().Charge(kWorkPerDraw);
+      const size_t place = draw_up_to(collection.Places() - 1);
+      if (count > 0 && !drawn.insert(place).second) continue;
+      const std::optional<Element> field = collection.At(place);
+      if (field || !collection.error().empty()) elements.push_back(field.value_or(Element{}));
+    }
+    return elements;
+  }
+
   std::vector<size_t> positions;
   if (count < 0) {
     while (positions.size() < wanted) positions.push_back(draw_up_to(size - 1));
@@ -71,7 +86,6 @@ std::vector<Element> Draw(int64_t count, Collection& collection, Transaction& tr
     }
     positions.assign(drawn.begin(), drawn.end());
   }
-  std::vector<Element> elements;
   collection.VisitPositions(positions,
                             [&](const Element& element) { elements.push_back(element); });
   std::ranges::shuffle(elements, random);

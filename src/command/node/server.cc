@@ -210,7 +210,9 @@ void ConfigGet(NodeCall& call) {
   }
 }
 
-void Time(NodeCall& call) { ReplyTime(call.node.BestTime(), call.node.clock(), call.reply); }
+void Time(NodeCall& call) {
+  ReplyTime(InMicros(call.node.BestTime(), call.node.clock()), call.reply);
+}
 
 void ShowRole(NodeCall& call) {
   Reply& reply = call.reply;

@@ -83,9 +83,10 @@ void ReplaceNumberWithText(lua_State* lua, int index) {
 void RunRequest(Args args, Sandbox& sandbox, Reply& reply) {
   const Environment& environment = sandbox.environment();
   if (args.size() == 1 && IsWord(args[0], "time")) {
-    const Transaction* transaction = environment.transaction;
-    return ReplyTime(transaction == nullptr ? environment.time : transaction->LatestNow(),
-                     environment.clock, reply);
+    Transaction* transaction = environment.transaction;
+    const Clock& clock = environment.clock;
+    if (transaction == nullptr) return ReplyTime(InMicros(environment.time, clock), reply);
+    return ReplyTime(transaction->TimeToShow(InMicros(transaction->LatestNow(), clock)), reply);
   }
   if (args.size() == 1 && IsWord(args[0], "ping")) return reply.Simple("PONG");
   const Route route = CheckScriptsRequest(args, reply);

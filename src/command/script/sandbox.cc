@@ -302,6 +302,7 @@ std::optional<std::string> Sandbox::Run(std::string_view source, const Environme
   has_written = false;
   random_state = static_cast<uint64_t>(environment.clock.WallNow()) << 20 ^ ++runs_ ^
                  static_cast<uint64_t>(next_processor_check_at_.time_since_epoch().count());
+  if (environment.transaction != nullptr) random_state = environment.transaction->RandomSeed();
   // Seeds that are close must not give numbers that are.
   random_state = random_state * 0x9E3779B97F4A7C15 >> 16;
   instructions_per_hook_ = 0;

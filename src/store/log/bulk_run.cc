@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "store/log/slot_log.h"
+#include "store/record/first_expiry.h"
 
 namespace gimbal {
 
@@ -42,8 +43,8 @@ BulkRun::Piece BulkRun::CutPiece(std::string_view run) {
     piece.newest = std::max(piece.newest, record.version);
     if (record.IsTombstone()) {
       piece.tombstone_bytes += encoded.Size();
-    } else if (record.expires_at != 0) {
-      piece.earliest_expiry = std::min(piece.earliest_expiry, record.expires_at);
+    } else if (const WallMs expiry = FirstExpiryIn(record); expiry != 0) {
+      piece.earliest_expiry = std::min(piece.earliest_expiry, expiry);
     }
     if (!HoldsUsersData(record)) continue;
     if (IsUsers(record)) {

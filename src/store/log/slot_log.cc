@@ -4,6 +4,8 @@
 #include <iterator>
 #include <utility>
 
+#include "store/record/first_expiry.h"
+
 namespace gimbal {
 namespace {
 
@@ -92,7 +94,7 @@ void SlotLog::Overwrite(Location at, const Record& record) {
 
 void SlotLog::Cover(Segment& segment, const Record& record) {
   segment.newest = std::max(segment.newest, record.version);
-  if (record.expires_at != 0 && !record.IsTombstone()) CoverExpiry(segment, record.expires_at);
+  if (const WallMs expiry = FirstExpiryIn(record); expiry != 0) CoverExpiry(segment, expiry);
 }
 
 void SlotLog::CoverExpiry(Segment& segment, WallMs expires_at) {

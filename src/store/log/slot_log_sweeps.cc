@@ -1,6 +1,7 @@
 // The sweeps that read a log in order: for export, for expiry, and for old tombstones.
 
 #include "store/log/slot_log.h"
+#include "store/record/first_expiry.h"
 
 namespace gimbal {
 namespace {
@@ -98,9 +99,10 @@ void SlotLog::VisitExpired(WallMs now, absl::FunctionRef<void(const Record&)> vi
       segment.earliest_expiry = kNever;
       cost += segment.records;
       ForEachAlive(next->second, [&](const Record& record, Location) {
-        if (record.expires_at == 0 || record.IsTombstone()) return;
-        segment.earliest_expiry = std::min(segment.earliest_expiry, record.expires_at);
-        if (!record.ExpiredAt(now)) return;
+        const WallMs expiry = FirstExpiryIn(record);
+        if (expiry == 0) return;
+        segment.earliest_expiry = std::min(segment.earliest_expiry, expiry);
+        if (expiry > now) return;
         visit(record);
         cost += kExpiredRecordCost;
       });

@@ -54,6 +54,7 @@ class PageKey {
 // The value of a ValueType::kCollection begins with a byte for its kind and a byte of flags. If it
 // has this flag, the id comes next.
 inline constexpr uint8_t kPagedFlag = 1;
+inline constexpr uint8_t kFieldDeadlinesFlag = 2;
 
 // Nothing unless the record is the head of a collection that has pages.
 inline std::optional<CollectionId> IdInHead(const Record& record) {

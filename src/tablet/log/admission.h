@@ -41,6 +41,7 @@ class Admission {
 
   // For an entry behind `uncommitted` bytes of others. After kNow it must be ordered.
   Verdict Admit(Demand demand, size_t uncommitted);
+  Room LeastRoom() const;
   // Otherwise it is admitted whatever it replaces, which then need not be looked up.
   bool ExceedsAllowance(size_t bytes) const { return bytes > LeastRoom().allowance; }
   // Whether a write has got kLater for lack of leeway since the last call. A commit may let it in.
@@ -75,7 +76,6 @@ class Admission {
     RoomClaim granted;
   };
 
-  Room LeastRoom() const;
   Verdict AdmitOverwrite(Demand demand, size_t uncommitted);
   Verdict AdmitWithinRoom(size_t bytes, size_t uncommitted);
   void Claim(uint64_t bytes);

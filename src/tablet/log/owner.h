@@ -26,6 +26,8 @@ class Owner final : public Replica {
   bool CanOrder() const;
   // Admit() would answer kLater for anything beyond the allowance.
   bool AwaitsClaim() const { return admission_.AwaitsClaim(); }
+  // Of any member, as last heard.
+  uint64_t LeastRoom() const { return admission_.LeastRoom().bytes; }
   // As the map says of this epoch. If so, only deletions are admitted.
   bool IsThirdMachineFull();
   // Whether every member has memory for an entry. After kLater, OnChanged() says when to ask again.
