@@ -27,3 +27,13 @@ def test_the_example_builds_against_an_install_and_charges_its_winners(bidder, c
     assert result.returncode == 0, result.stderr
     spent = cluster.client().pipeline([["GET", f"spent:bid:{campaign}"] for campaign in range(1000)])
     assert result.stdout.startswith("300 auctions") and any(spent)
+
+
+def test_a_child_that_is_forked_during_a_lookup_reaches_the_cluster(cluster, tmp_path):
+    prefix, program = tmp_path / "installed", tmp_path / "forks"
+    subprocess.run(["cmake", "--install", GIMBAL.parent, "--component", "client", "--prefix", prefix],
+                   check=True)
+    subprocess.run(["c++", "-std=c++20", f"-I{prefix}/include", "-o", program,
+                    Path(__file__).with_name("forks_in_a_lookup.cc"),
+                    *prefix.rglob("libgimbal-client.a"), "-lssl", "-lcrypto"], check=True)
+    subprocess.run([program, f"localhost:{cluster['s1'].port}"], check=True, timeout=PATIENCE)

@@ -140,7 +140,7 @@ bool Client::Call(Words command, Callback done, Timeout timeout, HasRoom has_roo
     case CommandKind::kScan:
       return ScanCluster(router, command, timeout, std::move(done));
     case CommandKind::kCountKeys:
-      if (command.size() == 1) return CountClustersKeys(router, timeout, std::move(done));
+      if (command.size() == 1) return CountClustersKeys(router, timeout, nullptr, std::move(done));
       operation.refusal = "ERR wrong number of arguments for 'dbsize' command";
       break;
     case CommandKind::kFlush:
@@ -158,6 +158,10 @@ bool Client::Call(Words command, Callback done, Timeout timeout, HasRoom has_roo
 
 bool Client::Flush(TimeLeft time_left, Callback done) {
   return FlushCluster(parts_->router, std::nullopt, std::move(time_left), std::move(done));
+}
+
+bool Client::CountKeys(TimeLeft time_left, Callback done) {
+  return CountClustersKeys(parts_->router, std::nullopt, std::move(time_left), std::move(done));
 }
 
 bool Client::WaitAof(Writes& writes, Words command, TimeLeft time_left, Callback done) {

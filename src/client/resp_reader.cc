@@ -49,6 +49,7 @@ Status Read(std::string_view& input, RespValue& value, int depth, bool keep) {
 
   value.text = {};
   value.integer = 0;
+  value.is_nil_array = false;
   value.elements.clear();
   if (tag == '+' || tag == '-') {
     value.type = tag == '+' ? Type::kStatus : Type::kError;
@@ -67,6 +68,7 @@ Status Read(std::string_view& input, RespValue& value, int depth, bool keep) {
   if ((tag != '$' && tag != '*') || number < -1 || number > kLengthMax) return Status::kMalformed;
   if (number == -1) {
     value.type = Type::kNil;
+    value.is_nil_array = tag == '*';
     return Status::kComplete;
   }
   const auto length = static_cast<size_t>(number);

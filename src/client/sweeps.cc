@@ -19,17 +19,27 @@ constexpr size_t kSlotsFlushedAtOnce = 64;
 constexpr Result kMisfit{.outcome = Outcome::kRefused,
                          .error = "ERR the reply does not fit the request"};
 
+Client::Timeout TimeoutOfAStep(Client::Timeout timeout, const Client::TimeLeft& time_left) {
+  return time_left ? std::max<Duration>(time_left(), 1ms) : timeout;
+}
+
 // A step is a read, so it goes to a member that has every key, if there is one.
 // It is submitted when another has just ended, so the router has room for it.
 class Count : public std::enable_shared_from_this<Count> {
  public:
-  Count(Router& router, Client::Timeout timeout, Client::Callback done)
-      : router_(router), timeout_(timeout), done_(std::move(done)) {}
+  Count(Router& router, Client::Timeout timeout, Client::TimeLeft time_left, Client::Callback done)
+      : router_(router),
+        timeout_(timeout),
+        time_left_(std::move(time_left)),
+        done_(std::move(done)) {}
 
   bool CountFrom(Slot slot) {
     const std::array<std::string_view, 2> words{"SLOTCOUNT", ShortKeyOf(slot)};
     return router_.Submit(
-        {.verb = Verb::kRead, .key = words[1], .timeout = timeout_, .words = words},
+        {.verb = Verb::kRead,
+         .key = words[1],
+         .timeout = TimeoutOfAStep(timeout_, time_left_),
+         .words = words},
         [self = shared_from_this(), slot](const Result& result) { self->Add(slot, result); });
   }
 
@@ -42,11 +52,15 @@ class Count : public std::enable_shared_from_this<Count> {
     if (parts[1].integer >= kAllSlots.last) {
       return done_({.outcome = Outcome::kOk, .integer = total_.integer, .reply = &total_});
     }
+    if (time_left_ && time_left_() <= Duration{}) {
+      return done_({.outcome = Outcome::kTimedOut, .error = "its time has run out"});
+    }
     CountFrom(static_cast<Slot>(parts[1].integer + 1));
   }
 
   Router& router_;
   const Client::Timeout timeout_;
+  const Client::TimeLeft time_left_;
   const Client::Callback done_;
   Reply total_{.type = Reply::Type::kInteger};
 };
@@ -75,9 +89,7 @@ class Flush : public std::enable_shared_from_this<Flush> {
   }
 
  private:
-  Client::Timeout StepTimeout() const {
-    return time_left_ ? std::max<Duration>(time_left_(), 1ms) : timeout_;
-  }
+  Client::Timeout StepTimeout() const { return TimeoutOfAStep(timeout_, time_left_); }
 
   void OnScan(const Result& result) {
     if (!NoteOutcome(result)) return Finish();
@@ -196,8 +208,10 @@ bool ScanCluster(Router& router, Words command, Client::Timeout timeout, Client:
       std::move(done));
 }
 
-bool CountClustersKeys(Router& router, Client::Timeout timeout, Client::Callback done) {
-  return std::make_shared<Count>(router, timeout, std::move(done))->CountFrom(0);
+bool CountClustersKeys(Router& router, Client::Timeout timeout, Client::TimeLeft time_left,
+                       Client::Callback done) {
+  return std::make_shared<Count>(router, timeout, std::move(time_left), std::move(done))
+      ->CountFrom(0);
 }
 
 bool FlushCluster(Router& router, Client::Timeout timeout, Client::TimeLeft time_left,

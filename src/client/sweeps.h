@@ -12,8 +12,9 @@ namespace gimbal::client {
 
 // One step of a scan. `command` is SCAN with its arguments.
 bool ScanCluster(Router& router, Words command, Client::Timeout timeout, Client::Callback done);
-bool CountClustersKeys(Router& router, Client::Timeout timeout, Client::Callback done);
-// If there is a `time_left`, it takes the place of the timeout.
+// If these have a `time_left`, it takes the place of the timeout.
+bool CountClustersKeys(Router& router, Client::Timeout timeout, Client::TimeLeft time_left,
+                       Client::Callback done);
 bool FlushCluster(Router& router, Client::Timeout timeout, Client::TimeLeft time_left,
                   Client::Callback done);
 

@@ -41,7 +41,7 @@ bool SendExec(Args args, Duration timeout, client::Client& cluster, client::Clie
 void WriteValue(const client::Reply& value, Reply& reply) {
   switch (value.type) {
     case Type::kNil:
-      return reply.Nil();
+      return value.is_nil_array ? reply.NilArray() : reply.Nil();
     case Type::kStatus:
       return reply.Simple(value.text);
     case Type::kError:
@@ -57,8 +57,7 @@ void WriteValue(const client::Reply& value, Reply& reply) {
 }
 
 // For a request that the cluster has accepted.
-Shape ShapeOf(Args request) {
-  const Command& command = *FindCommand(request[0]);
+Shape ShapeOf(const Command& command, Args request) {
   if (command.shape == Shape::kPairsIfCounted) {
     return request.size() > 2 ? Shape::kScoredPairs : Shape::kScoredName;
   }
@@ -102,8 +101,23 @@ void WriteInShape(Shape shape, const client::Reply& value, Reply& reply) {
 
 // The cluster speaks RESP2.
 void WriteReplyTo(Args request, const client::Reply& value, Reply& reply) {
-  const bool may_differ = reply.protocol() == Protocol::kResp3;
-  WriteInShape(may_differ ? ShapeOf(request) : Shape::kSame, value, reply);
+  if (reply.protocol() == Protocol::kResp2) return WriteValue(value, reply);
+  const Command& command = *FindCommand(request[0]);
+  if (command.carries == Carries::kOneRequest) {
+    Reply as_stored = reply.ContinuedInResp2();
+    return WriteValue(value, as_stored);
+  }
+  if (command.carries != Carries::kTransaction) {
+    return WriteInShape(ShapeOf(command, request), value, reply);
+  }
+  const std::optional<TransactArguments> carried = TransactArguments::Of(request);
+  if (value.type != Type::kArray || !carried || carried->requests.size() != value.elements.size()) {
+    return WriteValue(value, reply);
+  }
+  reply.Array(value.elements.size());
+  for (size_t i = 0; i < value.elements.size(); ++i) {
+    WriteReplyTo(carried->requests[i], value.elements[i], reply);
+  }
 }
 
 void WriteExec(Args args, const client::Reply& value, Reply& reply) {

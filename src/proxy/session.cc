@@ -351,6 +351,10 @@ bool Session::Submit(RelayedRequest& request) {
     const auto time_left = [this, began = now_] { return TimeLeftForDisks(began); };
     return services_.cluster.WaitAof(writes_, request.args.args(), time_left, done);
   }
+  if (kind == client::CommandKind::kCountKeys) {
+    return services_.cluster.CountKeys(
+        [this, timeout] { return std::min(timeout, TimeLeftUntil(Instant::max())); }, done);
+  }
   if (kind != client::CommandKind::kFlush) {
     const auto has_room = [this, &request] { return link_ != nullptr && ReserveReply(request); };
     return SendToCluster(request, timeout, services_.cluster, done, has_room);

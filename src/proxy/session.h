@@ -171,6 +171,7 @@ class Session {
   void StopOthersIfRefused(const RelayedRequest& request, std::string_view reply);
   // Returns false if the library has no room for it.
   bool Submit(RelayedRequest& request);
+  Duration TimeLeftUntil(Instant end) const;
   Duration TimeLeftForFlush(Instant too_old_at) const;
   Duration TimeLeftForDisks(Instant began) const;
   void OnResult(RelayedRequest& request, const client::Result& result);

@@ -28,6 +28,7 @@ constexpr Duration kClockQuestionInterval = 100ms;
 constexpr Duration kClockLagTolerated = 50ms;
 
 constexpr size_t kCloggedBytes = size_t{4} << 20;
+constexpr size_t kLargeReplyBytes = size_t{64} << 10;
 
 }  // namespace
 
@@ -215,11 +216,14 @@ bool Pipeline::Deliver(std::string_view& input, Duration age) {
   std::optional<Instant> timed_sent;
   while (!input.empty()) {
     size_t index = 0;
+    const size_t unread = input.size();
     const RespRead::Status status = ReadReply(input, index);
     if (status == RespRead::Status::kMalformed) return false;
     if (status == RespRead::Status::kIncomplete) break;
     const Attempt& attempt = awaited_[index];
-    if (!MayBeBelieved(attempt.kind)) return false;
+    if (!MayBeBelieved(attempt.kind) || !IsWorthKeeping(attempt, unread - input.size(), now)) {
+      return false;
+    }
     if (reply_.type == RespValue::Type::kError) {
       if (attempt.kind == Kind::kLogin) login_error_ = reply_.text;
       if (!login_error_.empty() && reply_.text.starts_with("NOAUTH")) reply_.text = login_error_;
@@ -230,6 +234,21 @@ bool Pipeline::Deliver(std::string_view& input, Duration age) {
   if (timed_sent) remote_.speed().NoteRoundTrip(std::max(now - age - *timed_sent, 0ns), now);
   if (takes_ != Takes::kLarge) remote_.speed().NoteWaitingSince(WaitingSince());
   return true;
+}
+
+// Only by closing the connection can a client call off replies that it no longer wants. A stock
+// client cannot, since it would lose track of its writes.
+bool Pipeline::IsWorthKeeping(const Attempt& answered, size_t reply_bytes, Instant now) {
+  if (reply_bytes < kLargeReplyBytes || !settings_.sets_deadlines) return true;
+  const auto is_given_up = [now](const Attempt& one) {
+    return one.kind != Kind::kAnswered && one.request != nullptr &&
+           one.request->progress.finished && now >= one.request->deadline;
+  };
+  unwanted_bytes_ = is_given_up(answered) ? unwanted_bytes_ + reply_bytes : 0;
+  if (unwanted_bytes_ < kCloggedBytes || std::ranges::count_if(awaited_, is_given_up) < 2)
+    return true;
+  refusal_ = "its connection was full of replies that came too late";
+  return false;
 }
 
 // Only the cluster's own tag proves who has the address. One that refuses the login cannot give
@@ -310,7 +329,7 @@ void Pipeline::Reset() {
   scanner_ = {};
   reply_ = {};
   first_number_.reset();
-  gathered_count_ = unanswered_ = overtaken_ = 0;
+  gathered_count_ = unanswered_ = overtaken_ = unwanted_bytes_ = 0;
   reads_queued_ = reads_released_ = reads_passed_ = 0;
 }
 

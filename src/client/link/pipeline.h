@@ -98,6 +98,7 @@ class Pipeline final : Stream::Listener, Environment::Flushable {
   bool MayRelease();
   bool Deliver(std::string_view& input, Duration age);
   bool MayBeBelieved(Kind kind);
+  bool IsWorthKeeping(const Attempt& answered, size_t reply_bytes, Instant now);
   // Takes the next reply off the input into `reply_`, with its request's place in `awaited_`.
   RespRead::Status ReadReply(std::string_view& input, size_t& index);
   void OnAnswered(size_t index, Instant now);
@@ -142,6 +143,8 @@ class Pipeline final : Stream::Listener, Environment::Flushable {
   std::optional<uint64_t> first_number_;
   // How many of them were sent no later than the latest one that has been answered.
   size_t overtaken_ = 0;
+  // Of the latest large replies, as far back as they all came after their deadlines.
+  size_t unwanted_bytes_ = 0;
   // Running counts of reads: queued, given to the socket, and answered or overtaken.
   uint64_t reads_queued_ = 0;
   uint64_t reads_released_ = 0;

@@ -112,6 +112,10 @@ std::string Remote::WhyBroken(bool had_sent) const {
                   : address() + " could not be reached";
 }
 
+std::string Remote::WhyNotSent(Instant since) const {
+  return since < down_until_ ? WhyBroken(false) : "too many requests wait for " + address();
+}
+
 void Remote::NoteBroken(std::string refusal) {
   const Instant now = environment_.now();
   refusal_ = std::move(refusal);

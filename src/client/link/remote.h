@@ -91,6 +91,8 @@ class Remote {
   }
   // For people, about the connection that broke last.
   std::string WhyBroken(bool had_sent) const;
+  // And about a Send() that has failed since then.
+  std::string WhyNotSent(Instant since) const;
 
   // For its pipelines.
   Remotes& all() { return all_; }

@@ -32,6 +32,14 @@ constexpr size_t kSmallRequestBytesMax = 64 * 1024;
 constexpr std::string_view kTooLarge =
     "ERR request too large: it may have 8 MiB in 65536 arguments";
 
+// If so, it ends at its alarm, since no callback runs inside the call that gave it.
+bool IsRefused(Request& request, Instant now) {
+  if (IsTooLarge(request.encoded)) request.progress.refusal = kTooLarge;
+  if (request.progress.refusal.empty()) return false;
+  request.alarm.Set(now);
+  return true;
+}
+
 std::unique_ptr<RoutingPolicy> PolicyFor(Environment& environment, const Options& options) {
   if (options.policy == Policy::kStock) return MakeStockPolicy();
   return MakeGimbalPolicy(environment, options);
@@ -74,12 +82,8 @@ bool Router::Submit(const Operation& operation, Client::Callback done, Client::H
   Request& request = Start(operation, now);
   request.done = std::move(done);
   request.has_room = std::move(has_room);
-  request.progress.refusal = IsTooLarge(request.encoded) ? kTooLarge : operation.refusal;
-  if (!request.progress.refusal.empty()) {
-    // No callback runs inside the call that gave it.
-    request.alarm.Set(now);
-    return true;
-  }
+  request.progress.refusal = operation.refusal;
+  if (IsRefused(request, now)) return true;
   if (policy_->chooses_together() && ready()) {
     // Also for a write, so that the reads are placed before its connection is flushed.
     if (!std::exchange(flush_due_, true)) environment_.FlushSoon(*this);
@@ -132,7 +136,8 @@ void Router::Dispatch(Request& request, Instant now) {
     if (std::exchange(request.progress.has_bare_name, false)) {
       DateBareNames(time().At(request.deadline - once::kBareNameAge), request.encoded);
     }
-    SendTo(request, Choose(request, now), false, now);
+    // A date may have made it longer.
+    if (!IsRefused(request, now)) SendTo(request, Choose(request, now), false, now);
   }
 }
 
@@ -204,10 +209,16 @@ void Router::TimeOut(Request& request, Instant now) {
   });
   if (doubts_map) maps_.NoteUnanswered(request, now);
   std::string& own = request.progress.trouble;
-  if (own.empty() && troubles_.latest.empty() && !request.awaited.empty()) {
-    own = request.awaited.front()->address() + " does not answer";
-  }
-  Finish(request, {.outcome = Outcome::kTimedOut, .error = own.empty() ? troubles_.latest : own});
+  if (own.empty()) own = WhatHeldUp(request);
+  Finish(request, {.outcome = Outcome::kTimedOut, .error = own});
+}
+
+std::string Router::WhatHeldUp(const Request& request) const {
+  if (!request.awaited.empty()) return request.awaited.front()->address() + " does not answer";
+  if (request.progress.failed_at != nullptr)
+    return request.progress.failed_at->WhyNotSent(request.began);
+  // Until there is a map, only its loads can have trouble.
+  return ready() ? "" : troubles_.latest;
 }
 
 void Router::OnReply(Request& request, Remote& from, const RespValue& reply, Duration round_trip) {

@@ -65,6 +65,8 @@ class Router final : Request::Owner, Environment::Flushable {
   bool HandleError(Request& request, Remote& from, std::string_view error);
   void Redirect(Request& request, Remote& from, std::string_view error);
   void NoteForks(Request& request) const;
+  // For one that has had no error of its own.
+  std::string WhatHeldUp(const Request& request) const;
   void NoteTrouble(Request& request, std::string_view trouble);
   void Retry(Request& request, Remote* failed_at, std::optional<Duration> hint = {});
   void TimeOut(Request& request, Instant now);

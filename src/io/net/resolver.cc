@@ -1,6 +1,9 @@
 #include "io/net/resolver.h"
 
+#include <pthread.h>
+
 #include <algorithm>
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <thread>
@@ -12,6 +15,32 @@ namespace {
 
 // Names are only asked for when dialling, and a restarted container often has a new address.
 constexpr Duration kFreshFor = 500ms;
+
+// While one exists, fork() waits. The child would otherwise inherit locks of getaddrinfo() that
+// nobody releases.
+class ForkBarrier {
+ public:
+  ForkBarrier() {
+    const std::lock_guard lock(gate_);
+    ++count_;
+  }
+  ForkBarrier(const ForkBarrier&) = delete;
+  ~ForkBarrier() { --count_; }
+
+  static void Install() {
+    [[maybe_unused]] static const int installed = pthread_atfork(CloseGate, OpenGate, OpenGate);
+  }
+
+ private:
+  static void CloseGate() {
+    gate_.lock();
+    while (count_ > 0) std::this_thread::sleep_for(100us);
+  }
+  static void OpenGate() { gate_.unlock(); }
+
+  static inline std::mutex gate_;
+  static inline std::atomic<int> count_ = 0;
+};
 
 }  // namespace
 
@@ -25,6 +54,7 @@ struct Resolver::Cache {
   };
 
   void LookUp(const Endpoint& endpoint) {
+    const ForkBarrier barrier;
     std::string why;
     const std::vector<Address> found = Address::LookUp({endpoint.host}, why);
     const std::lock_guard lock(mutex);
@@ -47,6 +77,7 @@ struct Resolver::Cache {
 
 Resolver::Resolver(Complain complain) : cache_(std::make_shared<Cache>()) {
   cache_->complain = complain;
+  ForkBarrier::Install();
 }
 
 std::optional<Address> Resolver::Find(const Endpoint& endpoint, size_t failures) {

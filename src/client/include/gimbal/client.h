@@ -238,6 +238,8 @@ class Client {
   // When none is left it stops, as kUncertain.
   using TimeLeft = std::function<std::chrono::nanoseconds()>;
   [[nodiscard]] bool Flush(TimeLeft time_left, Callback done);
+  // The same for DBSIZE, which stops as kTimedOut.
+  [[nodiscard]] bool CountKeys(TimeLeft time_left, Callback done);
 
   // `command` is WAITAOF with its arguments. As with Call(), it waits until writes whose callbacks
   // have run are on that many disks, or for its own timeout. Result::integer is the number of

@@ -14,6 +14,8 @@ struct Reply {
   std::string_view text;  // Of a status, an error (without its '-') or a string.
   int64_t integer = 0;
   std::vector<Reply> elements;
+  // Of a nil: it stands for an array, and not for a string.
+  bool is_nil_array = false;
 };
 
 }  // namespace gimbal::client
