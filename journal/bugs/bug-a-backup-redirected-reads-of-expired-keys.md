@@ -1,7 +1,7 @@
 # A backup redirected reads of keys that had just expired
 
 - Row: none
-- State: partly fixed
+- State: fixed
 - Found by: an independent tester
 - Cost: format 4 has two more messages, `ExpiryWanted` and `ExpiryRefused`; such a read is held for a round trip or two, and for 500 ms if the owner does not answer
 
@@ -33,6 +33,6 @@ These stories showed that the order of the repeats followed a hash table's, so t
 
 A fifth tester broke that: a held `PTTL` went by the earlier time too, and gave a key that had been written since more life than it had. Only `MGET` and `EXISTS` now keep their time.
 `story/a-held-read-gives-no-key-more-life-than-it-has` fails without that. 
-**What is left:** a transaction or a script of very many reads can still chase keys that expire in turn, until it gets `TRYAGAIN`. `TOUCH` did too, because the executor named `MGET` and `EXISTS`;
+A transaction or a script of very many reads still [chased keys that expire in turn](bug-a-backup-chased-expiring-fields.md), until it got `TRYAGAIN`. `TOUCH` did too, because the executor named `MGET` and `EXISTS`;
 it now asks the command table. `tests/known/test_clients.py::test_a_backup_answers_a_touch_of_keys_that_expire_in_turn` tries that. It is a race.
-That test passes now. `known/a-script-at-a-backup-chases-no-expiring-keys` shows what is left, with 30 seeds of 30.
+Both are mended.

@@ -254,6 +254,8 @@ Executor::Result Executor::FinishWrite(Owner& owner, const Route& route, const A
   const Admission::Verdict verdict = Admit(owner, attempt);
   if (verdict == Admission::Verdict::kNow) return Order(owner, slot);
   if (verdict == Admission::Verdict::kLater) return HoldForRoom(slot);
+  // A read logs only expiries, which the Expirer would log whatever the room.
+  if (!route.writes) return Order(owner, slot);
   // OOM also says that no earlier attempt was applied, which a replaced owner cannot know.
   if (!HoldsPromises(owner, route, attempt.may_wait) && !Planted("refusal.needs_no_promise")) {
     return Hold(slot);

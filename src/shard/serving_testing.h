@@ -177,9 +177,7 @@ class ServingTest : public testing::Test, Clock, Outbox {
 
   uint64_t WritesRun() const { return shard_.tablets().slots()[SlotOfKey("h")].writes; }
 
-  const SlotState& SlotOf(std::string_view key) const {
-    return shard_.tablets().slots()[SlotOfKey(key)];
-  }
+  SlotState& SlotOf(std::string_view key) { return (*group_->slots(0))[SlotOfKey(key)]; }
 
   MemoryPool& pool() { return pool_; }
 

@@ -165,6 +165,30 @@ TEST_F(FieldsTest, AFullServerGivesDeadlinesThatTakeAHashPastTheSizeForPages) {
             "*8\r\n" + Repeat(":1\r\n", 8));
 }
 
+// After a recovery, an expiry adds a note that is larger than a short field.
+TEST_F(FieldsTest, AFullServerAnswersReadsWhoseExpiriesTakeMemory) {
+  constexpr int kHashes = 1000;
+  constexpr int kNames = 60'000;
+  const auto name = [](int i) { return fmt::format("{:0>150}", i); };
+  for (int i = 0; i < kNames; ++i) ASSERT_EQ(Ask(Encode({"HSET", "k", name(i), "v"})), ":1\r\n");
+  for (int i = 0; i < kHashes; ++i) {
+    ASSERT_EQ(Ask(fmt::format("HSET {{k}}h{} lasting v\r\n", i)), ":1\r\n");
+    AddFields(fmt::format("{{k}}h{}", i), 1s, 0, 1);
+    AddFields(fmt::format("{{k}}h{}", i), 1h, 1, 1);
+  }
+  SlotOf("k").recovered = Epoch{2};
+  TakeAllMemory();
+  // These use up the overdraft.
+  std::string reply;
+  for (int i = 0; i < kNames; ++i)
+    reply = Ask(Encode({"HEXPIRE", "k", "600", "FIELDS", "1", name(i)}));
+  ASSERT_THAT(reply, testing::StartsWith("-OOM"));
+  StepWallClocks(2s);
+  for (int i = 0; i < kHashes; ++i) {
+    ASSERT_EQ(Ask(fmt::format("HLEN {{k}}h{}\r\n", i)), ":2\r\n");
+  }
+}
+
 class PendingKeysTest : public ServingTest {
  protected:
   // One write of that many new keys, which stays uncommitted. Returns its client.
