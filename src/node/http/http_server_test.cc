@@ -109,5 +109,12 @@ TEST_F(HttpServerTest, AConnectionThatHasNotSentItsHeadTakesNoThread) {
   EXPECT_EQ(Answer(Send("GET / HT")), "");
 }
 
+TEST_F(HttpServerTest, AConnectionThatHasNotSentItsBodyTakesNoThread) {
+  BlockingStream slow = Send("POST /echo HTTP/1.1\r\nContent-Length: 4\r\n\r\nab");
+  EXPECT_THAT(Answer(Send("GET / HTTP/1.1\r\n\r\n")), StartsWith("HTTP/1.1 200"));
+  ASSERT_TRUE(slow.Send("cd", 60s));
+  EXPECT_THAT(Answer(std::move(slow)), testing::EndsWith("abcd"));
+}
+
 }  // namespace
 }  // namespace gimbal
