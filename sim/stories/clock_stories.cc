@@ -285,6 +285,34 @@ void AStallLetsNoWrongClockSetADeadline(Story& s) {
   step(-1h);
 }
 
+// The third machine runs, but shares no tablet with the owner, which never asks for its time.
+void AStallAwaitsNoDrainedMachine(Story& s) {
+  s.traffic.Hush();
+  for (const ServerNumber server : {8, 9}) {
+    const auto drain = [=](Admin& admin, Admin::Done done) {
+      admin.Drain(NameOf(server), /*force=*/true, done);
+    };
+    Expect(s.Insist(drain).ok(), "the drain was refused");
+  }
+  s.RunFor(kSweepOfExpiry);
+  s.AwaitSettled();
+  ServerProcess& owner = s.ServerOf(s.tablet().Owner());
+  const auto step = [&](Duration by) {
+    for (ServerProcess& server : s.cluster.servers()) {
+      if (server.info().host != owner.info().host) server.StepWallClock(by);
+    }
+    s.RunFor(200ms);
+  };
+  s.faults.CrashEveryCoordinator();
+  step(1s);
+  s.See("SET k alive EX 1000", "+OK");
+  s.faults.Pause(owner);
+  s.RunFor(250ms);
+  owner.Resume();
+  s.See(s.BeginAt(s.tablet().Owner(), "GET k"), "alive");
+  step(-1s);
+}
+
 // Just before, the owner has told it the time, which it carries forward on its monotonic clock.
 void AFrozenBackupShowsNoKeyThatHasExpired(Story& s) {
   s.traffic.Hush();
@@ -369,6 +397,7 @@ std::vector<Script> ClockStories() {
        kThreeMachines},
       {"a-long-stall-lets-no-wrong-clock-set-a-deadline", AStallLetsNoWrongClockSetADeadline<6000>,
        kThreeMachines},
+      {"a-stall-awaits-no-drained-machine", AStallAwaitsNoDrainedMachine, kThreeMachines},
       {"a-wrong-clock-gains-nothing-from-late-answers", AWrongClockGainsNothingFromLateAnswers}};
 }
 

@@ -137,11 +137,11 @@ void ClusterClock::Vote() {
     // A third machine would settle a dispute. It has as long to answer as a reading counts.
     if (is_known_ && forgot_at_ > now - kClockReadingTimeout) {
       const WallMs own = clock_.WallNow();
-      const auto is_unheard = [&](const auto& at) {
-        return map_.IsLive(at.first) && !by_machine.contains(HostOf(at.first));
+      const auto is_unheard = [&](ServerId peer) {
+        return map_.IsLive(peer) && !by_machine.contains(HostOf(peer));
       };
       is_known_ = latest_.NearestTo(own) - earliest_.NearestTo(own) <= kClockSlack ||
-                  std::ranges::none_of(map_.servers(), is_unheard);
+                  std::ranges::none_of(peers_, is_unheard);
     }
     if (Planted("clock.a_tie_shortens_lives")) latest_ = earliest_;
   } else {
@@ -151,6 +151,7 @@ void ClusterClock::Vote() {
 }
 
 void ClusterClock::SetPeers(const std::vector<ServerId>& servers) {
+  peers_ = servers;
   has_peers_elsewhere_ =
       std::ranges::any_of(servers, [&](ServerId peer) { return HostOf(peer) != HostOf(self_); });
   const auto is_gone = [&](const auto& at) {

@@ -91,6 +91,7 @@ class ClusterClock {
   const ClusterMap& map_;
   const ServerId self_;
   std::map<ServerId, Reading> readings_;
+  std::vector<ServerId> peers_;
   bool has_peers_elsewhere_ = false;
   Instant forgot_at_ = Instant::min();
   // The outcome of the last vote, as of that moment.
