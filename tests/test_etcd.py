@@ -2,13 +2,16 @@
 
 import base64
 import json
+import os
 import re
+import shutil
 import subprocess
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import assert_holds, load, servers_up, wait_until
+from harness import assert_holds, known_issue, load, promise, servers_up, wait_until
+from harness.false_clock import FalseClock
 from harness.http import get
 
 
@@ -157,3 +160,109 @@ def test_a_slow_election_is_reported_with_the_remedy(new_cluster):
     metrics = get(coordinator.port, "/metrics").text
     assert re.search(r"^gimbal_etcd_slow_elections_total [1-9]", metrics, re.M)
     assert re.search(r'^gimbal_etcd_calls_total{outcome="unanswered"} [1-9]', metrics, re.M)
+
+
+def restore_a_snapshot(etcd, *login):
+    """It is left stopped."""
+    def flags(*names):
+        return [f"{name}={etcd.command[etcd.command.index(name) + 1]}" for name in names]
+
+    def etcdctl(*words):
+        subprocess.run(["etcdctl", "--dial-timeout=60s", "snapshot", *words], check=True,
+                       capture_output=True, env={**os.environ, "ETCDCTL_API": "3"})
+
+    data = etcd.command[etcd.command.index("--data-dir") + 1]
+    etcdctl("save", f"{data}.snapshot", f"--endpoints={etcd.address}", *login)
+    etcd.kill()
+    shutil.rmtree(data)
+    etcdctl("restore", f"{data}.snapshot",
+            *flags("--name", "--data-dir", "--initial-cluster", "--initial-advertise-peer-urls"))
+
+
+def write_as_another_user(etcd, revisions):
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda _: must(etcd, "kv/put", key=b64("other")), range(revisions)))
+
+
+def test_a_coordinator_logs_in_again_at_a_restored_etcd(new_cluster, tmp_path):
+    cluster = only_etcd(new_cluster, "--bcrypt-cost", 4)
+    etcd, password = cluster["etcd1"], tmp_path / "password"
+    write_as_another_user(etcd, 100)
+    demand_a_login(etcd)
+    password.write_text("ads's\n")
+    grow(cluster, "--etcd-user", "ads", "--etcd-password-file", password, "--etcd-prefix", "ads")
+    restore_a_snapshot(etcd, "--user=root:root's")
+    wait_until(lambda: "etcd cannot be reached" in cluster.gimbal("status").stderr, "it to notice")
+    etcd.start()
+    cluster.wait_healthy()
+    assert_fails_over(cluster)
+
+
+def six_servers_without_a_coordinator(new_cluster):
+    cluster = new_cluster(servers=6, machines=2, disks=False,
+                          coordinator_flags=["--grace-ms", 5000])
+    write_as_another_user(cluster["etcd1"], 100)
+    cluster.wait_healthy()
+    cluster["c1"].kill()
+    return cluster
+
+
+def gives_up_the_silent(cluster, silent):
+    """Whether the next coordinator declares them down, or else says why it will not."""
+    def verdict():
+        result = cluster.gimbal("status", "--json")
+        if result.returncode == 0 and silent[0].name not in servers_up(json.loads(result.stdout)):
+            return "down"
+        return "2 other servers are not heard" in result.stderr and "awaited"
+
+    for server in silent:
+        server.pause()
+    cluster["c1"].command[-1] = "0"
+    cluster["c1"].start()
+    return wait_until(verdict, "a verdict") == "down"
+
+
+def test_a_restored_etcd_awaits_servers_that_may_be_serving_under_the_old_one(new_cluster):
+    cluster = six_servers_without_a_coordinator(new_cluster)
+    restore_a_snapshot(cluster["etcd1"])
+    cluster["etcd1"].start()
+    assert not gives_up_the_silent(cluster, cluster.servers[1::2])
+    for server in cluster.servers[1::2]:
+        server.resume()
+    cluster.wait_healthy()
+    assert_fails_over(cluster)
+
+
+@known_issue("journal/bugs/bug-two-etcds-gave-a-slot-two-owners.md")
+def test_a_copy_of_etcds_folder_awaits_them_too(new_cluster):
+    cluster = six_servers_without_a_coordinator(new_cluster)
+    etcd = cluster["etcd1"]
+    etcd.kill()
+    copy = shutil.copytree(cluster.folder / "etcd1", cluster.folder / "copy")
+    etcd.command[etcd.command.index("--data-dir") + 1] = str(copy)
+    etcd.start()
+    promise(not gives_up_the_silent(cluster, cluster.servers[1::2]), "they are replaced")
+
+
+def test_coordinators_that_are_restarted_daily_compact_a_shared_etcd(new_cluster, tmp_path):
+    cluster, clock = only_etcd(new_cluster), FalseClock(tmp_path, "fast")
+    etcd, cluster.environment = cluster["etcd1"], clock.environment
+
+    def reviews():
+        return must(etcd, "kv/range", key=b64("gimbal/age")).get("kvs")
+
+    def await_a_review():
+        before = reviews()
+        wait_until(lambda: write_as_another_user(etcd, 250) or reviews() != before, "a review")
+
+    def is_compacted():
+        return "compacted" in str(call(etcd, "kv/range", key=b64("other"), revision=2))
+
+    coordinator = cluster.add_coordinator()
+    for _ in range(2):
+        coordinator.restart()
+        await_a_review()
+        assert not is_compacted()
+        clock.step(monotonic=20 * 3600)
+        await_a_review()
+    wait_until(is_compacted, "a compaction")

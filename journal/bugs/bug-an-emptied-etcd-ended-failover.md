@@ -29,6 +29,6 @@ We thought two cures through, and kept neither, since each trades an outage for 
 - *Going on without a server that is not heard.* It may be the owner of a later proposal, which has sealed only itself and installed new members. The remembered map would use that epoch's number again.
 
 By reading, the write-back does not prove that the old store is gone. If it still runs beside a restored one, each can have an active coordinator, as it could before with a snapshot that is up to date.
-The map that is written back has a version which the other does not know, so that one changes nothing from the next report on. We did not try this.
+The map that is written back has a version which the other does not know, so that one changes nothing from the next report on. Across a cut, [both went on](bug-two-etcds-gave-a-slot-two-owners.md).
 
 `tests/known/test_operations.py::test_failover_outlives_what_etcd_forgets_while_no_coordinator_runs` shows the first case, with an emptied etcd and with a rolled-back one.

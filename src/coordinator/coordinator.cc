@@ -18,10 +18,6 @@ using namespace coordination;
 // the rounds are spaced to leave most of the core for reports.
 constexpr Duration kRestPerTablet = 4us;
 
-// The reports that show a map to be the newest must have been made after the store was found to
-// lack it, and after the last that any other coordinator sent has arrived.
-constexpr Duration kWriteBackAfter = 500ms;
-
 }  // namespace
 
 class Coordinator::Parts {
@@ -87,6 +83,7 @@ class Coordinator::Parts {
     const ClusterMap none;
     senses.detector.Review(term ? term->draft_map() : none);
     heard = senses.reports.CountHeard();
+    if (!term) heard_reliably = senses.reports.CountReliablyHeard();
     if (term) term->Decide();
     if (term) senses.pulse.NoteActivity(map());
     last_round = senses.real_clock.Now();
@@ -114,7 +111,8 @@ class Coordinator::Parts {
   void StandBy() {
     const std::optional<MapVersion> recorded = election.recorded_version();
     const std::optional<Recorded> won = election.Advance(
-        heard, recorded && IsBehindLastMap(*recorded) && IsTheNewest(senses.reports, last_map));
+        heard, heard_reliably,
+        recorded && IsBehindLastMap(*recorded) && IsTheNewest(senses.reports, last_map));
     if (!won) return;
     senses.events.Add("election", "{} is active in term {}", config.name, won->head.term);
     term = std::make_unique<Term>(config, senses, outbox, store, *won);
@@ -126,10 +124,11 @@ class Coordinator::Parts {
   void MaybeWriteTheMapBack() {
     const Ledger& ledger = term->ledger();
     if (!IsBehindLastMap(ledger.map()) || !ledger.Idle() || !ledger.Confirmed() ||
-        senses.clock.Now() - term_began < kWriteBackAfter ||
-        !IsTheNewest(senses.reports, last_map)) {
+        senses.clock.Now() - term_began < kMapIsBorneOutAfter) {
       return;
     }
+    senses.reports.SetStrays(Provenance::StraysIn(last_notes));
+    if (!IsTheNewest(senses.reports, last_map)) return;
     Mark("coordinator.wrote_the_map_back");
     senses.events.Add("election", "etcd has been {}; {} writes its map back",
                       ledger.map().version() == 0 ? "emptied" : "rolled back", config.name);
@@ -151,6 +150,7 @@ class Coordinator::Parts {
   Notes last_notes;
   Instant term_began;
   size_t heard = 0;
+  size_t heard_reliably = 0;
   bool resigning = false;
   // On the real clock.
   Instant next_round;

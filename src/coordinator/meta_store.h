@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <optional>
 #include <string>
@@ -50,6 +51,14 @@ enum class TxnOutcome {
   kUnknown,
 };
 
+// By how much the index of etcd's log is ahead of its revision, within bounds. Each revision takes
+// an entry of the log, so this never falls; but a restored snapshot keeps its revision, and begins
+// a new log.
+struct LogLead {
+  int64_t low = 0;
+  int64_t high = 0;
+};
+
 // The linearizable store that the coordinators share: etcd, or a fake. Keys are printable and
 // values are any bytes. Each callback runs once, on the coordinator's thread, never inside the call
 // that was given it, and not after the coordinator is destroyed. A call should fail after about 100
@@ -72,6 +81,8 @@ class MetaStore {
   virtual void Commit(const MetaTxn& txn, TxnDone done) = 0;
   // The store's own words, if the last call failed for a reason that a repeat will not mend.
   virtual std::string LastRefusal() const { return ""; }
+  // As of the last ReadLarge() that succeeded. Nothing if the store does not tell.
+  virtual std::optional<LogLead> LastLogLead() const { return std::nullopt; }
 };
 
 }  // namespace gimbal

@@ -13,7 +13,6 @@
 #include "coordinator/decide/upkeep.h"
 #include "coordinator/move/progress.h"
 #include "coordinator/status.h"
-#include "coordinator/watch/amnesia.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -32,11 +31,13 @@ Term::Term(const CoordinatorConfig& config, Senses& senses, Outbox& outbox, Meta
               [this](const MapUpdate& update) { publisher_.Publish(update); }),
       publisher_(senses.clock, outbox, ledger_.map(), recorded.updates),
       draft_(senses.clock, recorded.map, DrawNonZero(config.seed + recorded.head.term)),
+      provenance_(senses, draft_, recorded.notes, store.LastLogLead()),
       context_{senses.clock, senses.reports, senses.detector, senses.load,    senses.latencies,
                draft_,       senses.events,  &survey_,        &commit_notes_, &operations_},
       operations_(context_, recorded.notes),
       commit_notes_(context_, recorded.notes),
       roster_(context_, recorded.notes),
+      absentees_(context_, recorded.notes),
       repair_(context_, absentees_),
       balancer_(context_, roster_, moves_),
       coverage_(context_, recorded.notes) {
@@ -119,7 +120,7 @@ void Term::NoteUnavailable() {
 // A deposed coordinator sees the same signs, in its successor's maps. So it is not said until a
 // later write has shown that the term is still on.
 void Term::ReviewAmnesia() {
-  if (std::string amnesia = FindAmnesia(context_.reports, ledger_.map()); amnesia != amnesia_) {
+  if (std::string amnesia = provenance_.Review(ledger_.map()); amnesia != amnesia_) {
     amnesia_ = std::move(amnesia);
     amnesia_is_certain_ = false;
     ledger_.Doubt();

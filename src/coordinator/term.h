@@ -10,6 +10,7 @@
 #include "coordinator/decide/commit_notes.h"
 #include "coordinator/decide/context.h"
 #include "coordinator/decide/coverage_keeper.h"
+#include "coordinator/decide/provenance.h"
 #include "coordinator/decide/recovery.h"
 #include "coordinator/decide/repair.h"
 #include "coordinator/decide/repair_outlook.h"
@@ -45,8 +46,8 @@ class Term : public Admin {
   // Once the ledger has ended: answers those who are still waiting.
   void Abandon();
 
-  // Why nothing may be changed or published; empty unless servers have seen a map that the store
-  // does not have. Epochs and versions would then be given out twice.
+  // Why nothing may be changed or published; empty unless servers may have seen a map that the
+  // store does not have. Epochs and versions would then be given out twice.
   const std::string& amnesia() const { return amnesia_; }
   // Otherwise this coordinator may only have been deposed.
   bool amnesia_is_certain() const { return amnesia_is_certain_; }
@@ -83,6 +84,7 @@ class Term : public Admin {
   Ledger ledger_;
   Publisher publisher_;
   Draft draft_;
+  Provenance provenance_;
   const Context context_;
   coordination::Operations operations_;
   Survey survey_{context_, outbox_};
@@ -90,7 +92,7 @@ class Term : public Admin {
   Roster roster_;
   coordination::Moves moves_{context_};
   Orders orders_{context_, moves_};
-  Absentees absentees_{context_};
+  Absentees absentees_;
   Repair repair_;
   RepairOutlook outlook_{context_};
   Recovery recovery_{context_, survey_, commit_notes_, repair_, roster_.fencing()};

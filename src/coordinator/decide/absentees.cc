@@ -16,6 +16,14 @@
 namespace gimbal::coordination {
 namespace {
 
+const std::string kAwaitedNote = "awaited";
+
+struct AwaitedServer {
+  ServerId id{};
+  uint32_t seconds = 0;
+  GIMBAL_FIELDS(id, seconds)
+};
+
 // A server that fails again so soon after a recall may be unable to bear the load.
 constexpr Duration kRelapseWithin = 5s;
 // Longer than it takes to find that one of its links is still broken.
@@ -62,6 +70,15 @@ std::optional<Nodes> InOrderOf(const Context& context, const std::vector<std::st
 
 }  // namespace
 
+Absentees::Absentees(const Context& context, const Notes& notes) : context_(context) {
+  const auto noted = FromNote<std::vector<AwaitedServer>>(notes, kAwaitedNote);
+  if (!noted) return;
+  for (const auto& [id, seconds] : *noted) {
+    recorded_waits_[id] = seconds;
+    AbsenceOf(id).awaited_since = context.clock.Now() - seconds * 1s;
+  }
+}
+
 Tablet Absentees::ProposeAfterFault(const Tablet& old, const Nodes& members) {
   if (HasOnlyCompleteCopies(old)) layouts_.try_emplace(old.slots, context_.Names(old.members));
   Tablet next = Propose(old, old.slots, members);
@@ -93,6 +110,21 @@ void Absentees::Review() {
   context_.operations->Write(
       {std::move(changed), Urgency::kPrompt, Cause::kRepair, "a server is back"});
   RestoreOwners();
+  RecordTheWaits();
+}
+
+void Absentees::RecordTheWaits() {
+  Waits waits;
+  for (const auto& [id, absence] : absences_) {
+    if (absence.awaited_since) waits[id] = (context_.clock.Now() - *absence.awaited_since) / 1s;
+  }
+  std::erase_if(waits, [](const auto& wait) { return wait.second == 0; });
+  if (waits == recorded_waits_) return;
+  recorded_waits_ = std::move(waits);
+  std::vector<AwaitedServer> note;
+  note.reserve(recorded_waits_.size());
+  for (const auto& [id, seconds] : recorded_waits_) note.push_back({id, seconds});
+  context_.draft.PutNote(kAwaitedNote, note.empty() ? "" : ToStored(note));
 }
 
 Absentees::Absence& Absentees::AbsenceOf(ServerId id) {

@@ -23,7 +23,7 @@ namespace gimbal::coordination {
 //   remembers who that was; under the next one it is left to the balancer.
 class Absentees {
  public:
-  explicit Absentees(const Context& context) : context_(context) {}
+  Absentees(const Context& context, const Notes& notes);
 
   // The next epoch of a tablet whose members change because of a fault, a limp or a planned
   // absence.
@@ -51,6 +51,7 @@ class Absentees {
   Absence& AbsenceOf(ServerId id);
   void ReviewAbsences();
   void GiveUpTheOverdue();
+  void RecordTheWaits();
 
   bool IsWorthAwaiting(const Tablet& tablet);
   // The filler whose seat `claimant` would get, other than those that are `taken`.
@@ -67,6 +68,9 @@ class Absentees {
   void RestoreOwners();
 
   const Context& context_;
+  // For how many seconds each has been awaited, so that the next coordinator counts on from there.
+  using Waits = std::map<ServerId, uint32_t>;
+  Waits recorded_waits_;
   // The names of the members that tablets had before a fault. There are no more than tablets.
   std::map<SlotRange, std::vector<std::string>> layouts_;
   std::map<ServerId, Absence> absences_;

@@ -34,13 +34,6 @@ constexpr Duration kRemovalInterval = 500ms;
 // Forgetting a server ends its drain, which a short pause should not.
 constexpr Duration kForcedKeptFor = 10s;
 
-std::set<ServerId> IdsIn(const Notes& notes, const std::string& name) {
-  const auto note = notes.find(name);
-  if (note == notes.end()) return {};
-  const auto ids = FromStored<std::vector<ServerId>>(note->second);
-  return ids ? std::set(ids->begin(), ids->end()) : std::set<ServerId>();
-}
-
 // It has, in memory or from its disk, a copy of some slot that is unavailable.
 bool MayEndALoss(const Context& context, const Reports::Server& server) {
   const auto needs_it = [&](const Tablet& tablet) {

@@ -82,8 +82,9 @@ Election::Election(const CoordinatorConfig& config, const Clock& clock, MetaStor
       events_(events),
       patience_(kTakeOverAfter) {}
 
-std::optional<Recorded> Election::Advance(size_t reach, bool has_the_map) {
+std::optional<Recorded> Election::Advance(size_t reach, size_t sure_reach, bool has_the_map) {
   reach_ = reach;
+  sure_reach_ = sure_reach;
   has_the_map_ = has_the_map;
   if (won_) return std::exchange(won_, std::nullopt);
   if (calling_ || clock_.Now() < next_read_) return std::nullopt;
@@ -133,7 +134,7 @@ void Election::OnHead(const std::optional<std::vector<KeyValue>>& found) {
     read_ahead_.reset();
   }
   unchanged_for_ = bytes == head_bytes_ ? unchanged_for_ + watched : 0ms;
-  const bool outreached = head->term == head_.term && ReachesFarther(reach_, head->reach);
+  const bool outreached = head->term == head_.term && ReachesFarther(sure_reach_, head->reach);
   outreached_for_ = outreached ? outreached_for_ + watched : 0ms;
   const bool same_map = head->term == head_.term && head->map_version == head_.map_version;
   same_map_for_ = same_map ? same_map_for_ + watched : 0ms;

@@ -20,9 +20,10 @@ class Election {
   Election(const CoordinatorConfig& config, const Clock& clock, MetaStore& store, EventLog& events);
 
   // Returns the recorded state once this coordinator has won a term; the store is then idle, and
-  // stays so until the next call. `reach` is how many servers it hears. One that `has_the_map`
-  // takes over from a holder that has an older one, or none.
-  std::optional<Recorded> Advance(size_t reach, bool has_the_map);
+  // stays so until the next call. `reach` is how many servers it hears, and `sure_reach` how many
+  // of those a takeover can count on. One that `has_the_map` takes over from a holder that has an
+  // older one, or none.
+  std::optional<Recorded> Advance(size_t reach, size_t sure_reach, bool has_the_map);
   // According to the last read of the head, if that succeeded.
   std::optional<MapVersion> recorded_version() const {
     return read_at_ ? std::optional(head_.map_version) : std::nullopt;
@@ -59,6 +60,7 @@ class Election {
 
   bool calling_ = false;
   size_t reach_ = 0;
+  size_t sure_reach_ = 0;
   bool has_the_map_ = false;
   Instant next_read_;
   // Of the last read, if that succeeded.

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -102,6 +103,17 @@ std::optional<T> FromStored(std::string_view bytes) {
   T value{};
   if (!Decode(bytes, prefix) || !Decode(bytes, value)) return std::nullopt;
   return value;
+}
+
+template <typename T>
+std::optional<T> FromNote(const Notes& notes, const std::string& name) {
+  const auto note = notes.find(name);
+  return note == notes.end() ? std::nullopt : FromStored<T>(note->second);
+}
+
+inline std::set<ServerId> IdsIn(const Notes& notes, const std::string& name) {
+  const auto ids = FromNote<std::vector<ServerId>>(notes, name);
+  return ids ? std::set(ids->begin(), ids->end()) : std::set<ServerId>();
 }
 
 }  // namespace gimbal::coordination

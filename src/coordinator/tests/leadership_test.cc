@@ -103,6 +103,47 @@ TEST_F(Leadership, OneThatHearsTheServersReplacesOneThatDoesNot) {
   EXPECT_EQ(map().version(), version);
 }
 
+TEST_F(Leadership, AServerThatEachHearsOnlyAtTimesDeposesNobody) {
+  Form(6, 2);
+  const auto lose_reports = [&](int times) {
+    for (int i = 0; i < times; ++i) {
+      processes_[i % 2]->deaf_to = {"s3"};
+      Run(1500ms);
+      processes_[i % 2]->deaf_to.clear();
+      Run(1s);
+    }
+  };
+  lose_reports(4);
+  marks_.clear();
+  lose_reports(24);
+  EXPECT_EQ(marks_.count("coordinator.stepped_down"), 0);
+
+  Process* holder = Active();
+  holder->deaf_to = {"s4"};
+  EXPECT_TRUE(RunUntil([&] { return Active() != nullptr && Active() != holder; }, 1min));
+}
+
+TEST_F(Leadership, TheWaitOfAStandInGoesOnUnderTheNextCoordinator) {
+  pings_ = true;
+  Form(6, 2);
+  for (auto& [id, each] : servers_) each.fills = false;
+  server("s3").limps = true;
+  const auto has_stand_ins = [&] {
+    return std::ranges::any_of(map().tablets(), [](auto& one) { return !one.stand_ins.empty(); });
+  };
+  ASSERT_TRUE(RunUntil(has_stand_ins));
+  for (int terms = 0; terms < 4; ++terms) {
+    Run(7s);
+    Process* holder = Active();
+    holder->reaches_store = false;
+    Run(3s);
+    holder->reaches_store = true;
+    ASSERT_NE(Active(), holder);
+  }
+  EXPECT_TRUE(marks_.contains("coordinator.gave_up_an_absentee"));
+  EXPECT_FALSE(has_stand_ins());
+}
+
 TEST_F(Leadership, AStandbyStillNamesTheActiveOneAfterAReadHasFailed) {
   Form(5, 2);
   Process& standby = *processes_[Active() == processes_[0].get() ? 1 : 0];

@@ -28,7 +28,7 @@ class LargeDecisions : public testing::Test, Clock, MetaStore {
     EventLog events(*this);
     Election election(config_, *this, *this, events);
     std::optional<Recorded> won;
-    for (int step = 0; step < 1000 && !(won = election.Advance(0, false)); ++step) Step();
+    for (int step = 0; step < 1000 && !(won = election.Advance(0, 0, false)); ++step) Step();
     ledger_.emplace(Keys{config_.key_prefix}, clock(), store(), won.value(), [](const auto&) {});
     draft_.emplace(clock(), won->map, 1);
     return *won;

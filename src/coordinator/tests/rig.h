@@ -62,6 +62,7 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     void Read(const std::string& prefix, ReadDone done) override;
     void ReadLarge(const std::string& prefix, ReadDone done) override;
     void Commit(const MetaTxn& txn, TxnDone done) override;
+    std::optional<LogLead> LastLogLead() const override { return log_lead; }
 
     Rig* rig = nullptr;
     std::unique_ptr<Coordinator> coordinator;
@@ -69,6 +70,8 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     Instant call_ends_at;
     bool running = true;
     bool hears = true;
+    std::set<std::string> deaf_to;
+    std::optional<LogLead> log_lead;
     bool reaches_store = true;
     // Transactions are applied, but their answers are lost.
     int answers_to_lose = 0;

@@ -313,6 +313,7 @@ bool Rig::Reaches(const Server& from, ServerId to, Duration within) {
 void Rig::Deliver(const Server& server, uint16_t shard, const Message& message) {
   for (const auto& process : processes_) {
     if (!server.heard || !process->running || !process->hears) continue;
+    if (process->deaf_to.contains(server.info.name)) continue;
     process->coordinator->OnMessage({server.info.id, shard}, message);
   }
 }

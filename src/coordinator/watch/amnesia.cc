@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/marks.h"
 
@@ -12,14 +13,18 @@ namespace {
 constexpr std::string_view kWayBack =
     "Nothing is changed meanwhile; see \"etcd has lost its data\" in docs/operations.md";
 
+bool IsOfALaterMap(const Reports::Server& server, const ClusterMap& map) {
+  return !IsForeign(server, map) && IsAheadOf(server, map);
+}
+
+}  // namespace
+
 bool IsAheadOf(const Reports::Server& server, const ClusterMap& map) {
   return !map.DescendsFrom(server.map_version) ||
          std::ranges::any_of(server.shards, [&](const Reports::Shard& shard) {
            return shard.report.disk.cluster == map.cluster() && IsAheadOf(shard.report.disk, map);
          });
 }
-
-}  // namespace
 
 std::string FindAmnesia(const Reports& reports, const ClusterMap& map) {
   if (Planted("coordinator.trusts_a_rolled_back_store")) return "";
@@ -44,26 +49,49 @@ std::string FindAmnesia(const Reports& reports, const ClusterMap& map) {
   return "";
 }
 
-// No later epoch can have started without sealing a member of this map's.
-bool IsTheNewest(const Reports& reports, const ClusterMap& map) {
-  if (map.tablets().empty()) return false;
-  if (Planted("coordinator.writes_back_any_map")) return true;
+std::string FindAnotherSide(const Reports& reports, const ClusterMap& map) {
+  std::set<std::string_view> unheard;
+  std::string_view awaited;
   for (const auto& [id, server] : map.servers()) {
-    if (map.IsLive(id) && !reports.Hears(id)) return false;
+    if (reports.Hears(id) || reports.HasDied(id) || server.has_died ||
+        server.state == ServerState::kStopping || reports.HasHeardRival(server)) {
+      continue;
+    }
+    unheard.insert(server.name);
+    if (map.IsLive(id)) awaited = server.name;
   }
-  for (const auto& [id, server] : reports.servers()) {
-    const auto is_sealed = [](const Reports::Shard& shard) {
-      return shard.report.ahead_of_its_map && !Planted("coordinator.writes_back_past_a_seal");
-    };
-    if (IsForeign(server, map)) continue;
-    if (IsAheadOf(server, map) ||
-        (reports.Hears(id) && std::ranges::any_of(server.shards, is_sealed)))
+  if (unheard.size() < kCopies || awaited.empty()) return "";
+  return fmt::format(
+      "etcd has been restored from a snapshot, and {} and {} other servers are not heard, which "
+      "may "
+      "be serving under the old etcd. {}",
+      awaited, unheard.size() - 1, kWayBack);
+}
+
+// No later epoch can have started without sealing a member of this map's.
+bool IsBorneOut(const Reports& reports, const ClusterMap& map) {
+  if (map.tablets().empty()) return false;
+  const auto is_sealed = [](const Reports::Shard& shard) {
+    return shard.report.ahead_of_its_map && !Planted("coordinator.writes_back_past_a_seal");
+  };
+  for (const auto& [id, listed] : map.servers()) {
+    const Reports::Server* server = reports.Find(id);
+    if (server != nullptr && IsOfALaterMap(*server, map)) return false;
+    if (reports.Hears(id) ? std::ranges::any_of(server->shards, is_sealed) : map.IsLive(id)) {
       return false;
+    }
   }
   const auto is_live = [&](NodeId member) { return map.IsLive(member.server); };
   return std::ranges::all_of(map.tablets(), [&](const Tablet& tablet) {
     return std::ranges::all_of(tablet.members, is_live);
   });
+}
+
+bool IsTheNewest(const Reports& reports, const ClusterMap& map) {
+  if (Planted("coordinator.writes_back_any_map")) return !map.tablets().empty();
+  return IsBorneOut(reports, map) && std::ranges::none_of(reports.servers(), [&](const auto& at) {
+           return IsOfALaterMap(at.second, map);
+         });
 }
 
 }  // namespace gimbal::coordination

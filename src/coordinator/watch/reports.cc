@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kShardsMax = 1024;
 // It covers a stall of the process, and the time from its last notice until it has joined.
 constexpr Duration kLoaderIsAwaitedFor = 3s;
+// A server keeps falling silent if it has done so twice in this time.
+constexpr Duration kSilencesCountFor = 30s;
 
 Duration Bounded(Duration claimed) { return std::clamp(claimed, Duration{}, kReportsKeptFor); }
 
@@ -22,6 +24,7 @@ bool Reports::Take(NodeId from, const Report& report) {
     by_name_.erase({server.info.name, from.server});
     by_name_.emplace(report.server.name, from.server);
     server.info = report.server;
+    server.is_stray = strays_.contains(from.server);
     server.shards.resize(report.server.shards);
   }
   if (from.shard >= server.shards.size()) return false;
@@ -29,7 +32,11 @@ bool Reports::Take(NodeId from, const Report& report) {
   if (shard.any && report.sequence <= shard.report.sequence) return false;
 
   const Instant now = clock_.Now();
-  if (!shard.any || now - shard.heard_at >= kUnheard) server.steady_since = now;
+  if (!shard.any || now - shard.heard_at >= kUnheard) {
+    // Its shards come back from one silence one by one.
+    if (shard.any && shard.heard_at >= server.back_at[0]) server.back_at = {now, server.back_at[0]};
+    server.steady_since = now;
+  }
   if (shard.any) shard.held_up = now - shard.heard_at - Bounded(report.interval);
   Report before = std::exchange(shard.report, report);
   std::ranges::sort(shard.report.replicas, {}, &ReplicaStatus::tablet);
@@ -101,6 +108,12 @@ void Reports::ForgetTheLongGone() {
   std::erase_if(by_name_, [&](const auto& entry) { return !servers_.contains(entry.second); });
 }
 
+void Reports::SetStrays(std::set<ServerId> strays) {
+  if (strays == strays_) return;
+  strays_ = std::move(strays);
+  for (auto& [id, server] : servers_) server.is_stray = strays_.contains(id);
+}
+
 const Reports::Server* Reports::Find(ServerId id) const {
   ++look_ups_;
   const auto found = servers_.find(id);
@@ -160,6 +173,15 @@ size_t Reports::CountHeard() const {
   return std::ranges::count_if(servers_, [&](const auto& entry) { return Hears(entry.second); });
 }
 
+size_t Reports::CountReliablyHeard() const {
+  const size_t heard = CountHeard();
+  const Instant since = clock_.Now() - kSilencesCountFor;
+  const size_t fitful = std::ranges::count_if(servers_, [&](const auto& entry) {
+    return entry.second.back_at.back() > since && Hears(entry.second);
+  });
+  return 2 * fitful < heard ? heard - fitful : heard;
+}
+
 std::optional<Duration> Reports::ScannedFor() const {
   const Instant now = clock_.Now();
   return now < scanned_until_ ? std::optional(now - scanned_since_) : std::nullopt;
@@ -168,7 +190,8 @@ std::optional<Duration> Reports::ScannedFor() const {
 bool Reports::HasHeardRival(const ServerInfo& server) const {
   for (auto other = by_name_.lower_bound({server.name, ServerId{}});
        other != by_name_.end() && other->first == server.name; ++other) {
-    if (other->second != server.id && Hears(other->second)) return true;
+    const ServerId id = other->second;
+    if (id != server.id && Hears(id) && !strays_.contains(id)) return true;
   }
   return false;
 }

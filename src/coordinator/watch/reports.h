@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <set>
@@ -38,6 +39,10 @@ class Reports {
     std::vector<Shard> shards;
     // No shard has gone unheard since.
     Instant steady_since;
+    // When it was heard again after each of its last silences, the latest first.
+    std::array<Instant, 2> back_at{Instant::min(), Instant::min()};
+    // It is of a copy of this cluster. See decide/provenance.h.
+    bool is_stray = false;
     // From the newest report of any shard.
     uint64_t memory_used = 0;
     uint64_t memory_committed = 0;
@@ -60,6 +65,7 @@ class Reports {
   void NoteDeath(ServerId id);
   void NoteLoading(ServerId loader, std::string_view name);
   void ForgetTheLongGone();
+  void SetStrays(std::set<ServerId> strays);
 
   const std::map<ServerId, Server>& servers() const { return servers_; }
   const Server* Find(ServerId id) const;
@@ -78,6 +84,9 @@ class Reports {
   bool HasHungUp(ServerId id, Duration for_at_least = kLate) const;
   bool HasDied(ServerId id) const { return Find(id) != nullptr && Find(id)->has_died; }
   size_t CountHeard() const;
+  // Without those that keep falling silent, if they are few: the fault is then theirs, and every
+  // coordinator misses them in turn.
+  size_t CountReliablyHeard() const;
   // For how long some shard or other has been saying that it is scanned, if one still does.
   std::optional<Duration> ScannedFor() const;
   // When any shard last had such a request, as far as is known; Instant::min() for never.
@@ -99,14 +108,16 @@ class Reports {
   // The same servers.
   std::set<std::pair<std::string, ServerId>> by_name_;
   std::map<std::string, std::pair<ServerId, Instant>> load_notices_;
+  std::set<ServerId> strays_;
   mutable uint64_t look_ups_ = 0;
   BySweep<Instant> swept_at_{Instant::min(), Instant::min()};
   Instant scanned_since_;
   Instant scanned_until_ = Instant::min();
 };
 
-// It has the map of another cluster.
+// It has the map of another cluster, or of a copy of this one.
 inline bool IsForeign(const Reports::Server& server, const ClusterMap& map) {
+  if (server.is_stray && map.FindServer(server.info.id) == nullptr) return true;
   return server.map_version > 0 && server.cluster != map.cluster() &&
          server.cluster != map.former_cluster();
 }

@@ -106,6 +106,9 @@ void EtcdGateway::NoteFailure(const absl::Status& why, Instant began) {
     spdlog::error("cannot use etcd, and will keep trying; the last attempt, at {}: {}",
                   clients_[current_].to().ToString(), std::string(why.message()));
   }
+  // A token names an index of etcd's log. A restored etcd does not refuse it, but waits to get
+  // there.
+  if (failures_in_a_row_ % kFailuresToWarn == 0) token_.clear();
   clients_[current_].TryNextAddress();
   current_ = (current_ + 1) % clients_.size();
 }

@@ -16,6 +16,12 @@ std::string TextAt(const Json& object, const char* name) {
   return field != object.end() && field->is_string() ? field->get<std::string>() : "";
 }
 
+std::optional<int64_t> NumberAt(const Json& object, const char* name) {
+  int64_t number = 0;
+  return absl::SimpleAtoi(TextAt(object, name), &number) && number >= 0 ? std::optional(number)
+                                                                        : std::nullopt;
+}
+
 }  // namespace
 
 std::optional<Json> ParseEtcdReply(std::string_view body) {
@@ -41,6 +47,13 @@ std::string RaftTermInEtcdReply(const Json& reply) { return TextAt(reply["header
 std::string TokenInEtcdReply(const Json& reply) { return TextAt(reply, "token"); }
 std::string CountInEtcdReply(const Json& reply) { return TextAt(reply, "count"); }
 
+std::optional<int64_t> RevisionInEtcdReply(const Json& reply) {
+  return NumberAt(reply["header"], "revision");
+}
+std::optional<int64_t> LogIndexInEtcdReply(const Json& reply) {
+  return NumberAt(reply, "raftIndex");
+}
+
 std::optional<std::string> MessageInEtcdError(std::string_view body) {
   const std::string message =
       TextAt(Json::parse(body, nullptr, /*allow_exceptions=*/false), "message");
@@ -48,9 +61,9 @@ std::optional<std::string> MessageInEtcdError(std::string_view body) {
 }
 
 TxnOutcome OutcomeInEtcdReply(const Json& reply, int64_t& revision) {
-  if (!absl::SimpleAtoi(TextAt(reply["header"], "revision"), &revision)) {
-    return TxnOutcome::kUnknown;
-  }
+  const std::optional<int64_t> found = RevisionInEtcdReply(reply);
+  if (!found) return TxnOutcome::kUnknown;
+  revision = *found;
   const bool succeeded = reply.contains("succeeded") && reply["succeeded"] == true;
   return succeeded ? TxnOutcome::kCommitted : TxnOutcome::kRefused;
 }

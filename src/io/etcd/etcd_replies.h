@@ -22,6 +22,8 @@ TxnOutcome OutcomeInEtcdReply(const nlohmann::json& reply, int64_t& revision);
 std::string RaftTermInEtcdReply(const nlohmann::json& reply);
 std::string TokenInEtcdReply(const nlohmann::json& reply);
 std::string CountInEtcdReply(const nlohmann::json& reply);
+std::optional<int64_t> RevisionInEtcdReply(const nlohmann::json& reply);
+std::optional<int64_t> LogIndexInEtcdReply(const nlohmann::json& reply);
 
 std::optional<std::string> MessageInEtcdError(std::string_view body);
 

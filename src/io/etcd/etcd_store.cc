@@ -1,10 +1,12 @@
 #include "io/etcd/etcd_store.h"
 
 #include <absl/strings/escaping.h>
+#include <fmt/format.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
+#include <sstream>
 #include <utility>
 
 #include "io/etcd/etcd_replies.h"
@@ -54,22 +56,48 @@ EtcdStore::~EtcdStore() {
 }
 
 void EtcdStore::Read(const std::string& prefix, ReadDone done) {
-  PostRead(prefix, 0, std::move(done));
+  calls_.Post([this, prefix, done = std::move(done)]() mutable {
+    FinishRead(gateway_.Call("/v3/kv/range", RangeUnder(prefix)), std::move(done));
+  });
 }
 
 void EtcdStore::ReadLarge(const std::string& prefix, ReadDone done) {
-  // A snapshot, and as much again of later updates.
-  PostRead(prefix, 2 * kTxnBytesMax, std::move(done));
-}
-
-void EtcdStore::PostRead(const std::string& prefix, size_t reply_bytes, ReadDone done) {
-  calls_.Post([this, prefix, reply_bytes, done = std::move(done)]() mutable {
-    const auto reply = gateway_.Call("/v3/kv/range", RangeUnder(prefix), reply_bytes);
-    auto pairs = reply.ok() ? PairsInEtcdReply(*reply) : std::nullopt;
-    Finish(reply.status(), [done = std::move(done), pairs = std::move(pairs)]() mutable {
+  calls_.Post([this, prefix, done = std::move(done)]() mutable {
+    std::optional<LogLead> lead;
+    const auto reply = ReadWithLead(prefix, lead);
+    FinishRead(reply, [this, lead, done = std::move(done)](auto pairs) {
+      if (pairs) lead_ = lead;
       done(std::move(pairs));
     });
   });
+}
+
+absl::StatusOr<Json> EtcdStore::ReadWithLead(const std::string& prefix,
+                                             std::optional<LogLead>& lead) {
+  const auto before = ReadLogIndex();
+  if (!before.ok()) return before.status();
+  // A snapshot, and as much again of later updates.
+  auto reply = gateway_.Call("/v3/kv/range", RangeUnder(prefix), 2 * kTxnBytesMax);
+  if (!reply.ok() || !*before) return reply;
+  const auto after = ReadLogIndex();
+  if (!after.ok()) return after.status();
+  if (const auto revision = RevisionInEtcdReply(*reply); revision && *after) {
+    lead = {**before - *revision, **after - *revision};
+  }
+  return reply;
+}
+
+absl::StatusOr<std::optional<int64_t>> EtcdStore::ReadLogIndex() {
+  const auto reply = gateway_.Call("/v3/maintenance/status", Json::object());
+  if (reply.ok()) return LogIndexInEtcdReply(*reply);
+  if (absl::IsFailedPrecondition(reply.status())) return std::nullopt;
+  return reply.status();
+}
+
+void EtcdStore::FinishRead(const absl::StatusOr<Json>& reply, ReadDone done) {
+  auto pairs = reply.ok() ? PairsInEtcdReply(*reply) : std::nullopt;
+  Finish(reply.status(),
+         [done = std::move(done), pairs = std::move(pairs)]() mutable { done(std::move(pairs)); });
 }
 
 void EtcdStore::Commit(const MetaTxn& txn, TxnDone done) {
@@ -104,18 +132,38 @@ absl::StatusOr<Json> EtcdStore::CommitNow(const MetaTxn& txn) {
 // A failure needs no repeat: someone else has compacted further, or the next round will.
 void EtcdStore::CompactIfDue() {
   // An etcd that was emptied or put back from a snapshot counts from there again.
-  if (revision_ < reviewed_revision_) reviewed_revision_ = aging_revision_ = 0;
+  if (revision_ < reviewed_revision_) reviewed_revision_ = 0;
   if (revision_ < std::max(reviewed_revision_, kRevisionsKept) + kRevisionsKept) return;
   reviewed_revision_ = revision_;
-  int64_t through = revision_ - kRevisionsKept;
-  if (IsShared()) {
-    const Instant now = SystemClock().Now();
-    if (aging_revision_ != 0 && now - aging_since_ < kSharedHistoryKeptFor) return;
-    aging_since_ = now;
-    through = std::exchange(aging_revision_, revision_);
-    if (through == 0) return spdlog::info("etcd is shared, so a day of its history is kept");
-  }
+  const int64_t through = IsShared() ? AgeSharedHistory() : revision_ - kRevisionsKept;
+  if (through == 0) return;
   gateway_.Call("/v3/kv/compaction", {{"revision", std::to_string(through)}}).IgnoreError();
+}
+
+// One key has a revision and its age in ms. Each coordinator adds the time between two writes
+// of its own, so the count outlives a restart, and no wrong wall clock shortens it.
+int64_t EtcdStore::AgeSharedHistory() {
+  const std::string key = prefix_ + "age";
+  const auto reply = gateway_.Call("/v3/kv/range", {{"key", ToBase64(key)}});
+  const auto pairs = reply.ok() ? PairsInEtcdReply(*reply) : std::nullopt;
+  if (!pairs) return 0;
+  if (written_age_.empty()) spdlog::info("etcd is shared, so a day of its history is kept");
+
+  const Instant now = SystemClock().Now();
+  const std::string stored = pairs->empty() ? "" : pairs->front().value;
+  int64_t revision = 0;
+  int64_t ms = 0;
+  if (!(std::istringstream(stored) >> revision >> ms)) {
+    revision = revision_;
+    ms = 0;
+  } else if (stored == written_age_) {
+    ms += (now - aged_at_) / 1ms;
+  }
+  const bool is_old = ms >= kSharedHistoryKeptFor / 1ms;
+  written_age_ = fmt::format("{} {}", is_old ? revision_ : revision, is_old ? 0 : ms);
+  aged_at_ = now;
+  CommitNow({.guard = {key, stored}, .puts = {{key, written_age_}}}).IgnoreError();
+  return is_old ? revision : 0;
 }
 
 // It is taken to be, too, if this user may not look.

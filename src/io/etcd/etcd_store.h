@@ -21,18 +21,26 @@ class EtcdStore final : public MetaStore {
   void ReadLarge(const std::string& prefix, ReadDone done) override;
   void Commit(const MetaTxn& txn, TxnDone done) override;
   std::string LastRefusal() const override { return refusal_; }
+  std::optional<LogLead> LastLogLead() const override { return lead_; }
   const EtcdCounts& counts() const { return gateway_.counts(); }
 
  private:
-  void PostRead(const std::string& prefix, size_t reply_bytes, ReadDone done);
+  void FinishRead(const absl::StatusOr<nlohmann::json>& reply, ReadDone done);
+  absl::StatusOr<nlohmann::json> ReadWithLead(const std::string& prefix,
+                                              std::optional<LogLead>& lead);
+  // Nothing if etcd refuses to tell.
+  absl::StatusOr<std::optional<int64_t>> ReadLogIndex();
   absl::StatusOr<nlohmann::json> CommitNow(const MetaTxn& txn);
   // Runs `done` on the caller's loop.
   void Finish(const absl::Status& status, std::function<void()> done);
   void CompactIfDue();
   bool IsShared();
+  // Returns a revision that has just become a day old, or 0.
+  int64_t AgeSharedHistory();
 
   EventLoop& loop_;
   std::string refusal_;
+  std::optional<LogLead> lead_;
 
   // The worker's own.
   EtcdGateway gateway_;
@@ -40,9 +48,9 @@ class EtcdStore final : public MetaStore {
   int64_t revision_ = 0;
   // When compaction was last considered.
   int64_t reviewed_revision_ = 0;
-  // In a shared etcd: a revision, and when it was the latest.
-  int64_t aging_revision_ = 0;
-  Instant aging_since_;
+  // In a shared etcd: what this process last wrote of the history's age, and when.
+  std::string written_age_;
+  Instant aged_at_;
   bool stopping_ = false;
 
   EventLoop calls_;
