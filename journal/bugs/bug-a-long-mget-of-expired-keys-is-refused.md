@@ -1,11 +1,11 @@
-# The longest MGET is refused when its keys have just expired
+# The longest MGET was refused when its keys had just expired
 
-- Row: none
-- State: open
+- Row: C5
+- State: fixed
 - Found by: an independent tester
-- Cost: none
+- Cost: such a request can hold its shard for an estimated 38 ms at once, and not 30
 
-An `MGET` of 65,000 keys is answered. For up to three seconds after they have all expired it gets `ERR the request would take too long`. One of 50,000 keys passes.
+An `MGET` of 65,000 keys is answered. For up to three seconds after they had all expired it got `ERR the request would take too long`, since a read logs the deletion of each expired key, and that counts against its 30 ms.
 
-A read logs the deletion of each expired key that it meets, and that work counts against its 30 ms. The refusal changes nothing, and the read passes once the round of expiry has come by.
-We did not try a fix, which would have to log some of the deletions and run the read again. `test_the_longest_mget_is_answered_when_its_keys_have_just_expired` shows it, and is expected to fail.
+A run that is too costly, and has met at least 1,000 expiries, now logs a quarter of a request's worth of them. It runs again once they have committed. With fewer it is refused as before, so that one which is too costly anyway does not run over and over.
+The test is `TheLongestMGetIsAnsweredWhenItsKeysHaveJustExpired`.

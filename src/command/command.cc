@@ -47,7 +47,7 @@ MeteredRun RunMetered(WorkMeter& meter, WorkBudget budget, uint8_t cost_max_ms, 
     } else {
       own.Error("ERR the reply would exceed 16 MiB");
     }
-    return {meter.used()};
+    return {.work = meter.used(), .too_costly = !exhausted.reply_too_large};
   }
 }
 

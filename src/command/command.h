@@ -230,6 +230,8 @@ struct MeteredRun {
   // The command needs more than the budget that it was given, which was less than kRequestWorkMax.
   // It has written no reply and changed nothing, and can be run again.
   bool stopped = false;
+  // It needs more than any request may have, and has replied so.
+  bool too_costly = false;
 };
 
 // One thread's connections, by their ids.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/marks.h"
+#include "command/collection/upkeep.h"
 #include "command/table.h"
 #include "scheduler/scheduler.h"
 
@@ -115,7 +116,7 @@ std::optional<std::string> Executor::ReadPastPending(Call call, Args args, size_
   budget.is_congested = budget.waits_for_room = true;
   call.small_only = false;
   std::string reply;
-  if (!Execute(call, args, View::kCommitted, budget, reply) || transaction_.wrote() ||
+  if (Execute(call, args, View::kCommitted, budget, reply).stopped || transaction_.wrote() ||
       transaction_.missed_slot() || !transaction_.missed().empty()) {
     return std::nullopt;
   }
@@ -129,8 +130,8 @@ void Executor::Hurry(Slot slot) {
   tablets_.replicas().Touch(*replica);
 }
 
-bool Executor::Execute(const Call& call, Args args, View view, const WorkBudget& budget,
-                       std::string& out) {
+MeteredRun Executor::Execute(const Call& call, Args args, View view, const WorkBudget& budget,
+                             std::string& out) {
   const Slot slot = *call.route.slot;
   const SlotState& state = tablets_.slots()[slot];
   Reply reply(out, call.protocol);
@@ -145,7 +146,22 @@ bool Executor::Execute(const Call& call, Args args, View view, const WorkBudget&
   const MeteredRun run =
       Commands::RunOnSlot(call.route, args, transaction_, reply, call.Limit(budget));
   work_ += run.work;
-  return !run.stopped;
+  return run;
+}
+
+bool Executor::BeginWithExpiries(const SlotState& state, Slot slot) {
+  // With fewer, a request that is too costly anyway could be run again and again.
+  constexpr size_t kKeysMin = 1000;
+  const std::vector<std::string> keys = transaction_.TakeExpiredInVain();
+  if (keys.size() < kKeysMin) return false;
+  transaction_.Begin(*state.replica, slot, *state.copy, View::kLatest);
+  WorkMeter& meter = transaction_.meter() = WorkMeter();
+  for (const std::string& key : keys) {
+    if (meter.used() > kRequestWorkMax / 4) break;
+    collection::Expire({key}, transaction_);
+  }
+  work_ += meter.used();
+  return transaction_.wrote();
 }
 
 void Executor::Resume(const Call& call, bool is_owner) {
@@ -199,13 +215,15 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
   }
   // A read must not see an older state than its connection's earlier requests did.
   const bool latest = call.route.writes || call.follows || !MaySkipPending(call, state);
-  if (!Execute(call, args, latest ? View::kLatest : View::kCommitted, attempt.budget, out))
-    return {.costly = true};
+  MeteredRun run =
+      Execute(call, args, latest ? View::kLatest : View::kCommitted, attempt.budget, out);
   if (!latest && transaction_.wrote()) {
     // It met an expired key, and a write must build on the whole log.
     out.resize(begin);
-    if (!Execute(call, args, View::kLatest, attempt.budget, out)) return {.costly = true};
+    run = Execute(call, args, View::kLatest, attempt.budget, out);
   }
+  if (run.stopped) return {.costly = true};
+  const bool only_expires = run.too_costly && BeginWithExpiries(state, slot);
   if (const std::optional<Slot> missed = transaction_.missed_slot()) {
     out.resize(begin);
     // Pending entries may be in its way. An owner announces its own start.
@@ -232,9 +250,18 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
     Mark("read.sent_to_owner_to_expire");
     return RedirectTo(replica.members().front(), call, reply);
   }
+  if (only_expires) return LogExpiriesAndHold(static_cast<Owner&>(replica), slot);
   const Result result = FinishWrite(static_cast<Owner&>(replica), call.route, attempt, reply);
   if (attempt.may_wait && (!call.can_wait || !result.ordered)) Hurry(slot);
   return result;
+}
+
+Executor::Result Executor::LogExpiriesAndHold(Owner& owner, Slot slot) {
+  if (!owner.CanOrder()) return HoldForRoom(slot);
+  Order(owner, slot);
+  owner.WakeAfterPending();
+  Hurry(slot);
+  return Hold(slot);
 }
 
 void Executor::KeepUpWithDeadPages(Slot slot, const Attempt& attempt) {

@@ -80,13 +80,16 @@ class Executor {
 
  private:
   Result RunAtMember(const Call& call, Args args, const Attempt& attempt, std::string& out);
-  // Returns false if the command was stopped at its budget.
-  bool Execute(const Call& call, Args args, SlotTransaction::View view, const WorkBudget& budget,
-               std::string& out);
+  MeteredRun Execute(const Call& call, Args args, SlotTransaction::View view,
+                     const WorkBudget& budget, std::string& out);
+  // After a run that was too costly. If logging expiries may have made it so, this puts some of
+  // those in the transaction, and returns true.
+  bool BeginWithExpiries(const SlotState& state, Slot slot);
   void Resume(const Call& call, bool is_owner);
   Result HoldForKey(const Wait& wait, WallMs as_of);
   // Counts the request that has just run, for the reports.
   void Count(const Call& call, Args args, SlotState& state);
+  Result LogExpiriesAndHold(Owner& owner, Slot slot);
   void KeepUpWithDeadPages(Slot slot, const Attempt& attempt);
   Result FinishWrite(Owner& owner, const Route& route, const Attempt& attempt, Reply& reply);
   Admission::Verdict Admit(Owner& owner, const Attempt& attempt);

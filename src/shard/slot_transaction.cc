@@ -91,7 +91,7 @@ void SlotTransaction::DiscardWrites() {
   writes_.clear();
   uncounted_deletions_.clear();
   written_bytes_ = 0;
-  expired_.clear();
+  expired_in_vain_ = std::exchange(expired_, {});
   expired_keys_ = 0;
   stored_ = false;
 }

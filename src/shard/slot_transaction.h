@@ -93,6 +93,8 @@ class SlotTransaction final : public Transaction {
   uint32_t misses() const { return misses_; }
   // The keys that it deleted because they had expired.
   uint32_t expired_keys() const { return expired_keys_; }
+  // After a run that was refused: the keys in which it had met an expiry.
+  std::vector<std::string> TakeExpiredInVain() { return std::exchange(expired_in_vain_, {}); }
 
   // The newest pending entry that the command read, if any.
   Version depends_on() const { return depends_on_; }
@@ -172,6 +174,8 @@ class SlotTransaction final : public Transaction {
   size_t written_bytes_ = 0;
   // The keys that it deleted, or took fields from, because those had expired.
   std::vector<std::string> expired_;
+  // The same, of the writes that were last discarded.
+  std::vector<std::string> expired_in_vain_;
   // It has put a record that may add to users' data, as a tombstone or a ONCE record does not.
   bool stored_ = false;
 };

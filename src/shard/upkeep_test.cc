@@ -71,6 +71,17 @@ TEST_F(ServingTest, KeysExpireSoonerOnceMemoryIsShort) {
   }
 }
 
+TEST_F(ServingTest, TheLongestMGetIsAnsweredWhenItsKeysHaveJustExpired) {
+  constexpr size_t kKeys = 65'000;
+  std::vector<std::string> read{"MGET"};
+  for (size_t i = 0; i < kKeys; ++i) {
+    ASSERT_EQ(Ask(fmt::format("SET {} v EX 1\r\n", read.emplace_back(fmt::format("{{k}}{}", i)))),
+              "+OK\r\n");
+  }
+  StepWallClocks(2s);
+  EXPECT_EQ(Count("$-1\r\n", Ask(Encode(read))), kKeys);
+}
+
 class FieldsTest : public ServingTest {
  protected:
   void AddFields(const std::string& key, Duration life, size_t first, size_t count) {

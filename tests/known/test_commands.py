@@ -1,12 +1,10 @@
 """Commands that are refused needlessly."""
 
-import time
-
 import pytest
 
 from harness import known_issue, load, promise, wait_until
 
-from .steps import PATIENT, depends_on_speed, errors
+from .steps import PATIENT, errors
 
 
 @known_issue("journal/bugs/bug-a-move-shows-sweeps-other-errors-than-moved.md")
@@ -32,14 +30,3 @@ def test_a_full_cluster_deletes_under_the_callers_own_name(new_cluster):
             count += 1
     replies = client.pipeline([("DELV", key, "ONCE", 1, i) for i, key in enumerate(keys)])
     promise(not errors(replies), errors(replies)[:1])
-
-
-@depends_on_speed
-@known_issue("journal/bugs/bug-a-long-mget-of-expired-keys-is-refused.md")
-def test_the_longest_mget_is_answered_when_its_keys_have_just_expired(new_cluster):
-    client = new_cluster(servers=3, **PATIENT).client()
-    keys = [f"{{k}}{i}" for i in range(65_000)]
-    expiry = time.time() + 15
-    client.pipeline([("SET", key, 1, "PXAT", int(expiry * 1000)) for key in keys])
-    time.sleep(max(0, expiry + 0.005 - time.time()))
-    promise(not errors([reply := client.call("MGET", *keys)]), reply)
