@@ -43,13 +43,7 @@ Descriptor Open(const Address& address) {
   return descriptor;
 }
 
-std::optional<size_t> NothingMoved() {
-  return errno == EAGAIN || errno == EINTR ? std::optional<size_t>(0) : std::nullopt;
-}
-
-}  // namespace
-
-absl::StatusOr<Socket> Socket::Bind(const Endpoint& endpoint) {
+absl::StatusOr<Socket> OpenAndBind(const Endpoint& endpoint) {
   const auto address = Address::ToListenOn(endpoint);
   if (!address.ok()) return address.status();
   Descriptor descriptor = Open(*address);
@@ -59,10 +53,27 @@ absl::StatusOr<Socket> Socket::Bind(const Endpoint& endpoint) {
   return Socket(std::move(descriptor));
 }
 
-bool Socket::StartListening() { return listen(fd(), kListenBacklog) == 0; }
+std::optional<size_t> NothingMoved() {
+  return errno == EAGAIN || errno == EINTR ? std::optional<size_t>(0) : std::nullopt;
+}
+
+}  // namespace
+
+// With SO_REUSEADDR a port is not reserved until it listens. Without it, the connections that a
+// predecessor has left behind would be in the way of both steps.
+absl::StatusOr<Socket> Socket::Bind(const Endpoint& endpoint) {
+  auto socket = OpenAndBind(endpoint);
+  if (socket.ok()) SetOption(socket->fd(), SOL_SOCKET, SO_REUSEADDR, 0);
+  return socket;
+}
+
+bool Socket::StartListening() {
+  SetOption(fd(), SOL_SOCKET, SO_REUSEADDR, 1);
+  return listen(fd(), kListenBacklog) == 0;
+}
 
 absl::StatusOr<Socket> Socket::Listen(const Endpoint& endpoint) {
-  auto socket = Bind(endpoint);
+  auto socket = OpenAndBind(endpoint);
   if (socket.ok() && !socket->StartListening()) {
     return LastError("listen on " + endpoint.ToString());
   }

@@ -21,7 +21,7 @@ class Socket {
 
   // Port 0 takes any free one.
   static absl::StatusOr<Socket> Listen(const Endpoint& endpoint);
-  // The same in two steps, between which connections are refused.
+  // The same in two steps, between which connections are refused and nobody else can listen there.
   static absl::StatusOr<Socket> Bind(const Endpoint& endpoint);
   [[nodiscard]] bool StartListening();
   // Returns at once. Send() takes nothing until it has connected; a failure shows as a closed

@@ -37,11 +37,6 @@ constexpr size_t kGatheredBytesMax = size_t{16} * 1024;
 // Frees the connections of a client machine that has vanished.
 constexpr Duration kSilenceMax = 120s;
 
-Socket Listening(Socket bound) {
-  CHECK(bound.StartListening());
-  return bound;
-}
-
 // The same at every server.
 uint32_t HashOfHost(std::string_view address) {
   return static_cast<uint32_t>(HashWith({}, address.substr(0, address.rfind(':'))));
@@ -408,10 +403,10 @@ ClientPort::ClientPort(EventLoop& loop, Listeners listeners, Handshaker& handsha
       shard_(shard),
       spread_(std::move(listeners.spread)),
       on_peer_(std::move(on_peer)),
-      primary_(loop, Listening(std::move(listeners.primary)),
+      primary_(loop, std::move(listeners.primary),
                Greeting(handshaker,
                         std::bind_front(&ClientSpread::Deal, spread_.get(), shard.id().shard))),
-      backup_(loop, Listening(std::move(listeners.backup)),
+      backup_(loop, std::move(listeners.backup),
               Greeting(handshaker, std::bind_front(&ClientPort::Take, this,
                                                    shard.server().shards + shard.id().shard))) {
   spread_->SetTaker(shard.id().shard, std::bind_front(&ClientPort::Take, this));

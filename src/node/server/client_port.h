@@ -26,8 +26,8 @@ namespace gimbal {
 // until their first bytes show otherwise, and are then passed on.
 class ClientPort {
  public:
-  // Bound, and not listening until the port is made, once the disk is loaded. That can take
-  // minutes: a client that is refused asks elsewhere, while one that is let in would wait.
+  // They are only bound until the disk is loaded. That can take minutes: a client that is refused
+  // asks elsewhere, while one that is let in would wait.
   struct Listeners {
     Socket primary;
     Socket backup;

@@ -4,8 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <barrier>
 #include <future>
-#include <latch>
 #include <thread>
 
 #include "base/keyed_hash.h"
@@ -22,15 +22,20 @@ namespace {
 constexpr size_t kHttpThreads = 4;
 
 // A server that was killed may keep its ports until it has given all its memory back.
-void AwaitPredecessor(const ServerOptions& options) {
+absl::Status AwaitPredecessor(const ServerOptions& options) {
   const auto deadline = std::chrono::steady_clock::now() + 5s;
-  for (int i = 0; i < ServerPortCount(options.threads); ++i) {
-    const Endpoint port = options.identity.Bound(options.identity.port + i);
-    while (absl::IsAlreadyExists(Socket::Listen(port).status()) &&
-           std::chrono::steady_clock::now() < deadline) {
+  for (int i = 0; i < ServerPortCount(options.threads);) {
+    absl::Status status =
+        Socket::Listen(options.identity.Bound(options.identity.port + i)).status();
+    if (!absl::IsAlreadyExists(status)) {
+      ++i;
+    } else if (std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(10ms);
+    } else {
+      return status;
     }
   }
+  return absl::OkStatus();
 }
 
 absl::Status CheckCpus(const ServerOptions& options) {
@@ -159,7 +164,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   valid.Update(CheckNameInCertificate(options.identity));
   if (!valid.ok()) return valid;
   KeyedHash::SetSecret({DrawIncarnation(), DrawIncarnation()});
-  AwaitPredecessor(options);
+  if (absl::Status free = AwaitPredecessor(options); !free.ok()) return free;
   const SpareCore spare = FindSpareCore(options);
   if (spare == SpareCore::kNone) {
     spdlog::info("the shards leave no core to spare, so moves will be slower");
@@ -239,13 +244,16 @@ absl::Status Server::OpenDisks(const std::string& path, std::span<ShardThread::S
 absl::Status Server::StartShards(std::vector<ShardThread::Setup> setups,
                                  const std::vector<int>& cpus) {
   std::vector<std::future<std::unique_ptr<ShardThread>>> starting;
-  std::latch loading(std::ssize(setups));
-  std::vector<absl::Status> loads(setups.size());
+  std::vector<absl::Status> steps(setups.size());
+  absl::Status all;
+  std::barrier step_done(std::ssize(setups), [&]() noexcept {
+    for (const absl::Status& step : steps) all.Update(step);
+  });
   for (ShardThread::Setup& setup : setups) {
-    setup.await_all_loaded = [&, index = setup.shard.index](const absl::Status& load) {
-      loads[index] = load;
-      loading.arrive_and_wait();
-      return std::ranges::all_of(loads, &absl::Status::ok);
+    setup.await_all = [&, index = setup.shard.index](const absl::Status& step) {
+      steps[index] = step;
+      step_done.arrive_and_wait();
+      return all.ok();
     };
     starting.push_back(std::async(std::launch::async, [&] {
       if (!cpus.empty()) MoveToCpu(cpus[setup.shard.index]);
@@ -253,8 +261,6 @@ absl::Status Server::StartShards(std::vector<ShardThread::Setup> setups,
     }));
   }
   for (auto& shard : starting) shards_.push_back(shard.get());
-  absl::Status all;
-  for (const absl::Status& load : loads) all.Update(load);
   loaded_ = all.ok();
   return all;
 }

@@ -41,6 +41,16 @@ ShardOptions CountedBy(KernelCounts& kernel, ShardOptions options) {
   return options;
 }
 
+absl::Status StartListening(ClientPort::Listeners& listeners) {
+  for (Socket* socket : {&listeners.primary, &listeners.backup}) {
+    if (socket->StartListening()) continue;
+    const std::string why = std::generic_category().message(errno);
+    return absl::UnavailableError(
+        fmt::format("cannot listen on port {}: {}", socket->LocalPort(), why));
+  }
+  return absl::OkStatus();
+}
+
 // The process then leaves as on SIGTERM. A queued signal never counts as the second one, which
 // would stop it with its copies unsaved.
 void StopTheProcess(std::string_view why) {
@@ -63,8 +73,8 @@ ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, Bulk
       disk_(std::move(setup.disk)),
       shard_(CountedBy(*this, setup.shard), clock_, *this, pool,
              disk_ == nullptr ? nullptr : disk_->setup()),
-      runs_(setup.await_all_loaded(disk_ == nullptr ? absl::OkStatus()
-                                                    : shard_.disk()->load_status())),
+      runs_(setup.await_all(disk_ == nullptr ? absl::OkStatus() : shard_.disk()->load_status()) &&
+            setup.await_all(StartListening(setup.listeners))),
       clients_(loop_, std::move(setup.listeners), handshaker, shard_,
                std::bind_front(&Mesh::Adopt, &mesh_)),
       map_log_({setup.shard.server.id, setup.shard.index}),

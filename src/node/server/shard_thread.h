@@ -36,9 +36,9 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
     std::shared_ptr<Witness> witness;
     // Null for no disk.
     std::unique_ptr<DiskThread> disk;
-    // Is told how this shard's load ended, and waits to say whether every shard has loaded. If not,
-    // the shard never runs.
-    std::function<bool(const absl::Status&)> await_all_loaded;
+    // Is told how a step of this shard's start ended, and waits to say whether it went well for
+    // every shard. If not, the shard never runs.
+    std::function<bool(const absl::Status&)> await_all;
   };
 
   // Returns when the folder is loaded. The shard runs on the calling thread's CPUs.
