@@ -255,13 +255,14 @@ void ARecoveryThatLosesAMemberGoesOn(Story& s) {
 }
 
 // Were the dead process admitted under another name, a recovery would wait for that name for ever.
+template <int kMillisecondsOfReports>
 void LateReportsBringNobodyBack(Story& s) {
   const Nodes members = SetSlotApart(s);
   s.See("SET k kept", "+OK");
   s.RunFor(1s);
   auto reports = s.Hold<Report>(2s, From(members.front()));
   s.Await("a report", [&] { return reports.hits() > 0; });
-  s.RunFor(250ms);
+  s.RunFor(kMillisecondsOfReports * 1ms);
   reports.Lift();
   // A crash might take the reports with it, so until they have arrived the process only pauses.
   ServerProcess& old = s.ServerOf(members.front());
@@ -434,7 +435,8 @@ std::vector<Script> RecoveryStories() {
           {"a-recovery-that-loses-a-member-before-it-starts-goes-on",
            ARecoveryThatLosesAMemberBeforeItStartsGoesOn, kDisks},
           {"a-recovery-that-loses-a-member-goes-on", ARecoveryThatLosesAMemberGoesOn, kDisks},
-          {"late-reports-bring-nobody-back", LateReportsBringNobodyBack},
+          {"late-reports-bring-nobody-back", LateReportsBringNobodyBack<250>},
+          {"a-trickle-of-late-reports-brings-nobody-back", LateReportsBringNobodyBack<900>},
           {"holders-return-to-find-their-names-taken", HoldersReturnToFindTheirNamesTaken},
           {"a-useless-holder-ends-no-loss", AUselessHolderEndsNoLoss},
           {"an-emptied-etcd-gets-the-map-back", AnEmptiedEtcdGetsTheMapBack},

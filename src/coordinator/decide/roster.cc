@@ -253,9 +253,10 @@ void Roster::AdmitTheHeard() {
       Admit(server.info);
     } else if (context_.reports.HeardAt(holder->id) <= server.steady_since + kUnheard) {
       continue;  // It may be the holder's next incarnation.
-    } else if (context_.reports.HeardAt(id) <= server.steady_since + kUnheard &&
+    } else if (server.map_version < context_.draft.version() &&
                !Planted("roster.admits_late_reports")) {
-      continue;  // It may be an earlier one, whose last reports were held up on their way.
+      // Reports can outlive their sender. Only the latest map shows that it runs beside the holder.
+      continue;
     } else if (MayEndALoss(context_, server) && !Planted("roster.refuses_the_only_copies")) {
       AdmitToGiveUpItsCopies(server.info);
     } else if (refused_.insert(id).second) {
