@@ -1,5 +1,7 @@
 // A recovery must not take what it has not seen for gone, nor for fine.
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 
 #include "sim/stories/disk_steps.h"
@@ -166,6 +168,7 @@ void ASecondStartMakesNoDisk(Story& s) {
   s.See("GET k", "v");
 }
 
+template <int kRestarts>
 void DisksThatFailedAsTheNotesEndedNeedAnOperator(Story& s) {
   s.See("SET k old", "+OK");
   s.traffic.Hush();
@@ -177,8 +180,22 @@ void DisksThatFailedAsTheNotesEndedNeedAnOperator(Story& s) {
   CrashEveryServer(s);
   SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
   ExpectToWaitForAnOperator(s);
+  for (int restart = 0; restart < kRestarts; ++restart) {
+    CrashEveryServer(s);
+    ExpectToWaitForAnOperator(s);
+  }
   Expect(CutOfTheSlot(s).noted_at == 0, "the loss is not called unknown");
-  Recover(s);
+  const absl::Status refusal = s.TryRecovery().status();
+  Expect(absl::StrContains(refusal.message(), "were failing"), "it said {}", refusal.ToString());
+  s.AcceptLoss();
+  s.AwaitSettled();
+  s.See("SET k newer", "+OK");
+  s.RunFor(7s);
+  CrashEveryServer(s);
+  s.faults.EndAll();
+  s.Await("the next recovery", [&] { return s.HasReached("coordinator.recovered_unattended"); });
+  s.AwaitSettled();
+  s.See("GET k", "newer");
 }
 
 }  // namespace
@@ -196,7 +213,9 @@ std::vector<Script> EvidenceStories() {
           {"a-fast-clock-dates-no-loss", AFastClockDatesNoLoss, disks},
           {"a-second-start-makes-no-disk", ASecondStartMakesNoDisk, policy},
           {"disks-that-failed-as-the-notes-ended-need-an-operator",
-           DisksThatFailedAsTheNotesEndedNeedAnOperator, policy}};
+           DisksThatFailedAsTheNotesEndedNeedAnOperator<0>, policy},
+          {"restarts-do-not-hide-that-the-disks-failed",
+           DisksThatFailedAsTheNotesEndedNeedAnOperator<2>, policy}};
 }
 
 }  // namespace gimbal::sim

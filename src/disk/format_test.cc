@@ -111,6 +111,13 @@ TEST_F(Format1, ACleanStopHasExactlyItsPendingEntries) {
   EXPECT_FALSE(loaded.copies[0]->lacks_tail);
 }
 
+TEST_F(Format1, AServerThatNeverGotAMapLeavesTheFilesToTheOldProgram) {
+  AddBlock(Started({}) + Closed(1, {}));
+  SavingShard(pool_, folder_).Close();
+  EXPECT_EQ(folder_.files.size(), 1);
+  EXPECT_THAT(Load().heir_of, ElementsAre(ServerId{9}));
+}
+
 TEST_F(Format1, ACleanStopMayComeInPartsAfterItsNotes) {
   AddBlock(Started({}));
   AddBlock(Closed(kOldThrough, {}, {{0, 4}, {2, 1}}));

@@ -15,7 +15,6 @@
 #include "disk/format1.h"
 #include "disk/horizons.h"
 #include "disk/replay.h"
-#include "wire/disk_status.h"
 
 namespace gimbal {
 namespace {
@@ -65,6 +64,10 @@ EndOfStream ReadEndOfStream(Folder& folder, std::span<const std::string> files) 
   return end;
 }
 
+StreamPosition PositionOf(const std::string& file) {
+  return LogFileName::Parse(file).value_or(LogFileName{}).position;
+}
+
 struct Job {
   Folder& folder;
   const StreamOwner& owner;
@@ -88,9 +91,13 @@ class Loader {
   // Returns the files of the server's stream.
   std::vector<std::string> ChooseFiles(const std::vector<std::string>& names);
   bool GoesOn() const { return loaded_.fits && loaded_.refusal.empty(); }
+  // Where a server goes on that starts on the files so far.
+  StreamPosition NextPosition() const {
+    return std::max(loaded_.end.position, past_names_) + unread_bytes_;
+  }
 
   // These return what is wrong with the file, if anything.
-  std::string LoadFile(std::string_view bytes);
+  std::string LoadFile(StreamPosition position, std::string_view bytes);
   std::string LoadBlock(const CheckedFrame& frame);
 
   void Gap() {
@@ -108,6 +115,8 @@ class Loader {
   uint64_t stream_ = 0;
   WallMs ended_at_ = 0;
   WallMs keeps_deletions_from_ = 0;
+  StreamPosition past_names_ = 0;
+  WallMs failed_after_ = 0;
   // Of the latest file, from its first damaged frame to its end.
   size_t unread_bytes_ = 0;
 };
@@ -152,22 +161,15 @@ Loaded Loader::Run() {
     if (!bytes.ok()) {
       // Unlike damage, this can be mended, and the file may hold the only copy.
       loaded_.refusal = "cannot read " + std::string(bytes.status().message());
-    } else if (const std::string wrong = LoadFile(*bytes); !wrong.empty()) {
+    } else if (const std::string wrong = LoadFile(PositionOf(name), *bytes); !wrong.empty()) {
       loaded_.complaints.push_back(folder_.PathOf(name) + " " + wrong);
     }
   });
   if (!GoesOn()) return {.fits = loaded_.fits, .refusal = loaded_.refusal};
-  const StreamPosition past_all =
-      ours.empty() ? 0 : LogFileName::Parse(ours.back()).value_or(LogFileName{}).position + 1;
-  if (past_all > loaded_.end.position) Gap();
-  // A file is begun only when all before it is synced, or has been given up.
-  if (past_all > loaded_.end.position + 1 && !Planted("disk.forgets_that_it_was_failing")) {
-    loaded_.complaints.emplace(loaded_.complaints.begin(), kDiskWasFailing);
-  }
-  loaded_.lacks_its_start =
-      !ours.empty() && LogFileName::Parse(ours.front()).value_or(LogFileName{}).position > 0;
+  if (past_names_ > loaded_.end.position) Gap();
+  loaded_.lacks_its_start = !ours.empty() && PositionOf(ours.front()) > 0;
   loaded_.end.stream = stream_;
-  loaded_.end.position = std::max(loaded_.end.position, past_all) + unread_bytes_;
+  loaded_.end.position = NextPosition();
   loaded_.end.written_at = replay_.SavedAt();
   loaded_.heir_of = replay_.HeirOf();
   if (const std::set<Slot> torn = reader_.TornInFormat1(); !torn.empty()) {
@@ -177,6 +179,14 @@ Loaded Loader::Run() {
                     torn.size(), *torn.begin(), *torn.rbegin()));
   }
   loaded_.copies = replay_.TakeCopies();
+  const auto is_outlived = [&](const auto& copy) { return copy->as_of <= failed_after_; };
+  if (failed_after_ != 0 && std::ranges::any_of(loaded_.copies, is_outlived) &&
+      !Planted("disk.forgets_that_it_was_failing")) {
+    loaded_.failed_after = failed_after_;
+    loaded_.complaints.emplace(
+        loaded_.complaints.begin(),
+        "the disk was failing when the server last served, and lacks its last writes");
+  }
   const auto is_behind = [](const auto& copy) { return copy->saved.run == 0; };
   if (loaded_.has_hole && std::ranges::any_of(loaded_.copies, is_behind)) {
     // What is written next must not seem to follow from the missing blocks, if they come back.
@@ -186,7 +196,13 @@ Loaded Loader::Run() {
   return std::move(loaded_);
 }
 
-std::string Loader::LoadFile(std::string_view bytes) {
+std::string Loader::LoadFile(StreamPosition position, std::string_view bytes) {
+  // A file is begun only when all before it is synced, or has been given up.
+  if (position > NextPosition() &&
+      CheckFrame(FileKind::kLog, bytes).verdict != CheckedFrame::Verdict::kSound) {
+    failed_after_ = replay_.NoteFailure();
+  }
+  past_names_ = position + 1;
   unread_bytes_ = 0;
   std::string first_wrong = bytes.empty() ? "is empty" : "";
   for (std::string_view rest = bytes; !rest.empty() && GoesOn();) {
@@ -239,7 +255,8 @@ std::string Loader::LoadBlock(const CheckedFrame& frame) {
   }
   // Format 1 has no floors, and does not show which outcomes its shard had erased.
   replay_.LeaveOutOutcomesExpiredBy(frame.format == 1 ? ended_at_ : 0);
-  replay_.SetIsFormat1(frame.format == 1);
+  loaded_.ends_in_format1 = frame.format == 1;
+  replay_.SetIsFormat1(loaded_.ends_in_format1);
   replay_.SetKeepsDeletions(head.written_at >= keeps_deletions_from_);
   store_.SetCluster(head.cluster);
   replay_.SetTime(head.written_at);

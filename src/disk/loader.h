@@ -23,6 +23,9 @@ struct Loaded {
   BlockHead end;
   // Whether the stream can go on from there with nothing left out.
   bool ends_soundly = false;
+  bool ends_in_format1 = false;
+  // See DiskStatus.
+  WallMs failed_after = 0;
   // Blocks that were once synced are missing or damaged, and later ones are there.
   bool has_hole = false;
   // The first file is not the stream's first. Nothing in the folder tells who removed the others.

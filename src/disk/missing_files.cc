@@ -9,14 +9,16 @@ namespace gimbal {
 MissingFiles::MissingFiles(const Loaded& loaded)
     : owner_(loaded.end.owner),
       has_hole_(loaded.has_hole),
-      may_matter_(loaded.heir_of.empty() && (loaded.has_hole || loaded.lacks_its_start)) {
+      was_failing_(loaded.failed_after != 0),
+      may_matter_(was_failing_ ||
+                  (loaded.heir_of.empty() && (loaded.has_hole || loaded.lacks_its_start))) {
   if (Planted("disk.removes_files_beside_a_missing_one")) may_matter_ = false;
   for (const auto& copy : loaded.copies) unaffected_[copy->slot] = !has_hole_;
 }
 
 void MissingFiles::Review(const ClusterMap& map, ServerId self, bool holds_loaded_copies) {
   // A map that was made anew from the disks names no earlier incarnation.
-  if (!may_matter_ || (has_hole_ && holds_loaded_copies)) return;
+  if (!may_matter_ || ((has_hole_ || was_failing_) && holds_loaded_copies)) return;
   if (map.tablets().empty() || map.version() == counted_on_in_) return;
   may_matter_ = AreCountedOn(map, self);
   counted_on_in_ = map.version();

@@ -10,7 +10,8 @@ namespace gimbal {
 
 // A folder may have been loaded without some of its files. The others then hold writes that are not
 // in memory, and that count again if the operator brings what is missing. So no file may be removed
-// until the cluster has gone on without the shard's earlier incarnations.
+// until the cluster has gone on without the shard's earlier incarnations. The same holds if the
+// disk was failing, since only the files show that.
 class MissingFiles {
  public:
   explicit MissingFiles(const Loaded& loaded);
@@ -26,6 +27,7 @@ class MissingFiles {
 
   const StreamOwner owner_;
   const bool has_hole_;
+  const bool was_failing_;
   bool may_matter_;
   // The slots of which no missing file can have anything newer.
   std::bitset<kSlotCount> unaffected_;

@@ -428,6 +428,20 @@ WallMs Replay::SavedAt() const {
   return oldest;
 }
 
+// Format 1 has no times but those of its blocks.
+WallMs Replay::TimeOf(const Copy& copy) const {
+  return copy.as_of == 0 && copy.saved.run != 0 ? run_ended_at_[copy.saved.run - 1] : copy.as_of;
+}
+
+WallMs Replay::NoteFailure() {
+  ReachCommitPoints();
+  WallMs latest = 0;
+  for (const Copies& copies : slots_) {
+    for (const auto& copy : copies) latest = std::max(latest, TimeOf(*copy));
+  }
+  return latest;
+}
+
 void Replay::LimitTombstones() {
   size_t bytes = 0;
   for (const Copies& copies : slots_) {
@@ -455,8 +469,7 @@ std::vector<std::unique_ptr<Copy>> Replay::TakeCopies() {
   for (Copies& copies : slots_) std::ranges::move(copies, std::back_inserter(all));
   for (const auto& copy : all) {
     copy->records->EndRestoring();
-    // Format 1 has no times but those of its blocks.
-    if (copy->as_of == 0 && copy->saved.run != 0) copy->as_of = run_ended_at_[copy->saved.run - 1];
+    copy->as_of = TimeOf(*copy);
     if (copy->saved.run != run_) copy->saved.run = 0;
     copy->saved.since = copy->since;
     if (copy->IsComplete()) copy->saved.base = Copy::Base::kSynced;

@@ -71,6 +71,8 @@ class Replay {
   // Every slot has a copy that the stream followed until then. Those that a gap has left behind are
   // older than the last block.
   WallMs SavedAt() const;
+  // The server's next writes have failed. Returns the time of the latest copy so far.
+  WallMs NoteFailure();
   std::vector<std::unique_ptr<Copy>> TakeCopies();
 
  private:
@@ -116,6 +118,7 @@ class Replay {
   void KeepDeletions(Copy& copy) const;
   void TakeTo(const CommitPoint& commit, Slot slot);
   void ReachCommitPoints();
+  WallMs TimeOf(const Copy& copy) const;
   void LimitTombstones();
   void Finish(std::unique_ptr<Copy> copy);
 

@@ -109,7 +109,8 @@ ShardDisk::ShardDisk(Context& context, Tablets& tablets, const Setup& setup, Loa
               .map_version = loaded.end.map_version,
               .saved_at = loaded.end.written_at,
               .records_loaded = context.store.RecordCount(),
-              .heir_of = loaded.heir_of},
+              .heir_of = loaded.heir_of,
+              .failed_after = loaded.failed_after},
       missing_files_(loaded),
       stream_(context, tablets.replicas(), setup.queue, setup.limits, loaded.end),
       bases_(context, tablets.slots(), stream_),
@@ -118,6 +119,7 @@ ShardDisk::ShardDisk(Context& context, Tablets& tablets, const Setup& setup, Loa
       sync_answers_(context, tablets, saver_, stream_),
       horizons_(context, tablets.slots()),
       load_status_(StatusOf(loaded)),
+      format1_ends_at_(loaded.ends_in_format1 ? std::optional(loaded.end.position) : std::nullopt),
       awaits_map_(!loaded.copies.empty() || !load_status_.ok()),
       next_beat_(context.clock.Now()),
       flushed_at_(next_beat_),
@@ -233,6 +235,8 @@ void ShardDisk::Close() {
   // Nothing has changed since the load. But a map that has not come yet may already have this
   // incarnation in its ancestor's place, so the next must be the heir of both.
   closed_at_ = 0;
+  // Until some coordinator has taken this program on, the old one must be able to start again.
+  if (format1_ends_at_ == stream_.position() && context_.map.version() == 0) return;
   if (status_.heir_of.empty() || status_.heir_of.size() >= kAncestorsWithoutMapMax ||
       Planted("disk.forgets_a_short_life")) {
     return;

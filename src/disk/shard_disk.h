@@ -85,6 +85,7 @@ class ShardDisk {
   Horizons horizons_;
   FreshStart fresh_start_{context_, tablets_};
   const absl::Status load_status_;
+  const std::optional<StreamPosition> format1_ends_at_;
   bool awaits_map_;
   size_t copies_listed_ = 0;
 

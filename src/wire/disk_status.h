@@ -30,9 +30,6 @@ inline constexpr std::string_view kDiskIsFailing = "the disk is failing";
 inline constexpr std::string_view kDiskIsSlow = "the disk is slow";
 // It ends by itself, if the disk keeps working.
 inline constexpr std::string_view kDiskIsCatchingUp = "the disk is catching up";
-// One of DiskStatus::complaints.
-inline constexpr std::string_view kDiskWasFailing =
-    "the disk was failing when the server last stopped, and lacks its last writes";
 
 struct DiskStatus {
   DiskState state = DiskState::kNone;
@@ -52,9 +49,12 @@ struct DiskStatus {
   // for them, as if they had only been paused.
   std::vector<ServerId> heir_of;
   std::vector<Holding> holdings;
+  // The disk failed, and the server went on without it, after the copies whose Span::saved_at is at
+  // most this.
+  WallMs failed_after = 0;
 
   GIMBAL_FIELDS(state, bytes, trouble, complaints, cluster, map_version, saved_at, records_loaded,
-                heir_of, holdings)
+                heir_of, holdings, failed_after)
 };
 
 // Whether the disk was written under a map that is neither this one nor an ancestor of it, so that

@@ -87,8 +87,7 @@ bool WereOutlivedByTheirServers(const Context& context, std::span<const HeldSpan
   for (const auto& [node, span] : spans) {
     if (span.installed != cut.installed || !Includes(cut.sources, node)) continue;
     const Report* report = context.reports.Latest(node);
-    if (span.saved_at == 0 || report == nullptr ||
-        std::ranges::count(report->disk.complaints, kDiskWasFailing) == 0) {
+    if (span.saved_at == 0 || report == nullptr || span.saved_at > report->disk.failed_after) {
       return false;
     }
     any = true;
@@ -133,6 +132,10 @@ std::string_view WhyInsufficient(const Context& context, const Tablet& tablet, c
   }
   if (MayLackAnEpoch(context, tablet, cut) && !Planted("recover.forgets_an_epoch")) {
     return "only old copies of {}, from before its last members, whose disks are not all here";
+  }
+  if (cut.noted_at == 0 &&
+      WereOutlivedByTheirServers(context, context.survey->SpansOf(tablet), cut)) {
+    return "only old copies of {}: they were failing while their servers went on";
   }
   return "";
 }

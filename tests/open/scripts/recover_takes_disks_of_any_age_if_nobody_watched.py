@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The coordinator stops, and all three disks fill. The cluster takes writes for 15 s more, until a power cut.
+"""The coordinator stops, and all three disks hang. The cluster takes writes for 15 s more, until a power cut.
 `gimbal recover` goes on without them. CONTROL=1 leaves the coordinator running, and it then refuses."""
 # Takes: 25 s
 from rig_disks import *
@@ -10,12 +10,19 @@ with Cluster(servers=3) as c:
     time.sleep(6)
     if not CONTROL:
         c.kill("c1")
-    for name in c.servers:
-        resource.prlimit(c.pid(name), resource.RLIMIT_FSIZE, (1, 1))
-    for key in keys:
-        client.must("SET", key, "new")
-        time.sleep(0.1)
-    cut_the_power(c, [name for name in (*c.servers, "c1") if c.pid(name)])
+    threads = [thread for name in c.servers for thread in disk_threads(c, name)]
+    with held(threads):
+        for key in keys:
+            client.must("SET", key, "new")
+            time.sleep(0.1)
+        signal_each(c, signal.SIGSTOP, c.servers)
+        signal_each(c, signal.SIGKILL, c.servers)
+        for thread in threads:
+            while os.WIFSTOPPED(os.waitpid(thread, 0x40000000)[1]):  # A process ends only when its held threads are reaped.
+                pass
+    wait_for("the servers to exit", lambda: have_exited(c, c.servers))
+    if CONTROL:
+        c.kill("c1")
     start_all(c, ["c1", *c.servers])
     wait_for("the servers", lambda: are_up(c, c.servers) and set(states(c)) == {"unavailable"})
     code, said = run("recover", *AT)
