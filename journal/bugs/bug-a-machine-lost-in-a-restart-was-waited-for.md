@@ -1,9 +1,9 @@
 # A machine that was lost in a restart was waited for
 
 - Row: none
-- State: partly fixed
+- State: fixed
 - Found by: a model's review of the design; an independent model tester reproduced it
-- Cost: a restarting server whose last report is lost has its data copied until it begins to load
+- Cost: a restarting server whose last report is lost has its data copied until it begins to load; so has one that stopped under a coordinator of 0.2.0, if every coordinator is then started anew, until it is back
 
 A machine lost its power just after `gimbal restart`, before its disk was closed. Its tablets stayed on stand-ins, which copy nothing, so two crashes 20 s later left only the disks of three crashes.
 
@@ -12,4 +12,6 @@ The simulator's restarting servers now stay for two reports after they have clos
 
 `story/a-machine-that-is-lost-in-a-restart-is-repaired` fails with `absence.excuses_a_crash` planted.
 
-**What is left,** by reading: a coordinator whose process never heard that server still waits for it, unless an earlier one had ended the plan. It cannot tell the case from a clean restart.
+That first fix left out a coordinator whose process had never heard the server. It took no news for a clean stop, and a script lost keys that way.
+The proof now goes the other way. The map records `has_saved` for a restart, as it did for a shutdown, and a server that is down without it is not waited for.
+`story/new-coordinators-repair-a-machine-that-was-lost-in-a-restart` failed before. `story/a-clean-restart-is-known-to-new-coordinators` is its control.

@@ -1,15 +1,10 @@
 // Restarts and maintenance copy nothing, and cost no more safety than they say.
 
+#include "sim/stories/order_steps.h"
 #include "sim/stories/return_steps.h"
 
 namespace gimbal::sim {
 namespace {
-
-absl::Status TryToPlan(Story& s, const AbsenceRequest& request) {
-  return s.Insist([request](Admin& admin, Admin::Done done) {
-    admin.PlanAbsence(request, [done](const auto& servers) { done(servers.status()); });
-  });
-}
 
 void BeginMaintenance(Story& s, const std::string& name, Duration length = 1h) {
   const absl::Status status = TryToPlan(s, {name, PlannedAbsence::kMaintenance, length});
@@ -26,6 +21,13 @@ void StopFor(PlannedAbsence kind, Story& s, NodeId node) {
   if (kind == PlannedAbsence::kMaintenance) BeginMaintenance(s, NameOf(NumberOf(node)));
   s.faults.Terminate(s.ServerOf(node), /*to_restart=*/kind == PlannedAbsence::kRestart);
   AwaitExitOf(s, s.ServerOf(node));
+}
+
+// The new ones have heard nothing of a server that has ended, and take a while to be sure of that.
+void ReplaceEveryCoordinator(Story& s) {
+  s.faults.CrashEveryCoordinator();
+  for (uint16_t i = 0; i < s.cluster.shape().coordinators; ++i) s.cluster.StartCoordinator(i);
+  s.RunFor(5s);
 }
 
 // The first and the last of the three crash for good.
@@ -49,6 +51,15 @@ void APlannedAbsenceCopiesNothing(Story& s) {
   kLosesItsCoordinator ? s.AwaitSettled() : data.AwaitTheFirstLayout();
   data.ExpectUncopied();
   for (const NodeId member : Nodes(s.tablet().members)) data.ExpectAllAt(member);
+}
+
+void ACleanRestartIsKnownToNewCoordinators(Story& s) {
+  RestingData data(s);
+  StopFor(PlannedAbsence::kRestart, s, s.tablet().Owner());
+  ReplaceEveryCoordinator(s);
+  s.faults.EndAll();
+  s.AwaitSettled();
+  data.ExpectUncopied();
 }
 
 void AnOrderMakesAServerRestart(Story& s) {
@@ -109,6 +120,7 @@ void ACrashInARestartIsRepaired(Story& s) {
   ExpectTwoCrashesLoseNothing(s, data, members);
 }
 
+template <bool kLosesItsCoordinators>
 void AMachineThatIsLostInARestartIsRepaired(Story& s) {
   RestingData data(s);
   s.RunFor(2s);
@@ -116,6 +128,7 @@ void AMachineThatIsLostInARestartIsRepaired(Story& s) {
   s.faults.Terminate(s.ServerOf(members[1]), /*to_restart=*/true);
   AwaitRemoval(s, members[1]);
   s.Crash(members[1]);
+  if (kLosesItsCoordinators) ReplaceEveryCoordinator(s);
   data.ChangeOthers();
   s.RunFor(kRecoveryBound);
   ExpectTwoCrashesLoseNothing(s, data, members);
@@ -215,7 +228,11 @@ std::vector<Script> PlannedAbsenceStories() {
       {"a-restart-with-a-failing-disk-hands-its-copies-over",
        ARestartWithAFailingDiskHandsItsCopiesOver, kDisks},
       {"a-crash-in-a-restart-is-repaired", ACrashInARestartIsRepaired, kDisks},
-      {"a-machine-that-is-lost-in-a-restart-is-repaired", AMachineThatIsLostInARestartIsRepaired,
+      {"a-machine-that-is-lost-in-a-restart-is-repaired",
+       AMachineThatIsLostInARestartIsRepaired<false>, kDisks},
+      {"new-coordinators-repair-a-machine-that-was-lost-in-a-restart",
+       AMachineThatIsLostInARestartIsRepaired<true>, kDisks},
+      {"a-clean-restart-is-known-to-new-coordinators", ACleanRestartIsKnownToNewCoordinators,
        kDisks},
       {"a-restarted-server-keeps-the-third-copy",
        ARestartedServerKeepsTheThirdCopy,

@@ -20,8 +20,8 @@ WallMs TimeToRestart(const Context& context, ServerId id) {
   return static_cast<WallMs>(TimeToRestartWith(server == nullptr ? 0 : server->memory_used) / 1ms);
 }
 
-// Its disk has its last state, or may yet get it. If it stopped before this coordinator began, it
-// would not have otherwise.
+// Its disk has its last state, or may yet get it. One that this coordinator has never heard is
+// judged by FellSilentUnsaved().
 bool KeepsItsState(const Context& context, ServerId id) {
   const auto saves = [&](const Reports::Shard& shard) {
     const DiskStatus& disk = shard.report.disk;
@@ -34,13 +34,14 @@ bool KeepsItsState(const Context& context, ServerId id) {
 }
 
 // A machine that loses its power leaves no witness.
-bool FellSilentWithItsDiskOpen(const Context& context, ServerId id) {
+bool FellSilentUnsaved(const Context& context, ServerId id) {
   const auto is_open = [](const Reports::Shard& shard) {
     return shard.report.disk.state == DiskState::kOpen;
   };
   const Reports::Server* server = context.reports.Find(id);
-  return server != nullptr && !context.reports.Hears(id) &&
-         std::ranges::any_of(server->shards, is_open) && !Planted("absence.excuses_a_crash");
+  return !context.reports.Hears(id) && !context.HasSaved(id) &&
+         (server == nullptr || std::ranges::any_of(server->shards, is_open)) &&
+         !Planted("absence.excuses_a_crash");
 }
 
 // Loading brings the copy back about as soon as a repair would. The limit is for a server that
@@ -182,8 +183,7 @@ void ReviewPlannedAbsences(const Context& context) {
     const WallMs left = server.expected_by - context.clock.WallNow();
     if (server.absence == PlannedAbsence::kRestart && server.state != ServerState::kDown) {
       if (left < TimeToRestart(context, id)) RecordRestart(context, server);
-    } else if (server.absence == PlannedAbsence::kRestart &&
-               FellSilentWithItsDiskOpen(context, id)) {
+    } else if (server.absence == PlannedAbsence::kRestart && FellSilentUnsaved(context, id)) {
       RecordPlan(context, server, PlannedAbsence::kNone, 0);
       context.events.Add("server", "{} is no longer waited for: it fell silent before it had saved",
                          server.name);

@@ -196,10 +196,11 @@ std::string_view Roster::WhyDown(const ServerInfo& server) const {
 
 // It reports that only as it exits, so a later coordinator would never hear of it.
 void Roster::RecordTheSaved() {
-  if (!awaits_stopped_) return;
   std::vector<ServerInfo> saved;
   for (const auto& [id, server] : context_.map().servers()) {
-    if (server.state == ServerState::kStopping && !server.has_saved && context_.HasSaved(id)) {
+    const bool is_awaited =
+        server.state == ServerState::kStopping || server.absence == PlannedAbsence::kRestart;
+    if (is_awaited && !server.has_saved && context_.HasSaved(id)) {
       saved.emplace_back(server).has_saved = true;
     }
   }
