@@ -71,12 +71,15 @@ class ThirdMachines {
 
   // The tablet as it must be, if it is not.
   std::optional<Tablet> Correct(const Tablet& tablet) {
-    const Servers others = ServersThatAddAMachine(tablet);
+    Servers others = ServersThatAddAMachine(tablet);
     if (others.empty() && tablet.log_members.empty() && !tablet.third_machine_is_full) return {};
-    const bool is_full = !others.empty() && MustRefuse(tablet, others);
+    bool is_full = !others.empty() && MustRefuse(tablet, others);
+    std::erase_if(others, [&](const ServerInfo* server) { return MayBeGone(server->id); });
     const Nodes wanted = !MayGetAnEpoch(tablet) ? tablet.log_members
                          : is_full              ? Nodes()
                                                 : ChooseLogMembers(tablet, others);
+    // The invariant itself, whatever has kept the seat empty.
+    is_full |= !others.empty() && wanted.empty() && MayServe(tablet);
     if (wanted == tablet.log_members && is_full == tablet.third_machine_is_full) return {};
     Tablet next = wanted == tablet.log_members ? tablet : ProposeLogMembers(tablet, wanted);
     next.third_machine_is_full = is_full;
@@ -102,10 +105,23 @@ class ThirdMachines {
     return others;
   }
 
-  // Any other acknowledges nothing until a repair or a recovery has given it one.
-  bool MayGetAnEpoch(const Tablet& tablet) const {
+  // Any other acknowledges nothing until a repair or a recovery has given it an epoch.
+  bool MayServe(const Tablet& tablet) const {
     const auto runs = [&](NodeId member) { return context_.IsRunning(member.server); };
-    return HasEpochsLeft(tablet) && !tablet.frozen && std::ranges::all_of(tablet.members, runs);
+    return !tablet.frozen && std::ranges::all_of(tablet.members, runs);
+  }
+  bool MayGetAnEpoch(const Tablet& tablet) const {
+    return HasEpochsLeft(tablet) && MayServe(tablet);
+  }
+
+  // It has fallen silent and awaits its verdict, or has never been reached. A seat for it would
+  // stop the writes. One that only the coordinator fails to hear or to dial is not gone.
+  bool MayBeGone(ServerId id) const {
+    const FailureDetector& detector = context_.detector;
+    if (detector.addresses().IsUnreachableNewcomer(id)) return true;
+    if (context_.reports.Hears(id)) return detector.IsAccused(id) && detector.CountBroken(id) == 0;
+    return detector.IsAccused(id) || detector.VerdictOn(id) != ServerVerdict::kUp ||
+           context_.reports.Unheard(id) <= kUnwitnessedTimeout;
   }
 
   bool AwaitsARestart(const Tablet& tablet) const {
@@ -153,15 +169,13 @@ class ThirdMachines {
       if (is_needed && MayTakeTheLog(seated.server, tablet)) return {seated};
     }
     const FailureDetector& detector = context_.detector;
-    std::erase_if(others, [&](const ServerInfo* server) {
-      const ServerId id = server->id;
-      const bool is_silent = detector.IsAccused(id) && detector.CountBroken(id) == 0;
-      return is_silent || !context_.IsWilling(id) || !MayTakeTheLog(id, tablet);
-    });
+    std::erase_if(others,
+                  [&](const ServerInfo* server) { return !MayTakeTheLog(server->id, tablet); });
     if (others.empty()) return {};
     const ServerId best =
         std::ranges::min(others, {}, [&](const ServerInfo* server) {
-          return std::tuple(detector.IsShaky(server->id), detector.IsLimping(server->id),
+          return std::tuple(!context_.IsWilling(server->id), detector.IsShaky(server->id),
+                            detector.IsLimping(server->id),
                             given_[server->id] - memory().Room(server->id));
         })->id;
     given_[best] += memory().SizeOf(tablet.slots);

@@ -111,6 +111,25 @@ TEST_F(Machines, OneThatIsCutOffCountsAsDownAndTheStatusSaysSo) {
   EXPECT_TRUE(Healthy());
 }
 
+TEST_F(Machines, OneThatOnlyTheCoordinatorCannotHearGetsEveryWrite) {
+  FormOn("aabbcc");
+  server("s5").heard = false;
+  Run(3s);
+  Kill("s6");
+  EXPECT_FALSE(WritesOnTwoOfThreeWithin(10s));
+  EXPECT_TRUE(ServesWithout({"s6"}));
+  EXPECT_EQ(SlotsRefusingWrites(), 0);
+}
+
+TEST_F(Machines, AnUnheardServersRoomDoesNotExcuseWritesOnTwo) {
+  FormOn("aaabbbccc");
+  server("s7").heard = false;
+  server("s8").bytes_of_logs = memory_budget_;
+  Run(3s);
+  Kill("s9");
+  EXPECT_FALSE(WritesOnTwoOfThreeWithin(10s));
+}
+
 TEST_F(Machines, APausedMoveDoesNotKeepCopiesFromBeingParted) {
   FormOn("aabb");
   ASSERT_TRUE(StartMove({.slots = {0, 99}, .to = Outsider(0), .waves = 2, .paused = true}).ok());

@@ -16,8 +16,6 @@ constexpr size_t kFaultsMax = kCopies - 1;
 constexpr size_t kCrowd = 10;
 constexpr Duration kCongestionGrace = 30s;
 
-// The timeout of a server that has no witness, and of every server while most are unheard.
-constexpr Duration kUnwitnessedTimeout = 1s;
 // After the coordinator was cut off, its connections come back one by one.
 constexpr Duration kReconnectTime = 2s;
 

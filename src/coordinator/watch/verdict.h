@@ -22,6 +22,8 @@ namespace gimbal::coordination {
 inline constexpr Duration kUnsteadyGrace = 400ms;
 // Connections recover one by one, so servers that fell silent together get this long.
 inline constexpr Duration kDisruptionGrace = 1s;
+// The timeout of a server that has no witness, and of every server while most are unheard.
+inline constexpr Duration kUnwitnessedTimeout = 1s;
 
 // From best to worst.
 enum class NetworkState : uint8_t {
