@@ -32,6 +32,7 @@ std::vector<Script> SalvageStories();
 std::vector<Script> DeathStories();
 std::vector<Script> OverwriteStories();
 std::vector<Script> PaceStories();
+std::vector<Script> PlacingStories();
 std::vector<Script> SilenceStories();
 std::vector<Script> SnapshotStories();
 std::vector<Script> PlannedAbsenceStories();
@@ -62,6 +63,7 @@ std::vector<Case> Stories() {
   for (const Script& script : ClaimStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : RerunStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : ClientStories()) cases.push_back(CaseOf("story", script));
+  for (const Script& script : PlacingStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : OverwriteStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : UnattendedStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : EvidenceStories()) cases.push_back(CaseOf("story", script));

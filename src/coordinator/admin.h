@@ -146,6 +146,8 @@ struct ClusterStatus {
   std::vector<TabletStatus> tablets;
   // Busiest first.
   std::vector<HotKeyStatus> hot_keys;
+  // What keeps copies from being made or moved, each as a sentence.
+  std::vector<std::string> obstacles;
 };
 
 // Who owns a range while its target fills. See docs/moves.md.

@@ -158,6 +158,9 @@ ClusterStatus Term::Status() const {
   recorded.viewed = &ledger_.map();
   ClusterStatus status = DescribeCluster(recorded);
   status.coordinator = config_.name;
+  if (const std::string& why = balancer_.drain_obstacle(); !why.empty()) {
+    status.obstacles.push_back("a draining server must keep its copies: " + why);
+  }
   return status;
 }
 

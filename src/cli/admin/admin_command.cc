@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "cli/flags.h"
+#include "coordinator/admin.h"
 #include "io/system_clock.h"
 
 namespace gimbal {
@@ -57,6 +58,11 @@ absl::StatusOr<Json> Follow(AdminClient& client, const std::string& path,
     std::this_thread::sleep_for(
         std::clamp((clock.Now() - start) / 50, kFollowGapMin, kFollowGapMax));
   }
+}
+
+std::string FirstObstacleIn(const Json& status) {
+  const Json obstacles = status.value("obstacles", Json::array());
+  return obstacles.empty() ? "" : "; " + obstacles.front().get<std::string>();
 }
 
 void SayIfInterrupted(const std::string& note) {

@@ -33,6 +33,9 @@ CLI::Option* AddSlotsArgument(CLI::App& app, SlotRange& slots, const std::string
 absl::StatusOr<Json> Follow(AdminClient& client, const std::string& path,
                             const std::function<bool(const Json&)>& finished);
 
+// For the end of a line of progress. Empty if the status names none.
+std::string FirstObstacleIn(const Json& status);
+
 // From now on Ctrl-C or SIGTERM prints the note, and ends the program with exit code 1.
 void SayIfInterrupted(const std::string& note);
 

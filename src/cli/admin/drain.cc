@@ -31,7 +31,8 @@ absl::StatusOr<Json> AwaitEmpty(AdminClient& client, const std::string& name) {
     server = ServerIn(now, name);
     const double copies = server["copies"];
     most = std::max(most, copies);
-    line.Show(1 - copies / most, fmt::format("{} tablets left on {}", ShowCount(copies), name));
+    line.Show(1 - copies / most, fmt::format("{} tablets left on {}{}", ShowCount(copies), name,
+                                             FirstObstacleIn(now)));
     return copies == 0 || server["state"] == NameOf(ServerState::kUp);
   });
   if (!status.ok()) return status.status();

@@ -124,6 +124,14 @@ std::string ShowSharedMachines(const Json& status) {
       count);
 }
 
+std::string ShowObstacles(const Json& status) {
+  std::string text;
+  for (const Json& obstacle : status.value("obstacles", Json::array())) {
+    text += fmt::format("ALARM: {}.\n", obstacle.get<std::string>());
+  }
+  return text;
+}
+
 std::string ShowMemoryForRepairs(const Json& status) {
   const auto waiting = std::ranges::count_if(status["tablets"], [](const Json& tablet) {
     return !tablet.value("lacking_memory", Json()).empty();
@@ -195,7 +203,7 @@ std::string Describe(const Json& status) {
   text += ShowOperations(status.value("operations", Json::array()));
   text += ShowLoneCoordinator(status["servers"]);
   text += ShowDisks(status) + ShowWrongClocks(status) + ShowSharedMachines(status) +
-          ShowMemoryForRepairs(status) + ShowZones(status);
+          ShowObstacles(status) + ShowMemoryForRepairs(status) + ShowZones(status);
   return text + fmt::format("{}. Coordinator {} is active; the balancer is {}.", Verdict(status),
                             status["coordinator"].get<std::string>(),
                             status["balancer"] ? "on" : "off");

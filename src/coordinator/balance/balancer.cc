@@ -63,6 +63,7 @@ void Balancer::Review() {
   }
   if (now < next_round_ || context_.map().tablets().empty()) return;
   last_round_ = now;
+  drain_obstacle_.clear();
   next_round_ = now + kRoundInterval;
   const auto has_stand_ins = [](const Tablet& tablet) { return !tablet.stand_ins.empty(); };
   if (std::ranges::none_of(context_.draft.Unsettled(), has_stand_ins)) all_present_at_ = now;
@@ -114,14 +115,14 @@ void Balancer::DrainBesideRepairs() {
 }
 
 // No later goal gets the tablets of the paused ones.
-void Balancer::PlanUnpausedDrains(Plan& plan) const {
+void Balancer::PlanUnpausedDrains(Plan& plan) {
   std::set<ServerId> paused;
   for (const Operation* drain : context_.operations->Unended()) {
     if (drain->cause != Cause::kDrain || drain->waves_allowed != 0U || !drain->server) continue;
     paused.insert(*drain->server);
   }
   // Room may yet be made; the server stays draining meanwhile.
-  PlanDrains(plan, roster_.forced(), paused).IgnoreError();
+  drain_obstacle_ = std::string(PlanDrains(plan, roster_.forced(), paused).message());
   for (const ServerId server : paused) {
     for (Plan::Stock& stock : plan.stocks()) {
       if (NodeOn(stock.tablet->members, server)) stock.used_up = true;

@@ -31,6 +31,9 @@ class Balancer {
   // Drains go on whether the balancer is on or off.
   absl::Status Drain(const std::string& name, bool force);
   absl::Status CancelDrain(const std::string& name);
+  // Why a server that drains or is leaving cannot be rid of some copy; empty if there is no such
+  // copy.
+  const std::string& drain_obstacle() const { return drain_obstacle_; }
 
  private:
   // Work for a server or shard begins once it has been far from its share for a while, and lasts
@@ -44,7 +47,7 @@ class Balancer {
 
   void RelieveOfHotKeys();
   void DrainBesideRepairs();
-  void PlanUnpausedDrains(Plan& plan) const;
+  void PlanUnpausedDrains(Plan& plan);
   void PlanLevels(Plan& plan);
   void PlanOnlyRelief(Plan& plan);
 
@@ -75,6 +78,7 @@ class Balancer {
   Trigger shards_;
   // Only during a scan: since when each shard is overloaded, with the handovers that wait.
   std::map<NodeId, Instant> overloaded_since_;
+  std::string drain_obstacle_;
   // An operator has asked for a rebalance, which is not yet finished.
   bool asked_ = false;
 };

@@ -7,6 +7,7 @@
 
 #include "base/marks.h"
 #include "coordinator/balance/goals.h"
+#include "coordinator/balance/passing_on.h"
 #include "coordinator/decide/proposal.h"
 #include "coordinator/decide/refusal.h"
 #include "coordinator/decide/succession.h"
@@ -16,59 +17,11 @@ namespace {
 
 // A tablet that a repair has just changed is not moved again at once to make room for another.
 constexpr Duration kRestBeforeShedding = 5s;
-// Each search looks at many servers, and a round must not hold up the coordinator's beats.
-constexpr size_t kSearchesPerRoundMax = 512;
 
 // A server this full is about to refuse writes.
 constexpr double kNearlyOutOfRoom = 0.97;
 // Neighbours whose fullness differs by less are as even as pieces of tablets can make them.
 constexpr double kFullnessGapMin = 0.02;
-
-// The newcomer takes the leaver's place, as owner or as backup.
-Nodes Substitute(const Plan& plan, const Tablet& tablet, Nodes members, ServerId leaver,
-                 ServerId newcomer) {
-  NodeId& place = *std::ranges::find(members, leaver, &NodeId::server);
-  place = place == members.front() ? plan.placement().OwnerShard(newcomer, tablet)
-                                   : plan.placement().BackupShard(newcomer, tablet);
-  return members;
-}
-
-// The members with the best servers in place of `leavers`; nothing if there are none that fit.
-std::optional<Nodes> Replace(const Plan& plan, const Plan::Stock& stock, const Nodes& leavers) {
-  const Tablet& tablet = *stock.tablet;
-  const Nodes stayers = NotIn(leavers, tablet.members);
-  const std::optional<Nodes> completed = plan.placement().Complete(
-      tablet, stock.slots, stayers, Placement::Need::kOptional, tablet.members);
-  if (!completed) return std::nullopt;
-
-  Nodes members = tablet.members;
-  for (size_t i = 0; i < leavers.size(); ++i) {
-    const ServerId newcomer = (*completed)[stayers.size() + i].server;
-    members = Substitute(plan, tablet, members, leavers[i].server, newcomer);
-  }
-  return members;
-}
-
-// A tablet whose owner leaves may as well go to whichever member has least to do.
-Nodes WithIdlestAsOwner(const Plan& plan, const Tablet& tablet, const Nodes& members) {
-  const auto rank = [&](NodeId node) { return plan.census().RankAsHeir(node.server, tablet); };
-  return OwnedBy(std::ranges::min(members, {}, rank), members);
-}
-
-// A step that takes a copy, or the first part of one, off a server whose repair waits for memory.
-struct Shedding {
-  // A step to the very limit of its taker often stops short, and is called off.
-  bool has_slack = false;
-  // Of the bytes that the giver must be rid of.
-  double bytes_freed = 0;
-  Plan::Stock* stock = nullptr;
-  SlotRange slots;
-  Nodes members;
-
-  bool IsBetterThan(const Shedding& other) const {
-    return std::tie(has_slack, bytes_freed) > std::tie(other.has_slack, other.bytes_freed);
-  }
-};
 
 // The step that does most for the giver, to a server that is not among `avoid`. It serves a repair,
 // and so may make that server as full as a repair may.
@@ -112,38 +65,6 @@ Nodes WithoutASharer(const ClusterMap& map, const Nodes& members) {
   return members;
 }
 
-// A server that limps is among them: slow writes are better than lost ones.
-Nodes TakersByRoom(const Plan& plan) {
-  Nodes takers;
-  for (const ServerInfo* server : plan.context().Willing()) {
-    if (!plan.context().detector.IsShaky(server->id)) takers.push_back({server->id});
-  }
-  std::ranges::stable_sort(takers, std::greater(),
-                           [&](NodeId taker) { return plan.census().memory().Room(taker.server); });
-  return takers;
-}
-
-struct Parting {
-  SlotRange slots;
-  ServerId taker;
-};
-
-bool SharesAMachineWith(const Context& context, NodeId node, const Nodes& others) {
-  return std::ranges::any_of(others, [&](NodeId other) {
-    return context.Server(other.server).host == context.Server(node.server).host;
-  });
-}
-
-std::optional<Parting> WhatFitsOn(const Plan& plan, const Plan::Stock& stock, ServerId taker,
-                                  double level) {
-  const MemoryAccount& memory = plan.census().memory();
-  std::optional<SlotRange> slots = stock.slots;
-  while (slots && !memory.FitsWithin(level, taker, *slots)) {
-    slots = plan.MaySplit() ? memory.FirstHalf(*slots, taker) : std::nullopt;
-  }
-  return slots ? std::optional(Parting{*slots, taker}) : std::nullopt;
-}
-
 // As many of the stock's slots as fit on the first of `takers` that is on another machine.
 std::optional<Parting> WhatFitsApart(const Plan& plan, const Plan::Stock& stock,
                                      const Nodes& takers, double level) {
@@ -167,49 +88,6 @@ std::optional<Nodes> MembersApart(const Plan& plan, const Tablet& tablet, const 
     return std::nullopt;
   }
   return kept;
-}
-
-// The largest step that takes a copy of one of these stocks off the giver. `find_part` says how
-// much of a stock fits where, as a Parting.
-Shedding ChooseLargestToPassOn(Plan& plan, ServerId giver, const std::vector<Plan::Stock*>& stocks,
-                               const auto& find_part) {
-  const Context& context = plan.context();
-  const MemoryAccount& memory = plan.census().memory();
-  Shedding best;
-  for (Plan::Stock* stock : stocks) {
-    const Tablet& tablet = *stock->tablet;
-    const std::optional<Parting> part = find_part(*stock);
-    if (!part || memory.SizeOf(part->slots) <= best.bytes_freed) continue;
-    Nodes members = tablet.members;
-    // As when an owner makes room for a repair, a backup takes over.
-    if (tablet.Owner().server == giver) {
-      members = OwnedBy(KeptWithout(context, plan.census(), tablet, tablet.Owner())[0], members);
-    }
-    members = Substitute(plan, tablet, members, giver, part->taker);
-    if (!memory.WouldAccept(part->taker, part->slots, kCopies) ||
-        context.detector.IsAccused(part->taker) || context.detector.IsLimping(part->taker) ||
-        context.detector.AnyBroken(members) ||
-        !plan.MayBeginACopy(*stock, members, /*urgent=*/true)) {
-      continue;
-    }
-    best = {true, memory.SizeOf(part->slots), stock, part->slots, members};
-  }
-  return best;
-}
-
-// A backup's copy goes first, since a new owner means redirecting clients. Of each kind, those that
-// an operator has just placed go last.
-Shedding ChooseCopyToPassOn(Plan& plan, ServerId giver, const auto& find_part) {
-  std::map<std::pair<bool, bool>, std::vector<Plan::Stock*>> by_cost;
-  for (Plan::Stock& stock : plan.stocks()) {
-    if (stock.used_up || !NodeOn(stock.tablet->members, giver)) continue;
-    by_cost[{stock.tablet->Owner().server == giver, stock.pinned}].push_back(&stock);
-  }
-  for (const auto& [cost, stocks] : by_cost) {
-    Shedding step = ChooseLargestToPassOn(plan, giver, stocks, find_part);
-    if (step.stock != nullptr) return step;
-  }
-  return {};
 }
 
 // The machines that lack the tablet are full, so they pass other copies to those that have it.
@@ -346,45 +224,6 @@ void PlanRoomForRepairs(Plan& plan) {
   }
 }
 
-absl::Status PlanDrains(Plan& plan, const std::set<ServerId>& forced,
-                        const std::set<ServerId>& paused) {
-  const Context& context = plan.context();
-  absl::Status status;
-  // Other copies may slow the drains down to one tablet at a time, but never stop them.
-  bool is_idle = std::ranges::none_of(context.draft.Unsettled(), [](const Tablet& tablet) {
-    return tablet.cause == Cause::kDrain;
-  });
-  for (Plan::Stock& stock : plan.stocks()) {
-    Nodes leavers;
-    for (const NodeId member : stock.tablet->members) {
-      if (paused.contains(member.server)) continue;
-      if (context.Server(member.server).state == ServerState::kDraining) leavers.push_back(member);
-    }
-    if (leavers.empty() || stock.used_up || !plan.MayStep()) continue;
-    const auto is_forced = [&](NodeId leaver) { return forced.contains(leaver.server); };
-    const std::optional<Nodes> members = Replace(plan, stock, leavers);
-    if (!members) {
-      status =
-          Refusal("no other server has the memory to take {} ({:.1f} MB)", Describe(stock.slots),
-                  static_cast<double>(context.load.Of(stock.slots).memory_bytes) / 1e6);
-    } else if (IsOnFewerMachines(context, *members, stock.tablet->members) &&
-               std::ranges::none_of(leavers, is_forced)) {
-      status = Refusal(
-          "copies of {} would share a machine, since no server on another can take one; add a "
-          "server, or use --force",
-          Describe(stock.slots));
-    } else if (plan.HasMemoryFor(stock, stock.slots, *members) &&
-               (is_idle || plan.MayBeginACopy(stock, *members, /*urgent=*/false))) {
-      is_idle = false;
-      const bool owner_leaves = Includes(leavers, stock.tablet->Owner());
-      plan.Step(stock, stock.slots,
-                owner_leaves ? WithIdlestAsOwner(plan, *stock.tablet, *members) : *members,
-                context.List(leavers) + " is draining");
-    }
-  }
-  return status;
-}
-
 void PlanSeparation(Plan& plan) {
   const Context& context = plan.context();
   const int least = LeastCrowding(context);
@@ -394,7 +233,7 @@ void PlanSeparation(Plan& plan) {
     if (crowding <= least || stock.used_up || !plan.MayStep()) continue;
     // Backups first, since a new owner means redirecting clients.
     for (const NodeId leaver : old | std::views::reverse) {
-      const std::optional<Nodes> members = Replace(plan, stock, {leaver});
+      const std::optional<Nodes> members = Replace(plan, *stock.tablet, stock.slots, {leaver});
       if (!members || Crowding(context, *members) >= crowding) continue;
       // The repair would take the copy off it again at once.
       if (context.AnyLimps(NotIn(old, *members))) continue;

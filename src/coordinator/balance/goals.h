@@ -27,8 +27,9 @@ void PlanParting(Plan& plan);
 bool HasRoomToGiveBack(const Context& context);
 void PlanRoomToServe(Plan& plan);
 
-// Takes every copy off the draining servers. Says why, if some copy has nowhere to go. Only the
-// drains that are `forced` may leave a tablet on fewer machines. The `paused` keep their copies.
+// Takes every copy off the draining servers, and moves others to make room for it if need be. Says
+// why, if some copy has nowhere to go even so. Only the drains that are `forced` may leave a tablet
+// on fewer machines. The `paused` keep their copies.
 absl::Status PlanDrains(Plan& plan, const std::set<ServerId>& forced,
                         const std::set<ServerId>& paused = {});
 

@@ -258,6 +258,23 @@ bool MemoryAccount::AllCopiesFit(std::span<const double> budgets, double level) 
   return budgets.size() >= kCopies && usable >= bytes_needed_;
 }
 
+bool MemoryAccount::CouldMakeRoomFor(SlotRange slots, bool apart) const {
+  uint64_t largest = 0;
+  for (const Slot slot : slots.Each()) {
+    largest = std::max(largest, context_.load.Of({slot, slot}).memory_bytes);
+  }
+  absl::flat_hash_map<std::string_view, size_t> places;
+  std::vector<double> rooms;
+  for (const auto& [id, info] : context_.map().servers()) {
+    if (info.state != ServerState::kUp) continue;
+    const auto [place, is_new] = places.try_emplace(apart ? info.host : info.name, rooms.size());
+    if (is_new) rooms.emplace_back();
+    rooms[place->second] +=
+        std::max(0.0, kFullnessForAnyCopy * servers_.at(id).budget - static_cast<double>(largest));
+  }
+  return AllCopiesFit(rooms, 1);
+}
+
 bool MemoryAccount::CouldRepairWithout(std::string_view zone) const {
   std::vector<double> budgets;
   for (const auto& [id, info] : context_.map().servers()) {

@@ -65,6 +65,11 @@ class MemoryAccount {
 
   // Whether three copies of everything fit on the servers that are up, with no room to spare.
   bool HasMemoryForAllCopies() const { return has_memory_for_all_copies_; }
+  // Whether a repair of them all would be sure to end.
+  bool AllCopiesFitWithSlack() const { return AllCopiesFit(Budgets(), kFullnessWithSlack); }
+  // Whether they fit there and leave the room to serve, with enough to spare for the largest of
+  // these slots. With `apart`, a machine counts as one server.
+  bool CouldMakeRoomFor(SlotRange slots, bool apart) const;
   // Whether they surely do not fit: by the lower of the two estimates of their size, and on all the
   // servers that are not down.
   bool SurelyLacksMemory() const { return surely_lacks_memory_; }

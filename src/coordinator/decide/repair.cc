@@ -257,12 +257,15 @@ void Repair::ReplaceLeavers() {
   if (cases.empty()) return;
   Placement placement(context_);
   Nodes unsteady;
+  Nodes accused;
   size_t up = 0;
   for (const auto& [id, server] : context_.map().servers()) {
     if (server.state == ServerState::kUp) ++up;
     if (!context_.IsWilling(id) || server.absence != PlannedAbsence::kNone)
       unsteady.push_back({id});
+    if (context_.detector.IsAccused(id)) accused.push_back({id});
   }
+  const bool could_be_repaired = placement.census().memory().AllCopiesFitWithSlack();
   for (const auto& [tablet, leaver] : cases) {
     const bool returns = IsExcused(context_, leaver.server) && !Includes(tablet.filling, leaver);
     const Nodes kept = KeptWithout(context_, placement.census(), tablet, leaver);
@@ -271,6 +274,13 @@ void Repair::ReplaceLeavers() {
             ? placement.Complete(tablet, tablet.slots, kept, Placement::Need::kStandIn, unsteady)
             : placement.Complete(tablet, tablet.slots, kept, Placement::Need::kOptional,
                                  tablet.members);
+    // Its crash would be repaired, so its copy goes the same way: ReplaceStragglers() splits it, or
+    // the balancer makes room for it.
+    if (!members && could_be_repaired) {
+      Nodes unfit = unsteady;
+      unfit.insert(unfit.end(), accused.begin(), accused.end());
+      members = placement.Complete(tablet, tablet.slots, kept, Placement::Need::kVital, unfit);
+    }
     // It waits for the servers that an operator is draining, if they make up three.
     if (!members && up < kCopies) {
       members = placement.Complete(tablet, tablet.slots, kept, Placement::Need::kVital,

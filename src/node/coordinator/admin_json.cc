@@ -112,6 +112,7 @@ void to_json(Json& json, const ClusterStatus& cluster) {
           {"map_version", cluster.map_version},
           {"balancer", cluster.balancer_on},
           {"repairable_crashes", cluster.repairable_crashes},
+          {"obstacles", cluster.obstacles},
           {"zones", zones},
           {"servers", cluster.servers},
           {"tablets", cluster.tablets},
