@@ -17,6 +17,29 @@ void AServerOfAFullClusterIsEmptied(Story& s) {
   ExpectWithinBudgets(s);
 }
 
+// As behind a wrong MTU, which lets pings and small writes pass.
+template <Cause kCause>
+void ACopyThatGetsNoDataGoesElsewhere(Story& s) {
+  Ballast ballast = SpreadBallast(s, 100);
+  ballast.FillTo(ballast.Fullness() + 0.002);
+  std::optional<ServerNumber> deaf;
+  const Obstacle link = s.Lose<SlotChunk>([&](const Envelope& envelope) {
+    if (!deaf) deaf = NumberOf(envelope.to);
+    return deaf == NumberOf(envelope.to);
+  });
+  if (kCause == Cause::kRepair) s.faults.Crash(s.cluster.server(0));
+  if (kCause == Cause::kDeparture) s.faults.Terminate(s.cluster.server(0));
+  if (kCause == Cause::kDrain) s.Drain(0);
+  s.Await("the status to name the server", [&] {
+    const auto said = s.cluster.ActiveCoordinator()->admin()->Status().obstacles;
+    return !said.empty() && deaf &&
+           said.front().starts_with(NameOf(*deaf) + " has lately got none");
+  });
+  s.Await(
+      "three copies elsewhere", [&] { return HoldsNothing(s, 0) && s.cluster.IsSettled(); }, 45s);
+  ballast.ExpectIntact();
+}
+
 }  // namespace
 
 std::vector<Script> PlacingStories() {
@@ -28,7 +51,12 @@ std::vector<Script> PlacingStories() {
        kSmall},
       {"a-leaver-takes-the-room-that-a-repair-would", AServerOfAFullClusterIsEmptied<84, false>,
        kSmall},
-  };
+      {"a-repair-that-gets-no-data-goes-elsewhere", ACopyThatGetsNoDataGoesElsewhere<kRepair>,
+       kSmall},
+      {"a-departure-that-gets-no-data-goes-elsewhere", ACopyThatGetsNoDataGoesElsewhere<kDeparture>,
+       kSmall},
+      {"a-drain-that-gets-no-data-goes-elsewhere", ACopyThatGetsNoDataGoesElsewhere<kDrain>,
+       kSmall}};
 }
 
 }  // namespace gimbal::sim

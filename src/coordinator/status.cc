@@ -250,6 +250,18 @@ bool KnowsThreeMachines(const Context& context) {
   return context.map().KnowsThreeMachines(leavers);
 }
 
+std::vector<std::string> DescribeObstacles(const Context& context) {
+  const ClusterMap& map = context.map();
+  std::vector<std::string> obstacles;
+  for (const auto& [id, server] : map.servers()) {
+    if (server.state == ServerState::kDown || !context.reports.LatelyGotNoData(id)) continue;
+    obstacles.push_back(
+        server.name +
+        " has lately got none of the data that it was to copy; check its links and their MTU");
+  }
+  return obstacles;
+}
+
 }  // namespace
 
 size_t CountSharingAMachine(const Context& context) {
@@ -304,6 +316,7 @@ ClusterStatus DescribeCluster(const Context& context) {
   }
   status.healthy =
       status.replicated && std::ranges::none_of(status.tablets, &TabletStatus::shares_a_machine);
+  status.obstacles = DescribeObstacles(context);
   status.hot_keys = DescribeHotKeys(context);
   for (auto& [name, server] : servers) status.servers.push_back(std::move(server));
   return status;

@@ -75,6 +75,7 @@ class Tablets {
   Fills& fills() { return fills_; }
   const Fills& fills() const { return fills_; }
   bool IsRepairing() const { return bulk_puller_.IsRepairing() || donor_.IsRepairing(); }
+  Duration PulledInVainFor() const { return bulk_puller_.AskedInVainFor(); }
   const LinkWindow& window() const { return bulk_puller_.window(); }
   Probes& probes() { return probes_; }
   Donor& donor() { return donor_; }

@@ -112,10 +112,12 @@ struct Report {
   WallMs clock_ahead = 0;
   // It is `leaving` only to be started again at once.
   bool restarting = false;
+  // For how long its bulk pulls have brought nothing at all.
+  Duration pulled_in_vain_for{};
   GIMBAL_FIELDS(sequence, server, cluster, map_version, silent, replicas, memory_used, records,
                 freeing, disk, leaving, interval, swept_ago, memory_committed, copy_sizes,
                 ahead_of_its_map, lists_as_of, apart, clock_ahead, coordinators_reached, restarting,
-                memory_overhead)
+                memory_overhead, pulled_in_vain_for)
 };
 
 struct SlotLoad {

@@ -47,7 +47,10 @@ Plan::Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pa
       tablets_max_(TabletsMax(context.map())) {
   std::erase_if(willing_,
                 [&](const ServerInfo* server) { return context.detector.IsLimping(server->id); });
-  for (const ServerInfo* server : willing_) shards_ += server->shards;
+  for (const ServerInfo* server : willing_) {
+    shards_ += server->shards;
+    if (context.reports.LatelyGotNoData(server->id)) KeepFree(server->id);
+  }
   if (!willing_.empty()) {
     const auto [ranges, tablets] = SizeOfFirstMap(willing_);
     const size_t allowed = std::max(willing_.size(), std::min(ranges, kRangesAllowed));

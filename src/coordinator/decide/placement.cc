@@ -162,6 +162,7 @@ std::optional<Placement::Rank> Placement::RankOf(ServerId id, const Vacancy& sea
             .adds_no_machine = machines_ < live_.size() && adds_no_machine(),
             .overflow = overflow / std::max<double>(1, server.memory_budget),
             .draining = draining,
+            .got_no_data = context_.reports.LatelyGotNoData(id),
             .limping = context_.detector.IsLimping(id),
             .crowding = Crowding(context_, joined),
             .lacks_most = need == Need::kRelief && lacking > size / 2,

@@ -89,6 +89,7 @@ class Placement {
     // The share of its budget by which the copy would cut into its room to serve.
     double overflow = 0;
     bool draining = false;
+    bool got_no_data = false;
     bool limping = false;
     int crowding = 0;
     bool lacks_most = false;

@@ -232,6 +232,13 @@ void Repair::ReplaceStragglers(const std::set<ServerId>& forced) {
       if (parts.empty()) continue;
       Mark("coordinator.replaced_a_full_member");
       Replace(placement, tablet, parts, name + " has run out of memory", Urgency::kOrdinary);
+    } else if (cause == Straggler::Cause::kGetsNoData) {
+      const auto elsewhere = ProposeWithout(context_, placement, tablet, tablet.slots, member,
+                                            HoldersToKeepApart(context_, tablet, forced));
+      if (!elsewhere) continue;
+      Mark("coordinator.replaced_a_filler_without_data");
+      Replace(placement, tablet, {*elsewhere}, name + " gets none of the data that it asks for",
+              Urgency::kOrdinary);
     } else if (const auto next = ProposeWithout(context_, placement, tablet, tablet.slots, member,
                                                 tablet.members)) {
       Mark("coordinator.replaced_an_unheard_member");

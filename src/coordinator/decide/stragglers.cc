@@ -17,6 +17,15 @@ constexpr Duration kRestAfterSeveralEpochs = 1750ms;
 // How often room is looked for again while there is none.
 constexpr Duration kRetryInterval = 500ms;
 
+// The operator has named its target, and nothing else waits for it.
+bool IsOnlyAnOperatorsConcern(const Context& context, const Tablet& tablet) {
+  const auto is_up = [&](NodeId node) {
+    return context.Server(node.server).state == ServerState::kUp;
+  };
+  return tablet.cause == Cause::kOperator && std::ranges::all_of(tablet.members, is_up) &&
+         std::ranges::all_of(tablet.donors, is_up);
+}
+
 }  // namespace
 
 std::vector<Straggler> Stragglers::Find() {
@@ -28,6 +37,8 @@ std::vector<Straggler> Stragglers::Find() {
       found.push_back({tablet, *full, Straggler::Cause::kOutOfMemory});
     } else if (const std::optional<NodeId> unheard = FindUnheard(tablet)) {
       found.push_back({tablet, *unheard, Straggler::Cause::kUnheard});
+    } else if (const std::optional<NodeId> starved = FindWithoutData(tablet)) {
+      found.push_back({tablet, *starved, Straggler::Cause::kGetsNoData});
     }
   }
   return found;
@@ -49,6 +60,20 @@ std::optional<NodeId> Stragglers::FindUnheard(const Tablet& tablet) const {
     }
   }
   return in_touch ? unheard : std::nullopt;
+}
+
+// The fault may be the donors', and then no other filler does better. So each try lasts longer.
+std::optional<NodeId> Stragglers::FindWithoutData(const Tablet& tablet) const {
+  if (IsOnlyAnOperatorsConcern(context_, tablet)) return std::nullopt;
+  const uint32_t tries =
+      static_cast<uint32_t>(tablet.epoch) - static_cast<uint32_t>(tablet.settled);
+  for (const NodeId filler : tablet.filling) {
+    if (context_.reports.GetsNoData(filler) && !Includes(tablet.stand_ins, filler) &&
+        context_.draft.TimeServed(tablet) >= tries * kPullsInVainMax) {
+      return filler;
+    }
+  }
+  return std::nullopt;
 }
 
 void Stragglers::WatchFillers() {

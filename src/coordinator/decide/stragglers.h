@@ -15,6 +15,7 @@ struct Straggler {
     // It may be complete, but cannot say so.
     kUnheard,
     kOutOfMemory,
+    kGetsNoData,
   };
 
   Tablet tablet;
@@ -32,6 +33,7 @@ class Stragglers {
  private:
   std::optional<NodeId> FindUnheard(const Tablet& tablet) const;
   std::optional<NodeId> FindOutOfMemory(const Tablet& tablet);
+  std::optional<NodeId> FindWithoutData(const Tablet& tablet) const;
   void WatchFillers();
 
   const Context& context_;

@@ -6,6 +6,7 @@
 namespace gimbal::coordination {
 namespace {
 
+constexpr Duration kNoDataIsRememberedFor = 1min;
 // Bounds the memory that one report can claim.
 constexpr size_t kShardsMax = 1024;
 // It covers a stall of the process, and the time from its last notice until it has joined.
@@ -56,6 +57,7 @@ bool Reports::Take(NodeId from, const Report& report) {
   }
   const bool is_scanned = report.swept_ago.scan.value_or(kScanPauseMax) < kScanPauseMax;
   if (is_scanned && std::exchange(scanned_until_, now + kUnheard) <= now) scanned_since_ = now;
+  if (report.pulled_in_vain_for >= kPullsInVainMax) got_no_data_at_ = server.got_no_data_at = now;
   server.memory_used = report.memory_used;
   server.memory_overhead = report.memory_overhead;
   server.memory_committed =
@@ -140,6 +142,17 @@ bool Reports::LacksMemory(NodeId member, const Tablet& tablet) const {
   return report != nullptr && std::ranges::any_of(report->copy_sizes, [&](const CopySize& size) {
            return size.lacks_memory && size.tablet == TabletRef{tablet.slots, tablet.epoch};
          });
+}
+
+bool Reports::GetsNoData(NodeId shard) const {
+  const Report* report = LatelyGotNoData(shard.server) ? Latest(shard) : nullptr;
+  return report != nullptr && report->pulled_in_vain_for >= kPullsInVainMax;
+}
+
+bool Reports::LatelyGotNoData(ServerId id) const {
+  const Instant since = clock_.Now() - kNoDataIsRememberedFor;
+  const Server* server = got_no_data_at_ > since ? Find(id) : nullptr;
+  return server != nullptr && server->got_no_data_at > since;
 }
 
 Instant Reports::HeardAt(ServerId id) const {

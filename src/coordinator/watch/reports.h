@@ -19,6 +19,8 @@ inline constexpr Duration kLate = 2 * kReportInterval;
 inline constexpr Duration kUnheard = 3 * kReportInterval;
 // A server that never comes back is remembered, and listed as down, for this long.
 inline constexpr Duration kReportsKeptFor = 1h;
+// A shard whose pulls have brought nothing for this long is not just slow.
+inline constexpr Duration kPullsInVainMax = 10s;
 
 // The latest report of every shard. Standbys keep these too, so that they can act as they take
 // over.
@@ -55,6 +57,8 @@ class Reports {
     // When another process with its name first and last said that it was loading its disk.
     std::optional<Instant> reloading_since;
     Instant reloading_at;
+    // When GetsNoData() last held of one of its shards.
+    Instant got_no_data_at = Instant::min();
   };
 
   explicit Reports(const Clock& clock) : clock_(clock) {}
@@ -74,6 +78,10 @@ class Reports {
   const ReplicaStatus* StatusOf(NodeId member, const Tablet& tablet) const;
   // It says that it cannot go on filling this epoch of the tablet.
   bool LacksMemory(NodeId member, const Tablet& tablet) const;
+  // It says that its pulls go unanswered, as they do on a link that loses only large packets.
+  bool GetsNoData(NodeId shard) const;
+  // That stops showing once it has nothing to copy, so it is remembered for a while.
+  bool LatelyGotNoData(ServerId id) const;
 
   // Of its most silent shard: one that is stuck counts against the server. For a server never
   // heard, this coordinator's start.
@@ -111,6 +119,8 @@ class Reports {
   std::set<ServerId> strays_;
   mutable uint64_t look_ups_ = 0;
   BySweep<Instant> swept_at_{Instant::min(), Instant::min()};
+  // The latest of the servers' own.
+  Instant got_no_data_at_ = Instant::min();
   Instant scanned_since_;
   Instant scanned_until_ = Instant::min();
 };

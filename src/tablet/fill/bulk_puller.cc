@@ -33,6 +33,8 @@ constexpr size_t kFillsChosenMax = 32;
 constexpr uint32_t kTimesBehindMax = 16;
 constexpr Duration kRestWhenBehind = 20ms;
 constexpr Duration kStuckRetryInterval = 250ms;
+// A shorter time with no pull in flight may be only the gap before the next try.
+constexpr Duration kRestMin = 2s;
 // A server is short of room when writes may take less than this share of its budget.
 constexpr size_t kShortOfRoomShare = 8;
 // One slot has many tombstones when they take this share of all that its fill still lacks.
@@ -246,6 +248,7 @@ void BulkPuller::OnChunk(NodeId from, const SlotChunk& chunk) {
   const Instant now = context_.clock.Now();
   PullPatience& patience = patience_[from];
   patience.OnChunk(now);
+  answered_at_ = now;
   const auto found = pulls_.find(chunk.id);
   if (found == pulls_.end() || found->second.donor != from) return;
   Pull& pull = found->second;
@@ -400,6 +403,8 @@ void BulkPuller::OnEcho(NodeId from, const LinkWindow::RoundTrip& trip) {
 
 void BulkPuller::Tick(Instant now) {
   Wake();
+  if (now - asked_at_ > kRestMin) answered_at_ = now;
+  if (!pulls_.empty()) asked_at_ = now;
   // It grows only afterwards, or pulls that were sent together would each double it in turn.
   std::map<NodeId, Duration> too_short;
   for (auto at = pulls_.begin(); at != pulls_.end();) {

@@ -37,6 +37,8 @@ class BulkPuller {
 
   // Its latest pull was for a tablet that lacks a copy.
   bool IsRepairing() const { return window_.repairing() && !pulls_.empty(); }
+  // For how long it has gone on asking without getting a single chunk.
+  Duration AskedInVainFor() const { return std::max(Duration{}, asked_at_ - answered_at_); }
   const LinkWindow& window() const { return window_; }
 
  private:
@@ -90,6 +92,9 @@ class BulkPuller {
   size_t excess_bytes_ = 0;
   std::map<NodeId, PullPatience> patience_;
   Instant echo_came_at_;
+  // The last tick with a pull in flight; and the last chunk, or the end of the last rest.
+  Instant asked_at_;
+  Instant answered_at_;
   NodeId latest_donor_;
   Instant probes_by_the_clock_until_ = Instant::min();
   Instant wake_at_ = Instant::max();
