@@ -253,6 +253,15 @@ bool KnowsThreeMachines(const Context& context) {
 std::vector<std::string> DescribeObstacles(const Context& context) {
   const ClusterMap& map = context.map();
   std::vector<std::string> obstacles;
+  const size_t exposed = std::ranges::count_if(map.tablets(), [&](const Tablet& tablet) {
+    return map.CountMachines(tablet.members) < kCopies && !tablet.third_machine_is_full;
+  });
+  if (exposed > 0 && KnowsThreeMachines(context)) {
+    obstacles.push_back(
+        fmt::format("{} tablets acknowledge writes on fewer than three machines, since the others "
+                    "are down or cut off",
+                    exposed));
+  }
   for (const auto& [id, server] : map.servers()) {
     if (server.state == ServerState::kDown || !context.reports.LatelyGotNoData(id)) continue;
     obstacles.push_back(

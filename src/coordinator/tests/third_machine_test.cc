@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "coordinator/ledger/migration.h"
 #include "coordinator/tests/machines_rig.h"
 
 namespace gimbal::coordination {
@@ -110,6 +111,49 @@ TEST_F(Machines, OneThatIsCutOffCountsAsDownAndTheStatusSaysSo) {
   EXPECT_FALSE(WritesOnTwoOfThreeWithin(15s));
   EXPECT_TRUE(Healthy());
 }
+
+// The bits of the parameter are the four links between the first two machines.
+class BrokenLinks : public Machines, public WithParamInterface<int> {
+ protected:
+  bool IsShownAsCutOff(const ServerInfo& server, const Tablet& tablet) {
+    return std::ranges::any_of(StatusOf(server.name).cut_off_from,
+                               [&](const std::string& peer) { return IsOn(hosts_[peer], tablet); });
+  }
+  bool IsOn(const std::string& host, const Tablet& tablet) {
+    return std::ranges::any_of(
+        tablet.members, [&](NodeId member) { return servers_[member.server].info.host == host; });
+  }
+};
+
+TEST_P(BrokenLinks, PutWritesOnTwoMachinesOnlyWhileTheStatusSaysThatTheThirdIsCutOff) {
+  FormOn("aabbcc");
+  for (int link = 0; link < 4; ++link) {
+    if ((GetParam() >> link & 1) != 0) Cut(link < 2 ? "s1" : "s2", link % 2 == 0 ? "s3" : "s4");
+  }
+  Run(10s);
+  size_t exposed = 0;
+  for (const Tablet& tablet : map().tablets()) {
+    ASSERT_TRUE(tablet.started && !tablet.third_machine_is_full);
+    if (map().CountMachines(tablet.members) >= kCopies) continue;
+    ++exposed;
+    for (const auto& [id, server] : map().servers()) {
+      EXPECT_TRUE(IsOn(server.host, tablet) || IsShownAsCutOff(server, tablet)) << server.name;
+    }
+  }
+  EXPECT_TRUE(exposed > 0 || GetParam() != 15);
+  const ClusterStatus status = admin().Status();
+  if (exposed > 0) {
+    EXPECT_FALSE(status.healthy);
+    EXPECT_THAT(status.obstacles,
+                ElementsAre(StartsWith(fmt::format("{} tablets acknowledge", exposed))));
+  }
+  MendCuts();
+  ASSERT_TRUE(RunUntil([&] { return admin().Status().obstacles.empty(); }, 2s));
+  EXPECT_FALSE(WritesOnTwoOfThreeWithin(20s));
+  EXPECT_TRUE(Healthy());
+}
+
+INSTANTIATE_TEST_SUITE_P(Machines, BrokenLinks, Range(1, 16));
 
 TEST_F(Machines, OneThatOnlyTheCoordinatorCannotHearGetsEveryWrite) {
   FormOn("aabbcc");
