@@ -58,7 +58,7 @@ A seated donor is now judged only by the 95%, and a refusal lasts for at least a
 A machine that is cut off from another counts as down: all members of a tablet must reach each other, so the only other choice is to refuse every write for one broken link. The status says so.
 
 **The cost.** A fourth copy of each write, and up to three more epochs for a tablet; neither was measured. A machine that returns takes part in every write at once, so its next fault holds up every tablet.
-A rolling restart above 45% full now refuses writes if they bring the neighbour to 95%. A coordinator of 0.2.0 does not know how to end a log member's wait.
+A rolling restart above 45% full now refuses writes if they bring the neighbour to 95%. A coordinator of 0.2.0 [reads such a tablet as a move](bugs/bug-an-old-standby-never-parted-a-fourth-member.md).
 
 ## Tests
 

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/marks.h"
+#include "coordinator/ledger/log_members.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -90,11 +91,12 @@ void Ledger::Resign() {
 }
 
 void Ledger::AddUpdate(const MapUpdate& update, size_t room, MetaTxn& last) {
-  update_bytes_stored_ += EncodedBytes(update);
+  std::string value = ToStoredUpdate(update, map_);
+  update_bytes_stored_ += value.size();
   // The map has been rebuilt or is written back, so whatever the store has of another must go.
   const bool replaces = update.former_cluster != 0 || (update.from == 0 && map_.version() > 0);
   if (++updates_stored_ <= kUpdatesStoredMax && update_bytes_stored_ <= room && !replaces) {
-    last.puts.push_back({keys_.MapKey(update.to), ToStored(update)});
+    last.puts.push_back({keys_.MapKey(update.to), std::move(value)});
     return;
   }
   ClusterMap next = map_;
@@ -104,7 +106,7 @@ void Ledger::AddUpdate(const MapUpdate& update, size_t room, MetaTxn& last) {
 
 void Ledger::AddSnapshot(const MapUpdate& snapshot, size_t room, MetaTxn& last) {
   Mark("coordinator.wrote_snapshot");
-  std::string value = ToStored(snapshot);
+  std::string value = ToStoredUpdate(snapshot, map_);
   if (value.size() > room) {
     uint32_t parts = 0;
     for (size_t at = 0; at < value.size(); at += kPartBytes) {

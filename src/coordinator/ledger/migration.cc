@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "coordinator/ledger/log_members.h"
+
 namespace gimbal::coordination {
 namespace {
 
@@ -294,7 +296,7 @@ std::optional<Head> ReadHead(std::string_view stored) {
 
 std::optional<MapUpdate> ReadMapUpdate(std::string_view stored) {
   if (IsTagged(stored)) {
-    std::optional<MapUpdate> update = FromStored<MapUpdate>(stored);
+    std::optional<MapUpdate> update = FromStoredUpdate(stored);
     if (update) format6::AddCauses(*update);
     return update;
   }

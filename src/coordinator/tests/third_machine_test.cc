@@ -155,6 +155,26 @@ TEST_P(BrokenLinks, PutWritesOnTwoMachinesOnlyWhileTheStatusSaysThatTheThirdIsCu
 
 INSTANTIATE_TEST_SUITE_P(Machines, BrokenLinks, Range(1, 16));
 
+TEST_F(PlannedStop, ACoordinatorThatKnowsNoLogMembersReadsThemAsMovesThatItCanFinish) {
+  ClusterMap older;
+  ClusterMap own;
+  for (const auto& [key, value] : stored_) {
+    if (key.find("map/") == std::string::npos) continue;
+    ASSERT_TRUE(older.Apply(FromStored<MapUpdate>(value).value()));
+    ASSERT_TRUE(own.Apply(ReadMapUpdate(value).value()));
+  }
+  EXPECT_EQ(ToStored(own.tablets()), ToStored(map().tablets()));
+  size_t moves = 0;
+  for (const Tablet& tablet : older.tablets()) {
+    if (tablet.members.size() == kCopies) continue;
+    ++moves;
+    EXPECT_TRUE(tablet.IsMoving() && !tablet.IsQueued() && !tablet.absentees.empty());
+    EXPECT_EQ(tablet.next_members.size(), kCopies);
+    EXPECT_EQ(older.CountMachines(tablet.next_members), kCopies);
+  }
+  EXPECT_GT(moves, 0);
+}
+
 TEST_F(Machines, OneThatOnlyTheCoordinatorCannotHearGetsEveryWrite) {
   FormOn("aabbcc");
   server("s5").heard = false;
