@@ -126,3 +126,14 @@ def test_what_cannot_be_planned_is_refused(new_cluster):
                                 (["maintenance", "s1", "--minutes", 0], 2, "--minutes")]:
         result = cluster.gimbal(*words)
         assert result.returncode == code and reason in result.stderr, (words, result.stderr)
+
+
+def test_a_restart_does_not_wait_for_a_capped_move_between_other_servers(new_cluster):
+    cluster = new_cluster(servers=6)
+    tablet = cluster.tablet(0)
+    target, *restarted = cluster.outsiders(tablet)
+    writes = [("SET", key_in(slot), "v" * 50_000) for slot in range(100)]
+    assert set(cluster.client().pipeline(writes)) == {"OK"}
+    cluster.admin("move", "0-99", "--to", target, "--no-wait", "--max-rate", "1K",
+                  "--ownership-first")
+    assert cluster.admin("restart", *restarted) == {"restarted": restarted}

@@ -65,6 +65,20 @@ std::string FirstObstacleIn(const Json& status) {
   return obstacles.empty() ? "" : "; " + obstacles.front().get<std::string>();
 }
 
+size_t CountLackingCopies(const Json& status) {
+  if (status["replicated"]) return 0;
+  const Json& tablets = status["tablets"];
+  const size_t moving = std::ranges::count_if(tablets, [](const Json& tablet) {
+    return tablet["state"] == NameOf(TabletState::kMoving) && tablet["started"] &&
+           tablet["copies_missing"] == 0;
+  });
+  const size_t at_rest = std::ranges::count_if(
+      tablets, [](const Json& tablet) { return tablet["state"] == NameOf(TabletState::kOk); });
+  // Then the coordinator has heard no server yet, and has only the map's word.
+  if (at_rest == tablets.size()) return std::max<size_t>(1, at_rest);
+  return tablets.size() - at_rest - moving;
+}
+
 void SayIfInterrupted(const std::string& note) {
   // The earlier ones stay, since the handler may be reading one on another thread.
   static std::deque<std::string> notes;

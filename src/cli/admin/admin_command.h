@@ -35,6 +35,9 @@ absl::StatusOr<Json> Follow(AdminClient& client, const std::string& path,
 
 // For the end of a line of progress. Empty if the status names none.
 std::string FirstObstacleIn(const Json& status);
+// The tablets that do not serve with three complete copies. As for `/readyz`, a move's donors
+// count, since a capped move may last for days.
+size_t CountLackingCopies(const Json& status);
 
 // From now on Ctrl-C or SIGTERM prints the note, and ends the program with exit code 1.
 void SayIfInterrupted(const std::string& note);

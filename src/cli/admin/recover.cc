@@ -29,7 +29,7 @@ absl::Status AwaitThreeCopies(AdminClient& client) {
                   fmt::format("{} of {} tablets have three copies", done, tablets.size()));
     lost_again = count(TabletState::kUnavailable) > 0;
     // The third machine may never come back, so it does not wait to be healthy.
-    return now["replicated"] || lost_again;
+    return CountLackingCopies(now) == 0 || lost_again;
   });
   if (lost_again)
     return absl::AbortedError("some slots are unavailable again; see `gimbal status`");

@@ -62,8 +62,11 @@ absl::Status AwaitReturn(AdminClient& client, const std::string& name, Json earl
         OrderAgain(client, its_name, earlier);
       }
     }
-    line.Show(1.0 * back / (earlier.size() + 1), "restarting " + name);
-    return !failure.ok() || (back == earlier.size() && now["replicated"]);
+    const size_t lacking = CountLackingCopies(now);
+    line.Show(1.0 * back / (earlier.size() + 1),
+              fmt::format("restarting {}; {} tablets lack a copy{}", name, lacking,
+                          FirstObstacleIn(now)));
+    return !failure.ok() || (back == earlier.size() && lacking == 0);
   });
   return status.ok() ? failure : status.status();
 }
