@@ -27,7 +27,7 @@ elseif(GIMBAL_SANITIZE)
   sim_test(campaign --cases story/,swarm:160,swarm-compound:160)
 else()
   # Each with its number of seeds. They all share one pool of jobs.
-  sim_test(campaign --marks-in ${PROJECT_SOURCE_DIR}/src --cases story/ aimed/ large crowd/
+  sim_test(campaign --marks-in ${PROJECT_SOURCE_DIR}/src --cases story/ aimed/ pair/ large crowd/
            swarm:3000
            swarm-clocks:840
            swarm-collections:840

@@ -81,6 +81,7 @@ std::vector<Case> AllCases() {
   all.push_back({"swarm-of-losses", [](World& w) { return RunLossSwarm(w, Loss::kOfServers); }});
   all.push_back({"swarm-of-recoveries", [](World& w) { return RunLossSwarm(w, Loss::kOfPower); }});
   std::ranges::move(AimedCrashes(), std::back_inserter(all));
+  std::ranges::move(PairsOfOrders(), std::back_inserter(all));
   std::ranges::move(Crowds(), std::back_inserter(all));
   all.push_back({.name = "large", .run = RunLargeCluster, .seconds_max = 600});
   return all;
@@ -154,8 +155,9 @@ int main(int argc, char** argv) {
   gimbal::sim::Options options;
   CLI::App app{"Runs whole Gimbal clusters on one thread, in virtual time, under faults."};
   app.option_defaults()->always_capture_default();
-  app.add_option("--cases", options.cases,
-                 "swarm, large, aimed/, story/ or one from --list; NAME:N runs N seeds of it")
+  app.add_option(
+         "--cases", options.cases,
+         "swarm, large, aimed/, pair/, story/ or one from --list; NAME:N runs N seeds of it")
       ->delimiter(',');
   // It shows what --cases selects. It is off because nothing then runs; turn it on to find a case's
   // name. No gain was measured, and the journal has no entry for it.

@@ -43,4 +43,7 @@ std::vector<Script> KnownStories();
 // Those as known/NAME, and all the others as story/NAME.
 std::vector<Case> Stories();
 
+// Every pair of an operator's orders, each also paused, capped or cancelled if it can be.
+std::vector<Case> PairsOfOrders();
+
 }  // namespace gimbal::sim

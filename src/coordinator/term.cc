@@ -225,7 +225,15 @@ void Term::Drain(const std::string& server, bool force, Done done) {
 }
 
 void Term::CancelDrain(const std::string& server, Done done) {
-  ConfirmWhenRecorded(balancer_.CancelDrain(server), std::move(done));
+  const absl::Status status = balancer_.CancelDrain(server);
+  const Operation* drain =
+      status.ok() ? operations_.FindStanding(Cause::kDrain, context_.FindByName(server)->id)
+                  : nullptr;
+  // What cannot be sent back must at least arrive.
+  if (drain != nullptr && !orders_.Cancel(drain->id).ok()) {
+    orders_.AllowWaves(drain->id, std::nullopt).IgnoreError();
+  }
+  ConfirmWhenRecorded(status, std::move(done));
 }
 
 void Term::PlanAbsence(const AbsenceRequest& request, Reply<std::vector<ServerInfo>> reply) {

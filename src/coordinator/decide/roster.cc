@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/marks.h"
+#include "coordinator/decide/operations.h"
 #include "coordinator/decide/proposal.h"
 #include "coordinator/decide/refusal.h"
 
@@ -282,6 +283,24 @@ void Roster::AdmitToGiveUpItsCopies(ServerInfo server) {
   Admit(server);
 }
 
+bool Roster::InheritDrain(const ServerInfo& heir) {
+  const auto found = std::ranges::find_if(draining_, [&](ServerId id) {
+    const ServerInfo* server = context_.map().FindServer(id);
+    return server != nullptr && server->name == heir.name && server->drains_but_stays;
+  });
+  if (found == draining_.end()) return false;
+  const ServerId earlier = *found;
+  forced_.contains(earlier) ? ForceDrain(heir.id) : SetDraining(heir.id, true);
+  SetDraining(earlier, false);
+  if (Operation* drain = context_.operations->FindStanding(Cause::kDrain, earlier)) {
+    drain->server = heir.id;
+    context_.operations->Save(*drain);
+  }
+  context_.events.Add("drain", "{0} is still draining; `gimbal drain {0} --cancel` ends that",
+                      heir.name);
+  return true;
+}
+
 void Roster::Admit(const ServerInfo& server) {
   const bool returns = context_.map().FindServer(server.id) != nullptr;
   if (returns) {
@@ -299,6 +318,7 @@ void Roster::Admit(const ServerInfo& server) {
     admitted.absence = context_.Server(server.id).absence;
     admitted.expected_by = context_.Server(server.id).expected_by;
   }
+  admitted.drains_but_stays = !returns && InheritDrain(server);
   admitted.state = draining_.contains(server.id) ? ServerState::kDraining : ServerState::kUp;
   context_.draft.PutServer(admitted);
   context_.events.Add("server", "{} has {}", server.name, returns ? "returned" : "joined");
@@ -311,7 +331,7 @@ void Roster::DrainTheLeaving() {
     context_.events.Add("server", "{} is leaving: it has been told to stop", server.info.name);
   }
   for (const ServerId id : draining_) {
-    if (!context_.map().IsLive(id) || !context_.reports.Hears(id)) continue;
+    if (!context_.IsRunning(id) || !context_.reports.Hears(id)) continue;
     if (context_.Server(id).drains_but_stays != context_.IsLeaving(id)) continue;
     ServerInfo server = context_.Server(id);
     server.drains_but_stays = !server.drains_but_stays;

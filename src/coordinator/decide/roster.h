@@ -28,7 +28,8 @@ class Roster {
 
   void Review();
 
-  // A drain lasts through a pause or a cut, but not through a restart.
+  // A drain lasts until it is cancelled, or has served its purpose: the server was told to leave.
+  // After a crash or a shutdown it passes to the next process with that name.
   void SetDraining(ServerId id, bool draining);
   // The operator gives the server up, even if copies then share machines. Once it is down and holds
   // nothing it is forgotten, so that its machine is no longer missed.
@@ -56,6 +57,7 @@ class Roster {
   void EjectTheSilent();
   void Eject(ServerId id, std::string_view why);
   void AdmitTheHeard();
+  bool InheritDrain(const ServerInfo& heir);
   void Admit(const ServerInfo& server);
   // As NAME@HOST:PORT, and draining.
   void AdmitToGiveUpItsCopies(ServerInfo server);

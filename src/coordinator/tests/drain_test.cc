@@ -57,5 +57,43 @@ TEST_F(Drains, TheStatusSaysWhyALeaverStays) {
   EXPECT_THAT(admin().Status().obstacles, IsEmpty());
 }
 
+TEST_F(Drains, ACancelEndsThePauseToo) {
+  bytes_per_slot_ = 10'000'000;
+  memory_budget_ <<= 10;
+  Form(6);
+  for (auto& [id, server] : servers_) server.fills = false;
+  ASSERT_TRUE(Drain("s1").ok());
+  Run(1s);
+  const OperationId id = admin().Operations(/*with_ended=*/false).at(0).id;
+  ASSERT_TRUE(Call([&](auto done) { admin().AllowWaves(id, 0, done); }).ok());
+  for (auto& [number, server] : servers_) server.fills = true;
+  Run(1s);
+  ASSERT_TRUE(std::ranges::any_of(map().tablets(), &Tablet::IsQueued));
+  Cancel("s1");
+  EXPECT_EQ(EndOf(id).state, OperationState::kCancelled);
+  ASSERT_TRUE(Drain("s1").ok());
+  EXPECT_TRUE(Empties("s1"));
+}
+
+TEST_F(Drains, OutlastCrashesUntilTheyAreCancelled) {
+  Form(5);
+  ASSERT_TRUE(Drain("s1").ok());
+  EXPECT_EQ(StateAfterARestartOf("s1"), ServerState::kDraining);
+  EXPECT_EQ(StateAfterARestartOf("s1"), ServerState::kDraining);
+  Kill("s1");
+  Run(2s);
+  Cancel("s1");
+  EXPECT_EQ(StateAfterARestartOf("s1"), ServerState::kUp);
+}
+
+TEST_F(Drains, EndWhenTheServerIsToldToStop) {
+  Form(5);
+  ASSERT_TRUE(Drain("s1").ok());
+  ASSERT_TRUE(Empties("s1"));
+  server("s1").leaving = true;
+  Run(300ms);
+  EXPECT_EQ(StateAfterARestartOf("s1"), ServerState::kUp);
+}
+
 }  // namespace
 }  // namespace gimbal::coordination
