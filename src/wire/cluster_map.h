@@ -210,6 +210,13 @@ struct Tablet {
   bool IsRecovering() const { return recovery != RecoveryStage::kNone; }
 };
 
+// Its members, and then its log members.
+inline Nodes AllInTheLog(const Tablet& tablet) {
+  Nodes all = tablet.members;
+  all.insert(all.end(), tablet.log_members.begin(), tablet.log_members.end());
+  return all;
+}
+
 // Rises with each change to the map, from 0 for an empty one, across coordinators.
 using MapVersion = uint64_t;
 

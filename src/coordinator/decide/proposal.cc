@@ -34,12 +34,6 @@ Nodes OwnedBy(NodeId owner, const Nodes& nodes) {
   return result;
 }
 
-Nodes AllInTheLog(const Tablet& tablet) {
-  Nodes all = tablet.members;
-  all.insert(all.end(), tablet.log_members.begin(), tablet.log_members.end());
-  return all;
-}
-
 Nodes BestThree(const ClusterMap& map, const Nodes& members) {
   if (members.size() <= kCopies) return members;
   Nodes best;

@@ -22,8 +22,6 @@ Nodes NotIn(const Nodes& others, Nodes nodes);
 // Puts `owner` first, adding it if need be.
 Nodes OwnedBy(NodeId owner, const Nodes& nodes);
 
-// Its members, and then its log members.
-Nodes AllInTheLog(const Tablet& tablet);
 // Without the extra members of a move that takes two steps: the first, and the earliest two that
 // put them on the most machines. A move lists its complete members first.
 Nodes BestThree(const ClusterMap& map, const Nodes& members);

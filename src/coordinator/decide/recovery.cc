@@ -49,7 +49,7 @@ absl::Status WhyNothingIsToRecover(const Context& context, SlotRange slots) {
 // A cut gives up whoever is not in the survey, and the operator has weighed only those that are
 // down.
 absl::Status CheckHoldersAreSurveyed(const Context& context, const Tablet& tablet) {
-  for (const Nodes* nodes : {&tablet.members, &tablet.donors}) {
+  for (const Nodes* nodes : {&tablet.members, &tablet.log_members, &tablet.donors}) {
     for (const NodeId node : *nodes) {
       const bool is_heard = context.reports.Hears(node.server);
       const bool is_live = context.map().IsLive(node.server);

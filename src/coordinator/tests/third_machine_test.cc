@@ -185,6 +185,19 @@ TEST_F(Machines, OneThatOnlyTheCoordinatorCannotHearGetsEveryWrite) {
   EXPECT_EQ(SlotsRefusingWrites(), 0);
 }
 
+TEST_F(Machines, AServerWithOnlyLogsToTakeIsVouchedForByItsPeers) {
+  FormOn("aabbc");
+  Cut("s1", "s5");
+  Cut("s2", "s5");
+  Run(3s);
+  MendCuts();
+  Run(1s);
+  ASSERT_EQ(SlotsSharing(), kSlotCount);
+  server("s5").heard = false;
+  EXPECT_FALSE(WritesOnTwoOfThreeWithin(10s));
+  EXPECT_EQ(StatusOf("s5").info.state, ServerState::kUp);
+}
+
 TEST_F(Machines, AnUnheardServersRoomDoesNotExcuseWritesOnTwo) {
   FormOn("aaabbbccc");
   server("s7").heard = false;

@@ -16,7 +16,7 @@ size_t CountWithTablets(const ClusterMap& map, std::set<ServerId> servers) {
   const size_t all = servers.size();
   for (const Tablet& tablet : map.tablets()) {
     if (servers.empty()) break;
-    for (const NodeId member : tablet.members) servers.erase(member.server);
+    for (const NodeId member : AllInTheLog(tablet)) servers.erase(member.server);
   }
   return all - servers.size();
 }

@@ -39,7 +39,7 @@ std::set<ServerId> AwaitedByRepairs(const ClusterMap& map) {
   std::set<ServerId> awaited;
   for (const Tablet& tablet : map.tablets()) {
     if (tablet.started || !tablet.IsUnderRepair()) continue;
-    for (const NodeId member : tablet.members) awaited.insert(member.server);
+    for (const NodeId member : AllInTheLog(tablet)) awaited.insert(member.server);
   }
   return awaited;
 }
@@ -170,10 +170,10 @@ FailureDetector::SilentServers FailureDetector::FindSilentServers(const ClusterM
   if (silent.empty()) return silent;
   const auto is_heard = [&](NodeId node) { return reports_.Hears(node.server); };
   for (const Tablet& tablet : map.tablets()) {
-    for (const NodeId member : tablet.members) {
+    for (const NodeId member : AllInTheLog(tablet)) {
       const auto found = silent.find(member.server);
       if (found == silent.end() || found->second.has_witness) continue;
-      found->second.has_witness = std::ranges::any_of(tablet.members, is_heard);
+      found->second.has_witness = std::ranges::any_of(AllInTheLog(tablet), is_heard);
       found->second.holds_nothing = false;
     }
     for (const NodeId donor : tablet.donors) {
