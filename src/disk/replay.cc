@@ -456,8 +456,22 @@ void Replay::LimitTombstones() {
   }
 }
 
+// 0.2.0 could advance a sealed copy past an entry that it lacked. One that has all its pending
+// entries needs no such advance, since it can catch up with any commit point of its epoch.
+void Replay::TakeBackAdvances(const item::Closed& closed) {
+  const std::set<CopyName> lacking_tails(closed.lacking_tails.begin(), closed.lacking_tails.end());
+  for (const Copies& copies : slots_) {
+    for (const auto& copy : copies) {
+      if (lacking_tails.contains({copy->slot, copy->id})) continue;
+      const Version shown = std::max({copy->last_write, copy->since, StartOf(copy->installed)});
+      copy->through = std::min(copy->through, shown);
+    }
+  }
+}
+
 std::vector<std::unique_ptr<Copy>> Replay::TakeCopies() {
   AbandonSweep();
+  if (closed_ && !is_format1_) TakeBackAdvances(*closed_);
   SetIsFormat1(false);
   EndRun();
   LimitTombstones();

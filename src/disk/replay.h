@@ -111,6 +111,7 @@ class Replay {
   bool MergeSwept(std::string_view run, Copy& copy);
   bool GoOnInPlace(const item::Swept& swept);
   void AbandonSweep();
+  void TakeBackAdvances(const item::Closed& closed);
   bool PassesOver(const item::Image& image);
   void NoteProgress(const CopyName& name, Epoch installed, Version through);
   void Restore(std::string_view run, Copy& copy);
