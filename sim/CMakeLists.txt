@@ -70,6 +70,7 @@ else()
           "a-chain-of-keys-is-followed-in-a-slow-move:the script is told to try again"
           "a-limp-is-found-on-a-crowded-machine:the slow server has kept its tablets"
           "a-server-that-is-cut-off-names-no-replaced-owner:sent to the owner that was replaced"
+          "an-overrun-filler-stops-no-deletion:a deletion was refused"
           "old-disks-get-back-a-large-slot:a backup needs the slot twice"
           "the-halves-of-a-slot-meet-in-a-full-cluster:waited for memory until data was deleted")
     string(REPLACE ":" ";" known ${known})

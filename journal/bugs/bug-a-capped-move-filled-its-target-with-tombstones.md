@@ -23,10 +23,14 @@ The cap now also gives way while the server has less room than the fill still la
 The room then lasts as long as tombstones come more slowly than the records do. `a-capped-move-of-a-large-slot-does-not-fill-its-target` fails without it.
 On real processes the cap then gave way early, as intended. But that machine's cores were starved, the pull was slower than the tombstones, and writes still got `OOM`. It was not run again on a quiet machine.
 
-## What is left
+## Tombstones that outrun the records
 
 A move beside requests takes at most 32 MB/s, and far less on starved cores. If the tombstones that come in that time do not fit beside the slot, the target fills up, with a cap or with none.
 Writes get `OOM`, and the move may be sent elsewhere. If that is back to the source, which [cannot hold the slot twice](bug-catching-up-a-large-slot-fills-the-server.md), the slot stays at two copies and writes go on getting `OOM`.
-We saw that last for the whole of a minute's run, with 45 MiB on servers of 64 MiB. `tests/known/test_memory.py::test_tombstones_do_not_outrun_the_move_of_a_large_slot` shows the refusals, and is expected to fail.
+We saw that last for the whole of a minute's run, with 45 MiB on servers of 64 MiB. `tests/known/test_memory.py::test_tombstones_do_not_outrun_the_move_of_a_large_slot` showed the refusals.
 
 A filler cannot drop a tombstone while a pull could still bring the key's old record. To drop those of the part that has been swept would need a new kind of incomplete copy, for donors and disks too, and was not tried.
+
+[Now](../a-bound-on-tombstones.md) they are measured as the server grows, such a fill goes as fast as a repair, and a write that finds no room waits for it. That test passes, and `writes-wait-for-a-move-that-their-tombstones-outrun` got `OOM` without the fix.
+
+**What is left.** Writes wait only if at most 256 MiB are still to come, since each holds up its connection's reads too. Until then they get `OOM`.

@@ -1,9 +1,9 @@
 # A restarted server freed its copy before there was another
 
 - Row: none
-- State: partly fixed
+- State: fixed
 - Found by: an independent model tester of moves
-- Cost: such a tablet goes to another server; where none has room, the restart ends 10 s later
+- Cost: if even the changes do not fit beside the old copy, and no other server has room, the tablet does not settle until there is room
 
 One slot took 55% of a server's memory, and a quarter of its keys were deleted while that server was restarted. The others could no longer tell it just the changes, so it freed its loaded copy at the first chunk of a whole one. Two crashes then lost the slot.
 
@@ -11,5 +11,7 @@ Loaded copies were kept only in a recovery, though a clean stop is none of the t
 
 `story/a-restarted-server-keeps-the-third-copy` fails with `disk.heir_makes_way` planted.
 
-**What is left.** If no server has taken the tablet after 10 s, the member still frees its copy, and the slot is on two servers while it is pulled. To wait for ever would leave a full cluster unrepaired after every restart that outlasts its tombstones.
-A whole fix would refill the old copy in place. That needs a sweep that also names the keys which are gone, and was not built.
+**The rest.** That first fix still freed the copy after 10 s, if no server had taken the tablet. But the copy is the third only together with the writes that it missed, and whoever has those can send just the changes: its stand-in.
+The member had never asked it, since it prefers complete donors. It now asks every live holder, and frees the copy only if none has the changes. The timer is gone.
+
+`story/a-restarted-server-that-nobody-replaces-keeps-the-third-copy` failed without that, with the slot whole on two servers. Changes that do not fit are [another bug](bug-catching-up-a-large-slot-fills-the-server.md), which loses nothing.

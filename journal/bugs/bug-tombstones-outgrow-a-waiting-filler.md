@@ -17,11 +17,21 @@ A granted reservation no longer shrinks for tombstones, and the same run ended a
 And the memory never came back: a server that was past its limit pulled nothing, so it could not finish even a copy of which nothing was left. A copy whose tombstones outweigh what it lacks now goes on, one slot at a time,
 on a small overdraft that each complete slot pays back. The run that had stayed at 1.56 times `--memory` ended at 1.055. `a-full-filler-gets-rid-of-its-tombstones` fails without that.
 
-**What is left.** Until the tombstones outweigh the rest, which is when about half of what the filler waits for has been deleted, they still take it past its limit. So they do in a slot whose rest is larger than the overdraft.
-`tests/known/test_memory.py::test_deletions_leave_a_waiting_filler_within_its_memory` shows the first, by deleting four keys in ten, which ended at 1.25 times `--memory`.
+**What was left then.** Until the tombstones outweigh the rest, which is when about half of what the filler waits for has been deleted, they still take it past its limit. So they do in a slot whose rest is larger than the overdraft.
+`tests/known/test_memory.py::test_deletions_leave_a_waiting_filler_within_its_memory` showed the first, by deleting four keys in ten, which ended at 1.25 times `--memory`.
 
 Three promises meet here: a deletion is on three servers, it is never refused, and memory has a limit. A full filler can keep only two of them. Tombstones that held a hash of the key would make the excess far smaller for long keys,
 but they need a new format for peers and for files, and were not built.
 
 While no member is complete, the overdraft also needs tombstones for half of the donor's size, since it [took a server past its budget](bug-donors-hold-what-their-fills-need.md) otherwise.
-A move with a `--max-rate` could fill even an empty server with tombstones, which [is partly fixed](bug-a-capped-move-filled-its-target-with-tombstones.md). We had no time for another attempt at the rest.
+A move with a `--max-rate` could fill even an empty server with tombstones, which [is partly fixed](bug-a-capped-move-filled-its-target-with-tombstones.md).
+
+## A bound
+
+An independent model tester of crashes then made such a filler abort, when its tombstones had used up its region's addresses. They now have [a bound](../a-bound-on-tombstones.md).
+
+Without disks, a filler gives them up if the members that it replaces have crashed. The tester's server of 64 MiB now has 67 to 69 MiB resident after 1.2 GB of keys are deleted.
+The tests are `deletions-leave-a-waiting-filler-within-its-memory`, `a-waiting-filler-needs-no-witness-of-a-crash`, and the process test above, which has lost its mark.
+
+**What is left.** In every other case the tombstones are a part of the third copy, and stay. They stop at 32 MiB or a 32nd past the budget (`tombstones-that-must-stay-have-a-bound`), where the tablet refuses deletions too, and expires nothing.
+That breaks the promise that a stored key can always be deleted, as `known/an-overrun-filler-stops-no-deletion` shows. No design can keep all three promises there.

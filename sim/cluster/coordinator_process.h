@@ -20,6 +20,10 @@ class CoordinatorProcess : public Process, public Loop {
   // Null unless it is running, and believes that it is the active one. Change things only from a
   // task given to Post().
   Admin* admin();
+  // That shard has closed its connection, of which the simulated network knows nothing.
+  void HangUp(NodeId node) {
+    Post([this, node] { coordinator_->OnHangUp(node); });
+  }
 
  private:
   void OnMessage(NodeId from, const Message& message) override;

@@ -2,6 +2,7 @@
 
 #include "sim/stories/order_steps.h"
 #include "sim/stories/return_steps.h"
+#include "sim/stories/room_steps.h"
 
 namespace gimbal::sim {
 namespace {
@@ -136,6 +137,7 @@ void AMachineThatIsLostInARestartIsRepaired(Story& s) {
 
 // The slot does not fit twice, and so much of it is deleted that the others cannot tell the
 // changes.
+template <bool kOthersHaveRoom>
 void ARestartedServerKeepsTheThirdCopy(Story& s) {
   const std::string long_name(10'000, 'k');
   const size_t keys = s.cluster.shape().memory_budget * 6 / 10 / long_name.size();
@@ -144,6 +146,8 @@ void ARestartedServerKeepsTheThirdCopy(Story& s) {
   const NodeId restarted = s.tablet().members[2];
   StopFor(PlannedAbsence::kRestart, s, restarted);
   for (size_t i = 0; i < keys / 3; ++i) s.See(fmt::format("DEL {}{}", i, long_name), ":1");
+  auto kept = room::HideLackOfMemory(s);
+  if (kOthersHaveRoom) kept.Lift();
   s.faults.EndAll();
   const auto count_whole_copies = [&] {
     return std::ranges::count_if(s.cluster.servers(), [](ServerProcess& server) {
@@ -235,7 +239,13 @@ std::vector<Script> PlannedAbsenceStories() {
       {"a-clean-restart-is-known-to-new-coordinators", ACleanRestartIsKnownToNewCoordinators,
        kDisks},
       {"a-restarted-server-keeps-the-third-copy",
-       ARestartedServerKeepsTheThirdCopy,
+       ARestartedServerKeepsTheThirdCopy<true>,
+       {.chunk_bytes = 64 * kKiB,
+        .memory_budget = 16 * kMiB,
+        .disks = true,
+        .backlog_bytes = 64 * kMiB}},
+      {"a-restarted-server-that-nobody-replaces-keeps-the-third-copy",
+       ARestartedServerKeepsTheThirdCopy<false>,
        {.chunk_bytes = 64 * kKiB,
         .memory_budget = 16 * kMiB,
         .disks = true,

@@ -17,4 +17,15 @@ inline void FillUp(Story& s, NodeId member) {
   Expect(s.ServerOf(member).pool().Room() < kBudget / 100, "the server is not full");
 }
 
+// No filler is replaced for lack of memory, as if no other server had room.
+inline Obstacle HideLackOfMemory(Story& s) {
+  return s.Lose<Report>([&s](const Envelope& envelope) {
+    Report report = *envelope.As<Report>();
+    if (std::ranges::none_of(report.copy_sizes, &CopySize::lacks_memory)) return false;
+    for (CopySize& size : report.copy_sizes) size.lacks_memory = false;
+    s.Forge(envelope, report);
+    return true;
+  });
+}
+
 }  // namespace gimbal::sim::room

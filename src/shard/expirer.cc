@@ -93,7 +93,7 @@ Owner* Expirer::OwnerOf(Slot slot) {
 
 Owner* Expirer::OwnerThatMayLog(Slot slot) {
   Owner* owner = OwnerOf(slot);
-  return owner != nullptr && owner->CanOrder() ? owner : nullptr;
+  return owner != nullptr && owner->CanOrder() && !owner->HasAnOverrunMember() ? owner : nullptr;
 }
 
 bool Expirer::HasTakenItsShare(Task task, const Owner& owner) {
@@ -170,6 +170,7 @@ bool Expirer::Review(Slot slot, const CollectionId& id, SlotTransaction::View vi
 Expirer::Progress Expirer::ReviewSome(Slot slot, ReviewCursor& cursor) {
   Owner* owner = OwnerOf(slot);
   if (owner == nullptr) return Progress::kDone;
+  if (owner->HasAnOverrunMember()) return Progress::kDone;
   if (!owner->CanOrder() || HasTakenItsShare(Task::kReviews, *owner)) {
     return Progress::kAwaitsCommit;
   }

@@ -39,6 +39,20 @@ TEST(StoreTest, AFullPoolStaysWithinItsBudgetAndComesToRest) {
   EXPECT_GT(pool.Room(), pool.Budget() / 100);
 }
 
+TEST(StoreTest, BuffersThatGrowInAFullPoolLeaveTheLeewayForOverwrites) {
+  MemoryPool pool(8 * kMiB, Backing::kHeap);
+  pool.SetOverhead(kMiB / 4);
+  NumberedRecords data(pool, 100);
+  uint64_t count = 0;
+  for (; pool.Room() > 0; data.WorkWhileUrgent()) data.Write(count++);
+  const size_t leeway = pool.Leeway();
+  ASSERT_GT(leeway, 0U);
+  pool.SetOverhead(kMiB);
+  EXPECT_EQ(pool.Leeway(), leeway);
+  while (pool.Used() + kMiB / 4 < pool.Budget()) data.Write(count++);
+  EXPECT_EQ(pool.Leeway(), 0U);
+}
+
 // One slot in which each small key has a segment to itself: a large record that does not fit in the
 // head follows each, and is then replaced.
 class TinySegments : public testing::Test {

@@ -50,7 +50,14 @@ struct Context {
   // below this one on the way to `goal`, and leaves in `goal` what to look for there.
   std::optional<PageNumber> (*next_page)(std::string_view page, std::string& goal) = nullptr;
 
-  Room OwnRoom() const { return {pool.Unreserved(), pool.Allowance(), pool.Leeway()}; }
+  Room OwnRoom() const {
+    Room room{pool.Unreserved(), pool.Allowance(), pool.Leeway()};
+    if (room.bytes < kEntryBytesMax) {
+      room.is_expected = pool.ExpectsRoom(clock.Now());
+      room.is_overrun = pool.IsOverrun();
+    }
+    return room;
+  }
 };
 
 }  // namespace gimbal

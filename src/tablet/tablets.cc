@@ -206,6 +206,7 @@ void Tablets::Tick(Instant now) {
   for (const TabletRef& tablet : starting_) peers_.TellAnswers(*replicas_.FindOwner(tablet));
   replicas_.Tick(now);
   peers_.Tick(now);
+  tombstones_.Tick(now);
   reservations_.Tick(now);
   context_.store.snapshots().Tick(now);
   key_puller_.Tick(now);

@@ -13,6 +13,7 @@
 #include "tablet/fill/fill_reservations.h"
 #include "tablet/fill/key_puller.h"
 #include "tablet/fill/probes.h"
+#include "tablet/fill/tombstone_bound.h"
 #include "tablet/handover/handover.h"
 #include "tablet/log/peers.h"
 #include "tablet/log/replicas.h"
@@ -103,6 +104,7 @@ class Tablets {
   std::vector<TabletRef> starting_;
   Fills fills_;
   FillReservations reservations_;
+  TombstoneBound tombstones_{context_, slots_, fills_};
   BulkPuller bulk_puller_;
   Probes probes_{context_, bulk_puller_};
   KeyPuller key_puller_;

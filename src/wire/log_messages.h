@@ -54,7 +54,11 @@ struct Room {
   uint64_t bytes = 0;
   uint64_t allowance = 0;
   uint64_t leeway = 0;
-  GIMBAL_FIELDS(bytes, allowance, leeway)
+  // It is short of room only until a fill has freed its tombstones.
+  bool is_expected = false;
+  // MemoryPool::IsOverrun().
+  bool is_overrun = false;
+  GIMBAL_FIELDS(bytes, allowance, leeway, is_expected, is_overrun)
 };
 
 // Memory set aside for an owner's next entries. Only a claim with a higher id can be larger.

@@ -78,8 +78,7 @@ def fill_with_long_keys(client):
             return stored
 
 
-@pytest.mark.parametrize("last_digits", [
-    "123456789", case("0123", "bug-tombstones-outgrow-a-waiting-filler")])
+@pytest.mark.parametrize("last_digits", ["123456789", "0123"])
 def test_deletions_leave_a_waiting_filler_within_its_memory(new_cluster, last_digits):
     cluster = new_cluster(memory="64M", disks=False, **PATIENT)
     keys = fill_with_long_keys(cluster.client())
@@ -187,7 +186,6 @@ def test_a_restart_stops_no_writes_on_three_half_full_machines(new_cluster):
 
 
 @depends_on_speed
-@known_issue("journal/bugs/bug-a-capped-move-filled-its-target-with-tombstones.md")
 def test_tombstones_do_not_outrun_the_move_of_a_large_slot(new_cluster):
     cluster, slot = new_cluster(servers=4, memory="64M", disks=False, **PATIENT), 10
     client, names = cluster.client(), itertools.count()

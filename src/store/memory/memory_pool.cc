@@ -19,6 +19,11 @@ constexpr size_t kLeewayShare = 8;
 // Uncommitted entries are on the heap. This is 250 MB/s for a tablet that commits in a millisecond.
 constexpr size_t kLeewayBytesMax = 256 * kKiB;
 
+// With the clients' assured share, this keeps a server of 1 GiB or more within 1.1 times its
+// budget.
+constexpr size_t kOverrunShare = 32;
+constexpr size_t kOverrunBytesMin = 32 * kMiB;
+
 // Below this, rounding each shard up to a huge page would overrun the headroom.
 constexpr size_t kHugePagesBudgetMin = 512 * kMiB;
 
@@ -77,7 +82,13 @@ void MemoryPool::MeasureOverhead() {
   size_t rest = ResidentBytes();
   regions_.ForEach(
       [&](const Region& region) { rest -= std::min(rest, region.Top() + region.BytesAhead()); });
-  overhead_ = std::min(rest, budget_ / kOverheadShareMax);
+  SetOverhead(std::min(rest, budget_ / kOverheadShareMax));
+}
+
+void MemoryPool::SetOverhead(size_t bytes) {
+  const size_t beside_data = admitted_max_ - std::min(admitted_max_, Used());
+  admitted_overhead_ = std::min(bytes, std::max(admitted_overhead_.load(), beside_data));
+  overhead_ = bytes;
 }
 
 size_t MemoryPool::Allowance() const {
@@ -85,7 +96,14 @@ size_t MemoryPool::Allowance() const {
 }
 
 size_t MemoryPool::Leeway() const {
-  return std::min((budget_ - std::min(budget_, Taken())) / kLeewayShare, kLeewayBytesMax);
+  const size_t taken = Used() + admitted_overhead_.load(std::memory_order_relaxed);
+  return std::min((budget_ - std::min(budget_, taken)) / kLeewayShare, kLeewayBytesMax);
+}
+
+bool MemoryPool::IsOverrun() const {
+  const size_t tolerated = std::max(budget_ / kOverrunShare, kOverrunBytesMin);
+  // They are measured only now and then.
+  return Taken() > budget_ + tolerated && TombstoneBytes() > tolerated / 2;
 }
 
 size_t MemoryPool::AssuredClientBytes() const {

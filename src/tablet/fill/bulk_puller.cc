@@ -8,6 +8,7 @@
 
 #include "base/marks.h"
 #include "tablet/fill/least_fill_time.h"
+#include "tablet/fill/tombstone_bound.h"
 #include "wire/timing.h"
 
 namespace gimbal {
@@ -35,29 +36,14 @@ constexpr Duration kRestWhenBehind = 20ms;
 constexpr Duration kStuckRetryInterval = 250ms;
 // A shorter time with no pull in flight may be only the gap before the next try.
 constexpr Duration kRestMin = 2s;
-// A server is short of room when writes may take less than this share of its budget.
-constexpr size_t kShortOfRoomShare = 8;
-// One slot has many tombstones when they take this share of all that its fill still lacks.
-constexpr size_t kManyInOneSlotShare = 16;
 
-// A slot keeps the tombstone of every key that is deleted or expires until it is complete. So a cap
-// gives way while those are filling the server, or a long move would get its writes refused.
-// If they are in the slot that is being pulled, nothing may come back before the fill ends. Then it
-// keeps as much room as it lacks, which lasts if tombstones come more slowly than records do.
-uint64_t RateMaxOf(const Context& context, const SlotTable& slots, const Fill& fill,
-                   const Tablet& lineage) {
-  if (context.clock.Now() < fill.uncapped_until) return 0;
-  const size_t room = context.pool.Room();
-  if (fill.has_many_tombstones && room < context.pool.Budget() / kShortOfRoomShare) return 0;
-  const size_t lacking = fill.reservation->bytes();
-  const SlotStore& next = *slots[fill.ready.front().slot].copy->records;
-  if (room < lacking && next.TombstoneBytes() > lacking / kManyInOneSlotShare) return 0;
-  return context.map.RateMaxOf(lineage);
+bool IsUncapped(const Fill& fill, Instant now) {
+  return fill.is_pressed || now < fill.uncapped_until;
 }
 
-// The coordinator replaces a filler that lacks memory within 3 s, or after its own failover. If it
-// has not by then, no server has the room, and the tablet would never get three members again.
-constexpr Duration kWaitForRoomElsewhere = 10s;
+uint64_t RateMaxOf(const Context& context, const Fill& fill, const Tablet& lineage) {
+  return IsUncapped(fill, context.clock.Now()) ? 0 : context.map.RateMaxOf(lineage);
+}
 
 // A clean stop is no crash, so what it saved still counts as one of the three copies.
 bool HasLoadedTheThirdCopy(const Context& context, const Tablet& tablet, const Copy& copy) {
@@ -65,6 +51,14 @@ bool HasLoadedTheThirdCopy(const Context& context, const Tablet& tablet, const C
   return older != nullptr && older->loaded && !older->lacks_tail &&
          older->installed >= tablet.settled && !tablet.IsRecovering() &&
          context.map.CountCompleteCopies(tablet) < kCopies && !Planted("disk.heir_makes_way");
+}
+
+// It is that only together with the later writes, which its stand-in has.
+bool AnyMayHaveTheChanges(const Fill& fill, const SlotTask& task, NodeId self) {
+  return std::ranges::any_of(fill.live_holders, [&](NodeId holder) {
+    return holder != self && !Includes(task.refused, holder) &&
+           !Includes(task.have_only_the_whole, holder);
+  });
 }
 
 }  // namespace
@@ -139,15 +133,15 @@ bool BulkPuller::MayPull(Fill& fill, Instant now) {
   const Tablet* tablet =
       fill.ready.empty() || fill.waits_for_memory ? nullptr : fills_.Lineage(fill);
   if (tablet == nullptr || fills_.RoomFor(fill) <= room_lacked_) return false;
-  if (Includes(tablet->stand_ins, context_.self)) return false;
-  const auto rate_max = static_cast<double>(RateMaxOf(context_, slots_, fill, *tablet));
+  if (fills_.StandsIn(fill)) return false;
+  const auto rate_max = static_cast<double>(RateMaxOf(context_, fill, *tablet));
   Instant allowed = rate_max == 0 ? now : fill.rate_cap.ReadyAt(rate_max, now);
   // When the absentee is back, the map that replaces this shard comes before the seal does.
   const bool awaits = tablet->AwaitsAnAbsentee() && !Includes(tablet->returned, context_.self);
-  if (awaits || !Includes(tablet->members, context_.self)) {
+  if ((awaits && !fill.is_pressed) || !Includes(tablet->members, context_.self)) {
     allowed = fill.began_at + kAbsenteeWait;
   }
-  if (window_.IsAmongRequests(now) && now >= fill.uncapped_until &&
+  if (window_.IsAmongRequests(now) && !IsUncapped(fill, now) &&
       !context_.map.IsRestoring(*tablet)) {
     const auto slots = static_cast<ptrdiff_t>(fill.tablet.slots.Size());
     const ptrdiff_t begun = slots - std::ssize(fill.ready);
@@ -182,7 +176,7 @@ void BulkPuller::ChooseNextFills(Instant now) {
 
 void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) {
   const Tablet& lineage = *fills_.Lineage(fill);
-  const uint64_t rate_max = RateMaxOf(context_, slots_, fill, lineage);
+  const uint64_t rate_max = RateMaxOf(context_, fill, lineage);
   if (rate_max != 0) bytes = std::clamp<size_t>(rate_max / (1s / kRateStep), 1, bytes);
   Pull pull{.tablet = fill.tablet,
             .donor = donor,
@@ -200,6 +194,8 @@ void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) 
     if (Includes(task.refused, donor)) {
       skipped.push_back(std::move(task));
     } else {
+      const Version shrunk_to = slots_[task.slot].copy->shrunk_to;
+      if (std::exchange(task.shrunk_to, shrunk_to) != shrunk_to) task.cursor = {};
       message.asks.push_back(AskFor(task));
       pull.tasks.push_back(std::move(task));
     }
@@ -207,7 +203,7 @@ void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) 
   }
   for (SlotTask& task : std::views::reverse(skipped)) fill.ready.push_front(std::move(task));
   fill.pulled_at = now;
-  window_.SetRepairing(context_.map.IsRestoring(lineage));
+  window_.SetRepairing(fill.is_pressed || context_.map.IsRestoring(lineage));
   // In advance, until the pull ends and what it brought is known.
   pull.is_capped = rate_max != 0;
   Spend(fill, pull, pull.bytes_due);
@@ -281,12 +277,19 @@ bool BulkPuller::MakeRoomBesideLoadedCopies(Fill& fill, Pull& pull, const SlotPa
   const Tablet* lineage = fills_.Lineage(fill);
   bool may_give_up = lineage == nullptr || slots_.MayGiveUpLoadedCopies(*lineage);
   const bool is_whole = part.version == Version{};
+  SlotTask& task = pull.tasks.front();
   if (may_give_up && is_whole && lineage != nullptr &&
       HasLoadedTheThirdCopy(context_, *lineage, *slots_[part.slot].copy)) {
-    const Instant now = context_.clock.Now();
-    fill.keeps_third_copy_until =
-        std::min(fill.keeps_third_copy_until, now + kWaitForRoomElsewhere);
-    may_give_up = now >= fill.keeps_third_copy_until;
+    if (!Includes(task.have_only_the_whole, pull.donor)) {
+      task.have_only_the_whole.push_back(pull.donor);
+    }
+    const bool ends = part.status == SlotPart::Status::kEnd;
+    if (ends && part.records.size() <= context_.pool.RoomForCopies()) return true;
+    if (AnyMayHaveTheChanges(fill, task, context_.self)) {
+      Mark("fill.kept_a_loaded_copy");
+      PutOff(fill, pull, part);
+      return false;
+    }
   }
   if ((is_whole && may_give_up && pull.donor != context_.self) ||
       Planted("disk.makes_way_for_an_incomplete_copy")) {
@@ -309,11 +312,13 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
     return false;
   }
   Copy& copy = *slots_[task.slot].copy;
+  if (task.shrunk_to != copy.shrunk_to) return false;
   if (part.status == SlotPart::Status::kRefused) {
     SlotTask again{.slot = task.slot,
                    .tried_own_copy = task.tried_own_copy,
                    .refused = std::move(task.refused),
-                   .passed_over = std::move(task.passed_over)};
+                   .passed_over = std::move(task.passed_over),
+                   .have_only_the_whole = std::move(task.have_only_the_whole)};
     again.refused.push_back(pull.donor);
     fill.ready.push_back(std::move(again));
     pull.tasks.pop_front();
@@ -329,6 +334,7 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
     return false;
   }
   const size_t needed_before = copy.records->NeededBytes();
+  copy.has_needless_tombstones = false;
   copy.records->Expect(part.record_count);
   if (part.surveyed != nullptr) {
     copy.records->MergeBulk(*part.surveyed);
@@ -336,6 +342,7 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
     return false;
   }
   fill.NoteStored(copy, needed_before);
+  NoteProgress(context_, fill);
   const bool ended = part.status == SlotPart::Status::kEnd;
   if (ended && HasCaughtUp(task.slot, part.commit)) {
     sizes_.erase(task.slot);

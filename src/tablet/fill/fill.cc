@@ -132,9 +132,14 @@ const Tablet* Fills::Lineage(const Fill& fill) const {
   return tablet == nullptr || tablet->epoch < fill.tablet.epoch ? nullptr : tablet;
 }
 
-bool Fills::PostponeIfStandingIn(Fill& fill, Instant now) const {
+bool Fills::StandsIn(const Fill& fill) const {
   const Tablet* lineage = Lineage(fill);
-  if (lineage == nullptr || !Includes(lineage->stand_ins, context_.self)) return false;
+  return lineage != nullptr && Includes(lineage->stand_ins, context_.self) &&
+         !fill.stands_in_no_more;
+}
+
+bool Fills::PostponeIfStandingIn(Fill& fill, Instant now) const {
+  if (!StandsIn(fill)) return false;
   fill.began_at = fill.size_heard_at = now;
   fill.bytes_whole.reset();
   fill.bytes_newer = 0;

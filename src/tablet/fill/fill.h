@@ -30,6 +30,10 @@ struct SlotTask {
   Nodes refused;
   // These would send more than fits beside the old copy. Another may have just the changes.
   Nodes passed_over;
+  // These cannot send just what a loaded copy lacks.
+  Nodes have_only_the_whole;
+  // The copy's, when the sweep began.
+  Version shrunk_to{};
 };
 
 // What one replica still lacks.
@@ -71,8 +75,8 @@ struct Fill {
   bool reserves_all = false;
   // Its tombstones take more than it still lacks, so that finishing it frees memory.
   bool ends_smaller = false;
-  // Its tombstones take much memory for what it still lacks.
-  bool has_many_tombstones = false;
+  // Of the records that are still to come, once a holder has told the size.
+  std::optional<uint64_t> bytes_lacking;
   // The size of a complete copy, once a holder has told it.
   std::optional<uint64_t> bytes_whole;
   // While no member is complete that size is a donor's, and this is what the log has brought since.
@@ -85,11 +89,17 @@ struct Fill {
   // When it last did, or else `began_at`.
   Instant size_heard_at;
   Instant began_at;
-  // Set once a slot has not fitted beside the copy that a clean stop had saved.
-  Instant keeps_third_copy_until = Instant::max();
   Instant next_size_query_at;
   // Holders are asked in turn.
   size_t size_queries_sent = 0;
+
+  // These are kept by TombstoneBound.
+  uint64_t tombstone_bytes = 0;
+  // They are filling the server, so the fill goes as fast as a repair.
+  bool is_pressed = false;
+  // For a stand-in: it asks for its size to judge them, and then they have made it begin.
+  bool wants_its_size = false;
+  bool stands_in_no_more = false;
 
   Instant pulled_at;
 
@@ -99,6 +109,7 @@ struct Fill {
     const size_t added = std::max(copy.records->NeededBytes(), before) - before;
     copy.pulled_bytes += added;
     reservation->Consume(added);
+    if (bytes_lacking) *bytes_lacking -= std::min(*bytes_lacking, added);
   }
 };
 
@@ -142,6 +153,7 @@ class Fills {
 
   // Where the map's donors for this fill are; null while the map is behind.
   const Tablet* Lineage(const Fill& fill) const;
+  bool StandsIn(const Fill& fill) const;
   // A stand-in's fill has yet to begin, and reserves nothing. False for any other.
   bool PostponeIfStandingIn(Fill& fill, Instant now) const;
 

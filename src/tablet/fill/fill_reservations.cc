@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/marks.h"
+#include "tablet/fill/tombstone_bound.h"
 #include "wire/memory_limits.h"
 #include "wire/timing.h"
 
@@ -22,8 +23,8 @@ constexpr Duration kSqueezeAfter = 5s;
 // A fill that ran into the pool's limit counts as short of memory for this long, so that one which
 // gets a little room now and then does not pass for healthy.
 constexpr Duration kShortOfMemoryFor = 1s;
-// Of what a copy still lacks. The largest move that is granted leaves more room than this.
-constexpr uint64_t kManyTombstonesShare = 16;
+// Of the budget. Two copies of the same records are never quite the same size.
+constexpr size_t kSizeErrorShare = 128;
 
 // A fill has no reservation until it hears its size. So while it waits for that answer, it pulls
 // only if less than half of the budget is used or reserved.
@@ -125,7 +126,7 @@ void FillReservations::OnReply(const SizeReply& reply) {
     return *fill->bytes_whole - std::min(*fill->bytes_whole, bytes);
   };
   const uint64_t held = BytesHeld(reply.tablet.slots);
-  const uint64_t tombstones = std::min(held, TombstoneBytes(reply.tablet.slots));
+  const uint64_t tombstones = std::min(held, TombstoneBytes(slots_, reply.tablet.slots));
   // Without a complete member the size is a donor's. It leaves out the later writes, which may be
   // all that this shard holds, so then the tombstones alone must stand for half of it.
   const bool is_sure = CountCompleteCopies(*fill) > 0 || beyond(2 * tombstones) == 0;
@@ -143,9 +144,10 @@ void FillReservations::OnReply(const SizeReply& reply) {
   // It is granted by the least that it may lack, and then keeps the room for the most.
   const uint64_t arrived = held - (fill->reservation->granted() ? fill->bytes_newer : 0);
   fill->reservation->Resize(std::clamp(granted, beyond(arrived), beyond(arrived - tombstones)));
-  fill->reserves_all =
-      fill->reservation->bytes() >= beyond(BytesOfNewCopies(slots_, reply.tablet.slots));
-  fill->has_many_tombstones = tombstones > beyond(held - tombstones) / kManyTombstonesShare;
+  fill->bytes_lacking = beyond(held - tombstones);
+  const uint64_t reserved = fill->reservation->bytes();
+  fill->reserves_all = reserved >= beyond(BytesOfNewCopies(slots_, reply.tablet.slots)) &&
+                       reserved + context_.pool.Budget() / kSizeErrorShare >= *fill->bytes_lacking;
   Review(*fill, fill->size_heard_at);
   if (!had_plenty || HasPlentyOfRoom(context_.pool)) return;
   // Fills that began without a size must stop now, or they would take what has been reserved.
@@ -173,18 +175,6 @@ uint64_t FillReservations::BytesHeld(SlotRange slots) const {
   return bytes;
 }
 
-// The part of BytesHeld() that is in the tombstones of incomplete copies.
-uint64_t FillReservations::TombstoneBytes(SlotRange slots) const {
-  uint64_t bytes = 0;
-  for (const Slot slot : slots.Each()) {
-    const Copy& copy = *slots_[slot].copy;
-    const bool outgrew_the_old =
-        copy.older == nullptr || copy.older->NeededBytes() < copy.NeededBytes();
-    if (copy.MayLackKeys() && outgrew_the_old) bytes += copy.records->TombstoneBytes();
-  }
-  return bytes;
-}
-
 void FillReservations::OnMapChanged(std::span<const Tablet> changed) {
   for (const Tablet& tablet : changed) {
     kept_.erase(kept_.lower_bound(tablet.slots.first), kept_.upper_bound(tablet.slots.last));
@@ -205,6 +195,7 @@ void FillReservations::OnMapChanged(std::span<const Tablet> changed) {
     }
   }
   CountTheNextWave();
+  queued_.OnMapChanged(changed);
 }
 
 void FillReservations::Begin(const TabletRef& tablet) {
@@ -221,6 +212,7 @@ void FillReservations::CountTheNextWave() {
 
 void FillReservations::Tick(Instant now) {
   context_.store.PublishGarbage();
+  queued_.Publish();
   if (context_.pool.Room() > 0) fills_.ForgiveOverdraft();
   if (slots_.loaded_count() > 0 && context_.pool.Awaited() > 0 && now >= next_freeing_at_) {
     next_freeing_at_ = now + kQueryIntervalOnceGranted;
@@ -272,6 +264,7 @@ bool FillReservations::IsPutOff(const Fill& fill) const {
 
 void FillReservations::TryToGrant(Fill& fill, const Tablet& tablet, Instant now) const {
   CopyReservation& reservation = *fill.reservation;
+  if (!fill.bytes_whole && queued_.Covers(fill.tablet.slots)) return;
   if (RestsOnItsDonors(context_.map, tablet) && !tablet.repair_cannot_end) {
     if (!fill.bytes_whole) {
       const uint64_t expected = std::min<uint64_t>(tablet.bytes_expected, context_.pool.Budget());
@@ -290,12 +283,17 @@ void FillReservations::TryToGrant(Fill& fill, const Tablet& tablet, Instant now)
       may_squeeze && IsFull(context_.pool) && ReleasesADonor(context_.map, tablet);
   const double limit =
       FullnessForOneCopy(reservation.bytes(), *fill.bytes_whole, CountCompleteCopies(fill));
-  reservation.TryToGrant(goes_alone ? kFullnessToFinish : limit,
-                         may_squeeze ? kFullnessToFinish : 0);
+  reservation.TryToGrant(
+      goes_alone || queued_.Covers(fill.tablet.slots) ? kFullnessToFinish : limit,
+      may_squeeze ? kFullnessToFinish : 0);
 }
 
 void FillReservations::Review(Fill& fill, Instant now) {
-  if (Planted("fill.reserves_nothing") || fills_.PostponeIfStandingIn(fill, now)) return;
+  if (Planted("fill.reserves_nothing")) return;
+  if (fills_.PostponeIfStandingIn(fill, now)) {
+    if (fill.wants_its_size && now >= fill.next_size_query_at) Ask(fill, now);
+    return;
+  }
   CopyReservation& reservation = *fill.reservation;
   const Tablet* tablet = fills_.Lineage(fill);
   const bool is_put_off = IsPutOff(fill);
@@ -303,6 +301,10 @@ void FillReservations::Review(Fill& fill, Instant now) {
     reservation.Withdraw();
   } else if (tablet != nullptr && !reservation.granted()) {
     TryToGrant(fill, *tablet, now);
+  }
+  if (fill.bytes_whole && queued_.Covers(fill.tablet.slots)) {
+    queued_.Release(fill.tablet.slots);
+    queued_.Publish();
   }
   const bool is_granted = reservation.granted() && fill.bytes_whole;
   if (fill.bytes_whole && !is_granted) Mark("fill.waited_for_memory");

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "tablet/fill/fill.h"
+#include "tablet/fill/queued_waves.h"
 
 namespace gimbal {
 
@@ -45,11 +46,11 @@ class FillReservations {
   void Ask(Fill& fill, Instant now);
   size_t CountCompleteCopies(const Fill& fill) const;
   uint64_t BytesHeld(SlotRange slots) const;
-  uint64_t TombstoneBytes(SlotRange slots) const;
 
   Context& context_;
   SlotTable& slots_;
   Fills& fills_;
+  QueuedWaves queued_{context_};
   // By first slot.
   std::map<Slot, CopySize> kept_;
   // By first slot: what this shard is to get in the next wave of a move.

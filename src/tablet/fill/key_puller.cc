@@ -62,8 +62,9 @@ void KeyPuller::Want(Slot slot, const MissedKey& key, Use use) {
   const Tablet* tablet = context_.map.FindTablet(slot);
   const bool worth_storing = WasMissedLately(key) || use == Use::kLasting || tablet == nullptr ||
                              context_.map.RateMaxOf(*tablet) != 0;
-  Wanted wanted{state.replica->ref(), slot,          key, use, worth_storing,
-                state.copy->since,    state.copy->id};
+  Wanted wanted{
+      state.replica->ref(), slot, key, use, worth_storing, state.copy->since, state.copy->id,
+      state.copy->shrunk_to};
   wanted_bytes_ += wanted.MemoryBytes();
   Enqueue(std::move(wanted));
 }
@@ -86,6 +87,8 @@ Fill* KeyPuller::StillNeeds(const Wanted& wanted) {
   Fill* fill = fills_.Find(wanted.tablet);
   if (fill == nullptr || Planted("key_pull.merges_after_complete")) return fill;
   const Copy& copy = *slots_[wanted.slot].copy;
+  if (copy.shrunk_to != wanted.shrunk_to && !Planted("key_pull.outlives_a_tombstone"))
+    return nullptr;
   return copy.IsComplete() || copy.id != wanted.copy ? nullptr : fill;
 }
 

@@ -54,6 +54,7 @@ class KeyPuller {
     // Starts as the copy's, and falls with each donor that has seen no write to the key.
     Version since{};
     uint64_t copy = 0;
+    Version shrunk_to{};
     Nodes refused;
     // Its pull has timed out, so it is not asked for again. An answer that comes late still counts.
     bool given_up = false;

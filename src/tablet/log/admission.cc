@@ -17,6 +17,17 @@ constexpr uint64_t kShareForQueuedWrites = 6;
 }  // namespace
 
 Admission::Verdict Admission::Admit(Demand demand, size_t uncommitted) {
+  const Verdict verdict = AdmitOrRefuse(demand, uncommitted);
+  const auto stays_full = [&](const Member& member) {
+    return member.room.bytes < demand.bytes && !member.room.is_expected;
+  };
+  if (verdict != Verdict::kNoRoom || std::ranges::any_of(members_, stays_full)) return verdict;
+  Mark("owner.awaited_the_room_of_tombstones");
+  awaits_room_ = true;
+  return Verdict::kLater;
+}
+
+Admission::Verdict Admission::AdmitOrRefuse(Demand demand, size_t uncommitted) {
   if (demand.bytes == 0) return Verdict::kNow;
   if (demand.replaced > 0 && demand.bytes <= LeastRoom().leeway) {
     return AdmitOverwrite(demand, uncommitted);

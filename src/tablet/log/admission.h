@@ -46,6 +46,9 @@ class Admission {
   bool ExceedsAllowance(size_t bytes) const { return bytes > LeastRoom().allowance; }
   // Whether a write has got kLater for lack of leeway since the last call. A commit may let it in.
   bool TakeWaitForLeeway() { return std::exchange(awaits_leeway_, false); }
+  // The same for room that a member expects. Nothing tells when that has come.
+  bool TakeWaitForRoom() { return std::exchange(awaits_room_, false); }
+  bool IsOverrun(size_t member) const { return members_[member].room.is_overrun; }
 
   // Every member has each record with a later version, or has reserved the room for it.
   Version AnyLacksThrough() const;
@@ -76,6 +79,7 @@ class Admission {
     RoomClaim granted;
   };
 
+  Verdict AdmitOrRefuse(Demand demand, size_t uncommitted);
   Verdict AdmitOverwrite(Demand demand, size_t uncommitted);
   Verdict AdmitWithinRoom(size_t bytes, size_t uncommitted);
   void Claim(uint64_t bytes);
@@ -90,6 +94,7 @@ class Admission {
   bool awaited_ = false;
   bool used_ = false;
   bool awaits_leeway_ = false;
+  bool awaits_room_ = false;
 };
 
 }  // namespace gimbal

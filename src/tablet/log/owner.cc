@@ -65,11 +65,24 @@ Version Owner::AnyLacksThrough() {
   return is_whole ? Version{} : told;
 }
 
+bool Owner::HasAnOverrunMember() {
+  for (size_t number = 0; number < members().size(); ++number) {
+    if (!admission_.IsOverrun(number)) continue;
+    const Tablet* tablet = context_.map.FindTablet(ref().slots.first);
+    if (tablet != nullptr && Includes(tablet->filling, members()[number])) return true;
+  }
+  return false;
+}
+
 Admission::Verdict Owner::Admit(Demand demand, absl::FunctionRef<size_t(Version)> replaced_after) {
   if (IsThirdMachineFull() && demand.bytes > 0 && !demand.deletes) {
     return Admission::Verdict::kNoRoom;
   }
   admission_.OnRoom(0, context_.OwnRoom());
+  if (HasAnOverrunMember()) {
+    Mark("owner.spared_an_overrun_member");
+    return Admission::Verdict::kNoRoom;
+  }
   const size_t uncommitted = log().bytes() + unacked_bytes_;
   if (admission_.ExceedsAllowance(uncommitted + demand.bytes)) {
     demand.replaced = replaced_after(
@@ -238,7 +251,10 @@ void Owner::SendEntries(Follower& follower) {
 }
 
 void Owner::Tick(Instant now) {
+  if (context_.pool.IsOverrun() || admission_.IsOverrun(0))
+    admission_.OnRoom(0, context_.OwnRoom());
   admission_.Tick();
+  if (admission_.TakeWaitForRoom()) context_.events.OnChanged(ref().slots);
   for (Follower& follower : followers_) {
     if (IsUpToDate(follower) || now - follower.waiting_since < kReminderInterval) continue;
     // An Install can be megabytes. It is lost, and not just slow, if a later ping has got through.

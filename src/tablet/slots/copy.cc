@@ -51,6 +51,11 @@ void Copy::Extend(Version new_since) {
   if (watcher != nullptr) watcher->OnCompleted(*this, /*by_pulling=*/true);
 }
 
+void Copy::ShrinkToItsLastWrite() {
+  shrunk_to = since = std::max(since, last_write);
+  has_needless_tombstones = true;
+}
+
 void Copy::Store(const Entry& entry) {
   CHECK(records->Apply(entry.records));
   last_write = std::max(last_write, entry.version);

@@ -101,6 +101,11 @@ struct alignas(kCacheLineBytes) Copy {
 
   // How much of its memory came by pulling, and not by the log.
   size_t pulled_bytes = 0;
+  // Its `since` when that was last raised. What was asked of a donor before then must not be
+  // merged, since it may bring a key whose tombstone has gone.
+  Version shrunk_to{};
+  // From then until a sweep brings others, the tombstones up to `since` may be erased.
+  bool has_needless_tombstones = false;
 
   // Only while sealed.
   std::vector<Entry> pending;
@@ -152,6 +157,9 @@ struct alignas(kCacheLineBytes) Copy {
 
   // Takes `new_since` once everything after it has been merged.
   void Extend(Version new_since);
+  // For a member's incomplete copy: raises `since`, as if it had just joined and had pulled the
+  // records that it has.
+  void ShrinkToItsLastWrite();
 
   // After `installed` or `through` has changed.
   void NoteAdvance() const {

@@ -1,0 +1,199 @@
+// The bound on the tombstones of a member that is not complete, and the room that it is to get.
+
+#include <algorithm>
+
+#include "sim/stories/room_steps.h"
+
+namespace gimbal::sim {
+namespace {
+
+using room::kBudget;
+
+// The keys are nearly all of this data, so a tombstone is as large as the record that it deletes.
+std::string LongKey(int number, size_t bytes = 1000) {
+  return KeyIn(Story::kSlot, fmt::format("{:k<{}}", number, bytes));
+}
+
+void SetAndDelete(Story& s, const std::string& key) {
+  s.See(s.console.Send({"SET", key, "1"}), "+OK");
+  s.See(s.console.Send({"DEL", key}), ":1");
+}
+
+// Three times as many keys come and go as the stand-in has room for.
+void ShortLivedKeysDoNotFillAStandIn(Story& s) {
+  s.See("SET kept 1", "+OK");
+  s.See("SET gone 1", "+OK");
+  const Nodes members = s.tablet().members;
+  const AbsenceRequest request{NameOf(NumberOf(members[2])), PlannedAbsence::kMaintenance, 1h};
+  const absl::Status planned = s.Insist([request](Admin& admin, Admin::Done done) {
+    admin.PlanAbsence(request, [done](const auto& servers) { done(servers.status()); });
+  });
+  Expect(planned.ok(), "maintenance was refused");
+  s.faults.Terminate(s.ServerOf(members[2]));
+  s.Await("the server to exit", [&] { return !s.ServerOf(members[2]).alive(); });
+  s.See("DEL gone", ":1");
+  s.RunFor(2s);
+  Expect(s.tablet().stand_ins.size() == 1, "one tombstone has ended the stand-in");
+  for (int i = 0; i < 1200; ++i) {
+    SetAndDelete(s, LongKey(i, kBudget / 400));
+    s.RunFor(2ms);
+  }
+  s.Crash(members[0]);
+  s.Crash(members[1]);
+  s.RunFor(kRecoveryBound);
+  s.See("GET kept", "1");
+  s.See("GET gone", Story::kNil);
+  s.losses = Losses::kBeyondPromise;
+}
+
+// The tombstones come many times as fast as the records.
+void WritesWaitForAMoveThatTheirTombstonesOutrun(Story& s) {
+  for (int i = 0; i < 300; ++i) {
+    s.See(s.console.Send({"SET", LongKey(i), std::string(8000, 'v')}), "+OK");
+  }
+  s.world.network.weather.bulk_delay = 1ms;
+  s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(s.Outsider()), .rate_max = 20'000});
+  s.RunFor(1s);
+  const NodeId target = s.tablet().Owner();
+  for (int i = 0; !s.tablet().IsSettled(); ++i) {
+    Expect(i < 10'000, "the move does not end");
+    SetAndDelete(s, LongKey(i, 60'000));
+    ExpectWithinBudgets(s);
+  }
+  Expect(s.tablet().Owner() == target, "the move was sent elsewhere");
+  s.Saw("owner.awaited_the_room_of_tombstones");
+}
+
+enum class Strike { kCrash, kCrashWithoutAWitness, kPause };
+
+// A member is struck. Clients fill the server that gets its seat before that learns the size.
+class FullFiller {
+ public:
+  FullFiller(Story& s, Strike strike) : kept_(room::HideLackOfMemory(s)) {
+    auto stalled = s.Lose<SlotPull>();
+    auto unmeasured = s.Lose<SizeReply>();
+    const Tablet before = s.tablet();
+    ServerProcess& victim = s.ServerOf(before.members[2]);
+    if (strike == Strike::kCrash) s.faults.CrashBeforeAWitness(victim);
+    if (strike == Strike::kCrashWithoutAWitness) s.faults.Crash(victim);
+    if (strike == Strike::kPause) s.faults.Pause(victim);
+    s.AwaitEpochAfter(before.epoch);
+    if (strike == Strike::kCrashWithoutAWitness) {
+      s.cluster.ActiveCoordinator()->HangUp(before.members[2]);
+    }
+    node = s.tablet().filling.front();
+    std::vector<Slot> slots;
+    for (const Tablet& tablet : s.cluster.map().tablets()) {
+      if (Includes(tablet.members, node) && tablet.IsSettled()) slots.push_back(tablet.slots.last);
+    }
+    const MemoryPool& pool = s.ServerOf(node).pool();
+    ballast.emplace(s, slots, pool.Budget() / 512).FillTo(1);
+    Expect(pool.Room() < pool.Budget() / 16, "the server is not full");
+    unmeasured.Lift();
+    s.RunFor(4s);
+  }
+
+  NodeId node;
+  std::optional<Ballast> ballast;
+
+ private:
+  Obstacle kept_;
+};
+
+// A record that was pulled for a read outlives its key's tombstone, and another comes after its own
+// has gone.
+template <Strike kStrike>
+void DeletionsLeaveAWaitingFillerWithinItsMemory(Story& s) {
+  constexpr int kKeys = 1400;
+  const auto key = [](int i) { return LongKey(i, 2000); };
+  for (int i = 0; i < kKeys; ++i) s.See(s.console.Send({"SET", key(i), "1"}), "+OK");
+  FullFiller filler(s, kStrike);
+  const auto count = [&](int i) {
+    return s.console.Send(Address::Of(filler.node), {"EXISTS", key(i), key(kKeys - 1 - i)},
+                          /*read_only=*/true);
+  };
+  s.See(count(0), ":2");
+  auto late = s.Hold<KeyReply>(200ms, To(filler.node));
+  count(1);
+  s.RunFor(5ms);
+  late.Lift();
+  for (int i = 0; i < kKeys * 4 / 10; ++i) {
+    s.See(s.console.Send({"DEL", key(i)}), ":1");
+    s.RunFor(3ms);
+    ExpectWithinBudgets(s);
+    if (i > 1) s.See(count(i % 2), ":1");
+  }
+  s.Saw("fill.gave_up_its_tombstones");
+  filler.ballast->Delete(1);
+  s.Await("the repair", [&] { return s.tablet().IsSettled(); });
+}
+
+// A member that is only paused may need the filler's tombstones.
+template <bool kExpectsEveryDeletion>
+void DeleteBesideAPausedMember(Story& s) {
+  constexpr int kKeys = 800;
+  const auto key = [](int i) { return LongKey(i, 60'000); };
+  s.traffic.Hush();
+  for (int i = 0; i < kKeys; ++i) s.See(s.console.Send({"SET", key(i), "1"}), "+OK");
+  FullFiller filler(s, Strike::kPause);
+  const MemoryPool& pool = s.ServerOf(filler.node).pool();
+  int deleted = 0;
+  while (deleted < kKeys && s.Await(s.console.Send({"DEL", key(deleted)})) == ":1\r\n") {
+    ++deleted;
+    s.RunFor(1ms);
+  }
+  Expect(pool.Used() < pool.Budget() + 36 * kMiB, "the filler uses {} bytes", pool.Used());
+  Expect(!kExpectsEveryDeletion || deleted == kKeys, "a deletion was refused");
+  filler.ballast->Delete(1);
+  s.RunFor(1s);
+  for (; deleted < kKeys; ++deleted) s.See(s.console.Send({"DEL", key(deleted)}), ":1");
+}
+
+// Clients fill the target while only the first wave has begun.
+void AMoveInWavesKeepsItsRoom(Story& s) {
+  for (int i = 0; i < 400; ++i) {
+    const std::string key = KeyIn(Story::kSlot + i % Story::kSlots.Size(), std::to_string(i));
+    s.See(s.console.Send({"SET", key, std::string(4000, 'v')}), "+OK");
+  }
+  s.traffic.Hush();
+  s.RunFor(3s);
+  const ServerNumber target = s.Outsider();
+  auto stalled = s.Lose<SlotPull>();
+  s.Move({.slots = Story::kSlots, .to = NameOf(target), .waves = 4});
+  s.RunFor(500ms);
+  room::FillUp(s, s.tablet().Owner());
+  stalled.Lift();
+  const auto has_arrived = [&] {
+    return s.cluster.IsSettled() &&
+           NumberOf(s.cluster.TabletOf(Story::kSlots.last).Owner()) == target;
+  };
+  s.Await("the last wave", has_arrived, 4s);
+  ExpectWithinBudgets(s);
+}
+
+constexpr Shape kLarge{
+    .tablets_per_shard = 8, .chunk_bytes = 256 * kKiB, .memory_budget = 56 * kMiB};
+
+}  // namespace
+
+std::vector<Script> KnownTombstoneStories() {
+  return {{"an-overrun-filler-stops-no-deletion", DeleteBesideAPausedMember<true>, kLarge}};
+}
+
+std::vector<Script> TombstoneStories() {
+  const Shape small{.tablets_per_shard = 8, .chunk_bytes = 32 * kKiB, .memory_budget = kBudget};
+  Shape with_disks = small;
+  with_disks.disks = true;
+  with_disks.backlog_bytes = 64 * kMiB;
+  return {{"short-lived-keys-do-not-fill-a-stand-in", ShortLivedKeysDoNotFillAStandIn, with_disks},
+          {"writes-wait-for-a-move-that-their-tombstones-outrun",
+           WritesWaitForAMoveThatTheirTombstonesOutrun, small},
+          {"deletions-leave-a-waiting-filler-within-its-memory",
+           DeletionsLeaveAWaitingFillerWithinItsMemory<Strike::kCrash>, small},
+          {"a-waiting-filler-needs-no-witness-of-a-crash",
+           DeletionsLeaveAWaitingFillerWithinItsMemory<Strike::kCrashWithoutAWitness>, small},
+          {"a-move-in-waves-keeps-its-room", AMoveInWavesKeepsItsRoom, small},
+          {"tombstones-that-must-stay-have-a-bound", DeleteBesideAPausedMember<false>, kLarge}};
+}
+
+}  // namespace gimbal::sim
