@@ -120,6 +120,21 @@ TEST_F(ClustersTest, ASeedLeadsToAnotherClusterOnceTheOldOneIsGone) {
   EXPECT_EQ(client_->counters().cluster_changes, 1);
 }
 
+TEST_F(ClustersTest, ACopyAtASeedsAddressCountsAsAnotherCluster) {
+  Form(7, 10, {1, 0});
+  Connect();
+  shards_[0].DropConnections();
+  shards_[1].Kill();
+  Form(7, 99, {2, 0});
+  for (const int copy : {0, 2}) {
+    shards_[copy].own_map.replace(0, 2, "*6").append(":0\r\n*2\r\n:5\r\n:90\r\n");
+  }
+  const Instant began = Reactor::Now();
+  EXPECT_EQ(Get(), "2");
+  EXPECT_GE(Reactor::Now() - began, 900ms);
+  EXPECT_EQ(client_->counters().cluster_changes, 1);
+}
+
 TEST_F(ClustersTest, AClusterThatPutsOffTheMapIsNotLeftForASeeds) {
   Form(7, 10, {1});
   shards_[0].own_map = shards_[1].own_map;

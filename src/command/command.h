@@ -42,6 +42,8 @@ struct ClientState {
   uint64_t id = 0;
   // The client's, as host:port.
   std::string address;
+  // Whom it means to reach; empty if that is not known.
+  std::string dialled_host;
   Instant connected_at;
   uint64_t requests = 0;
   const Command* last_command = nullptr;

@@ -294,10 +294,11 @@ constexpr Command kCluster[] = {
              Node("cluster|getkeysinslot slot count", 4, h::ClusterGetKeysInSlot,
                   "Lists some of the slot's keys.", "Likewise. It lists at most 4 MiB.")),
     OfAConnection(Family("gimbal", "Serves Gimbal's own client and tests.")),
-    Node("gimbal|cluster [tag]", -2, h::GimbalCluster,
+    Node("gimbal|cluster [tag [first known]]", -2, h::GimbalCluster,
          "Returns a number that tells this cluster from others, or 0 from a server that has no map "
          "yet. If `tag` is given and is not this cluster's, it answers WRONGCLUSTER, runs nothing "
-         "that follows, and closes the connection.",
+         "that follows, and closes the connection. So it does unless its map has a version from "
+         "`first` to `known`, or descends from `known`, which tells a copy of the cluster.",
          kOwn),
     Node("gimbal|map [known]", -2, h::GimbalMap,
          "Returns [version, [[first, last, epoch, [[host, port, filling]...], reached]...], "
@@ -309,7 +310,8 @@ constexpr Command kCluster[] = {
          "those who give another `known`, and TRYAGAIN beyond that. "
          "After CLIENT CAPA MAP-CHANGES, a server's zone follows its shards, and a fifth element "
          "is a version: unless that is 0, "
-         "the reply has only the tablets that have changed since then, and no servers if none has.",
+         "the reply has only the tablets that have changed since then, and no servers if none has. "
+         "If versions have been skipped since then, a sixth has the two around each gap.",
          kOwn),
     Node("gimbal|multiplex", 2, h::GimbalMultiplex,
          "Lets the connection reach every shard of the server. Later requests have no order, and "

@@ -217,6 +217,12 @@ bool TlsSession::Established() const {
 
 bool TlsSession::WasResumed() const { return Established() && SSL_session_reused(ssl_.get()) == 1; }
 
+std::string TlsSession::DialledHost() const {
+  const char* name =
+      Established() ? SSL_get_servername(ssl_.get(), TLSEXT_NAMETYPE_host_name) : nullptr;
+  return name == nullptr ? "" : name;
+}
+
 size_t TlsSession::BufferBytes() const {
   constexpr size_t kRecordBytes = size_t{20} * 1024;
   constexpr size_t kHandshakeBytes = size_t{64} * 1024;

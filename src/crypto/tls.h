@@ -49,6 +49,8 @@ class TlsSession {
 
   bool Established() const;
   bool WasResumed() const;
+  // The host that the client says it has dialled. Empty if it names none.
+  std::string DialledHost() const;
   bool HasHandshakeOutput() const { return !pipe_->outgoing.empty(); }
   // The same at both ends only if nobody is in between. Random unless it is Established().
   std::string Binding() const;

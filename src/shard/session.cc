@@ -58,6 +58,7 @@ Session::Session(SessionServices& services, ClientLink& link, PortOffset port)
   ++services_.sessions_opened;
   client_.rights = services_.commands.FirstRights();
   client_.address = link.PeerAddress();
+  client_.dialled_host = link.DialledHost();
   client_.connected_at = services_.clock.Now();
   services_.commands.clients()[client_.id] = {&client_, [&link] { link.Disconnect(); }};
   ++services_.sessions;

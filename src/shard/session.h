@@ -34,6 +34,8 @@ class ClientLink {
 
   // The client's, as host:port.
   virtual std::string PeerAddress() { return {}; }
+  // Empty unless TLS has told it.
+  virtual std::string DialledHost() { return {}; }
   // Ends the connection. Must only take note, like Wake().
   virtual void Disconnect() {}
 };

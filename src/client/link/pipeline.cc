@@ -47,9 +47,16 @@ void Pipeline::Open() {
   if (!settings_.login.empty()) Queue(nullptr, Kind::kLogin, settings_.login, now);
   for (const std::string& command : settings_.greeting) SendAside(command, now);
   if (settings_.cluster != 0 && !remote_.IsSeed()) {
+    const std::string tag = std::to_string(settings_.cluster);
     std::string demand;
-    AppendCommand({"GIMBAL", "CLUSTER", std::to_string(settings_.cluster)}, demand);
+    AppendCommand({"GIMBAL", "CLUSTER", tag}, demand);
     Queue(nullptr, Kind::kCluster, demand, now);
+    // Apart, because 0.2.0 and proxies know only the short form.
+    demand.clear();
+    AppendCommand({"GIMBAL", "CLUSTER", tag, std::to_string(settings_.maps.first),
+                   std::to_string(settings_.maps.last)},
+                  demand);
+    Queue(nullptr, Kind::kHistory, demand, now);
   }
   if (takes_ == Takes::kSmall) SendAside(kLargeApart, now);
   if (takes_ != Takes::kAllInOrder) Queue(nullptr, Kind::kMultiplex, kMultiplex, now);
@@ -256,6 +263,8 @@ bool Pipeline::IsWorthKeeping(const Attempt& answered, size_t reply_bytes, Insta
 bool Pipeline::MayBeBelieved(Kind kind) {
   if (kind == Kind::kCluster) {
     is_unproven_ = reply_.type != RespValue::Type::kInteger || reply_.integer != settings_.cluster;
+  } else if (kind == Kind::kHistory && reply_.type == RespValue::Type::kError) {
+    is_unproven_ |= reply_.text.starts_with(kWrongCluster);
   }
   if (!is_unproven_ ||
       (reply_.type == RespValue::Type::kError && reply_.text.starts_with("NOAUTH"))) {

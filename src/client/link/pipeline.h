@@ -62,6 +62,7 @@ class Pipeline final : Stream::Listener, Environment::Flushable {
     kPing,
     kLogin,
     kCluster,
+    kHistory,
     kMultiplex,
     kClock,
     kOther,

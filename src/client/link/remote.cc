@@ -184,9 +184,11 @@ const std::vector<Remote*>& Remotes::Seeds() {
   return seeds_;
 }
 
-void Remotes::SetCluster(int64_t tag) {
-  const int64_t before = std::exchange(settings_.cluster, tag);
-  if (before == 0 || before == tag) return;
+void Remotes::SetCluster(int64_t tag, MapRun maps, bool is_another) {
+  settings_.cluster = tag;
+  settings_.maps = maps;
+  if (!is_another) return;
+  ++cluster_changes_;
   for (Remote& remote : all_) {
     if (!remote.IsSeed()) remote.ReconnectSoon();
   }

@@ -20,6 +20,13 @@ namespace gimbal::client {
 
 class Remotes;
 
+// The versions that the client's map has had since it last skipped any. A copy of the cluster has
+// the same tag, but has skipped to other versions.
+struct MapRun {
+  int64_t first = 0;
+  int64_t last = 0;
+};
+
 struct RemoteSettings {
   std::string login;                  // The AUTH command, if there is one.
   std::vector<std::string> greeting;  // Commands that follow it on every connection.
@@ -27,6 +34,7 @@ struct RemoteSettings {
   size_t connections = 1;
   // The tag of the client's cluster, which each new connection demands; 0 while it is not known.
   int64_t cluster = 0;
+  MapRun maps;
   // Whether a remote is a whole server, whose replies come in any order. Otherwise it is one port.
   bool multiplexes = false;
   // See Stream::Target.
@@ -151,8 +159,9 @@ class Remotes {
 
   const RemoteSettings& settings() const { return settings_; }
   int64_t cluster() const { return settings_.cluster; }
-  // Ends the connections that were made for another.
-  void SetCluster(int64_t tag);
+  // If it `is_another`, the connections that were made for the old one end.
+  void SetCluster(int64_t tag, MapRun maps, bool is_another);
+  uint64_t cluster_changes() const { return cluster_changes_; }
   // In the child of a fork(), gives up the connections that are the parent's.
   void AfterFork();
 
@@ -172,6 +181,7 @@ class Remotes {
   // The first `addresses_of_seed_.size()` of those are as given.
   std::vector<size_t> addresses_of_seed_;
   ClusterTime time_;
+  uint64_t cluster_changes_ = 0;
 };
 
 }  // namespace gimbal::client

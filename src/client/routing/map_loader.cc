@@ -166,9 +166,8 @@ void MapLoader::Retry(Request& request, std::optional<Duration> hint) {
 bool MapLoader::Take(const RespValue& reply, const Remote& from) {
   const bool may_start_afresh =
       from.IsSeed() && !policy_.keeps_to_first_cluster() && waited_ >= kStartAfreshAfter;
-  const int64_t cluster = remotes_.cluster();
   if (!policy_.LoadMap(reply, routes_, may_start_afresh)) return false;
-  troubles_.counters.cluster_changes += cluster != 0 && cluster != remotes_.cluster();
+  troubles_.counters.cluster_changes = remotes_.cluster_changes();
   return true;
 }
 

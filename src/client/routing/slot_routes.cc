@@ -22,6 +22,7 @@ bool SlotRoutes::LoadClusterSlots(const RespValue& reply) {
 
 // [version, tablets, servers, cluster] is a whole map. With a fifth element it has only what has
 // changed since that version, and no servers if none has. [version] alone says that nothing has.
+// A sixth has the versions on both sides of each gap in the map's history.
 bool SlotRoutes::LoadGimbalMap(const RespValue& reply, bool may_start_afresh) {
   const std::vector<RespValue>& parts = reply.elements;
   if (parts.size() == 1 && loaded() && parts[0].integer == version_) {
@@ -30,7 +31,11 @@ bool SlotRoutes::LoadGimbalMap(const RespValue& reply, bool may_start_afresh) {
   }
   if (parts.size() < 4 || parts[1].elements.size() > kSlotCount) return false;
   const bool is_whole = parts.size() == 4 || parts[4].integer == 0;
-  const bool is_foreign = remotes_.cluster() != 0 && parts[3].integer != remotes_.cluster();
+  bool is_foreign = remotes_.cluster() != 0 && parts[3].integer != remotes_.cluster();
+  const auto gaps = parts.size() > 5 ? std::span(parts[5].elements) : std::span<const RespValue>();
+  for (size_t i = 1; i < gaps.size(); i += 2) {
+    is_foreign |= gaps[i - 1].integer < version_ && version_ < gaps[i].integer;
+  }
   if ((is_foreign || parts[0].integer < version_) && !(may_start_afresh && is_whole)) return false;
   if (is_whole ? parts[1].elements.empty() : !loaded() || parts[4].integer > version_) return false;
 
@@ -42,8 +47,11 @@ bool SlotRoutes::LoadGimbalMap(const RespValue& reply, bool may_start_afresh) {
     if (!route) return false;
     routes.push_back(*std::move(route));
   }
+  MapRun maps{remotes_.settings().maps.first, parts[0].integer};
+  if (is_foreign || maps.last < version_) maps.first = 0;
+  if (!gaps.empty()) maps.first = gaps.back().integer;
   // First, since the connections that are opened demand it.
-  remotes_.SetCluster(parts[3].integer);
+  remotes_.SetCluster(parts[3].integer, maps, is_foreign);
   ForgetDoubts();
   if (is_whole) Clear();
   for (Route& route : routes) Put(std::move(route));

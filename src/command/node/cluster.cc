@@ -82,13 +82,23 @@ void GimbalMap(NodeCall& call) {
 }
 
 void GimbalCluster(NodeCall& call) {
-  if (call.args.size() > 3) return call.reply.Error(kSyntaxError);
-  const int64_t tag = call.gimbal_map.ClusterTag();
-  if (call.args.size() == 2 || (tag != 0 && ParseInteger(call.args[2]) == tag)) {
-    return call.reply.Integer(tag);
+  const ClusterMap& map = call.node.Map();
+  bool is_related = true;
+  if (call.args.size() > 3) {
+    const auto first = ParseInteger<MapVersion>(call.args[3]);
+    const auto known = ParseInteger<MapVersion>(call.args.back());
+    if (call.args.size() != 5 || !first || !known) return call.reply.Error(kSyntaxError);
+    is_related = map.version() < *known ? map.version() >= *first : map.DescendsFrom(*known);
   }
+  const int64_t tag = call.gimbal_map.ClusterTag();
+  const bool has_tag = call.args.size() == 2 || (tag != 0 && ParseInteger(call.args[2]) == tag);
+  if (has_tag && is_related) return call.reply.Integer(tag);
   // The requests that follow are meant for that cluster, so none of them may run here.
   call.client.quit = true;
+  if (has_tag) {
+    return call.reply.Error(
+        "WRONGCLUSTER this server has an old map, or that of a copy of the cluster");
+  }
   call.reply.Error(tag == 0 ? "WRONGCLUSTER this server has no map yet"
                             : "WRONGCLUSTER this server belongs to another cluster");
 }

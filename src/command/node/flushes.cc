@@ -313,7 +313,7 @@ void handlers::FlushAll(NodeCall& call) {
       (args.size() == 2 && !IsWord(args[1], "sync") && !IsWord(args[1], "async"))) {
     return call.reply.Error(kSyntaxError);
   }
-  call.client.procedure = std::make_unique<FlushAddress>(call);
+  if (!RefuseAMisdial(call)) call.client.procedure = std::make_unique<FlushAddress>(call);
 }
 
 }  // namespace gimbal

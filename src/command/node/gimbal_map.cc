@@ -49,7 +49,9 @@ void WriteLiveServers(const ClusterMap& map, bool with_zones, Reply& reply) {
 
 void WriteGimbalMap(const ClusterMap& map, int64_t tag, std::optional<MapVersion> since,
                     Reply& reply) {
-  reply.Array(since ? 5 : 4);
+  const auto is_news = [&](const SkippedVersions& range) { return since && range.before > *since; };
+  const std::span skipped(std::ranges::find_if(map.skipped(), is_news), map.skipped().end());
+  reply.Array(since ? 5 + !skipped.empty() : 4);
   reply.Integer(static_cast<int64_t>(map.version()));
   const std::vector<const Tablet*> tablets = map.TabletsChangedAfter(since.value_or(0));
   reply.Array(tablets.size());
@@ -61,6 +63,11 @@ void WriteGimbalMap(const ClusterMap& map, int64_t tag, std::optional<MapVersion
   }
   reply.Integer(tag);
   if (since) reply.Integer(static_cast<int64_t>(*since));
+  if (!skipped.empty()) reply.Array(2 * skipped.size());
+  for (const SkippedVersions& range : skipped) {
+    reply.Integer(static_cast<int64_t>(range.after));
+    reply.Integer(static_cast<int64_t>(range.before));
+  }
 }
 
 // It must not give the cluster's number away, and must fit in a double, as versions do. A rebuilt

@@ -1,5 +1,9 @@
 #include "command/node/node_sweep.h"
 
+#include <absl/strings/match.h>
+
+#include <algorithm>
+
 #include "base/marks.h"
 
 namespace gimbal {
@@ -10,7 +14,27 @@ bool RefuseWithoutAMap(const NodeView& node, Reply& reply) {
   return true;
 }
 
+bool RefuseAMisdial(NodeCall& call) {
+  const ServerInfo& self = call.node.Server();
+  const auto was_dialled = [&](const ServerInfo& server) {
+    const ClientAddress address = server.AddressForClients();
+    return address.port == self.AddressForClients().port &&
+           absl::EqualsIgnoreCase(address.host, call.client.dialled_host);
+  };
+  const auto is_meant = [&](const auto& entry) {
+    return entry.second.name != self.name && was_dialled(entry.second);
+  };
+  if (call.client.dialled_host.empty() || was_dialled(self) ||
+      std::ranges::none_of(call.node.Map().servers(), is_meant)) {
+    return false;
+  }
+  call.client.quit = true;
+  ReplyTryAgain(call.reply, "the name that was dialled is another server's");
+  return true;
+}
+
 bool RefuseToStandIn(NodeCall& call) {
+  if (RefuseAMisdial(call)) return true;
   if (!call.AtReplica() || !call.client.read_only) return false;
   call.reply.Error("ERR a replica cannot list or count keys for its primaries: ask them");
   return true;

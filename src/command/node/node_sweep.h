@@ -10,7 +10,11 @@ namespace gimbal {
 // Returns true, having written the error, if the node cannot know yet which slots are its own.
 bool RefuseWithoutAMap(const NodeView& node, Reply& reply);
 
-// The same if the client would take this backup's answer for that of its primaries. No answer can
+// The same if the client has dialled another server, whose name still leads here. The connection
+// is closed, so that the name is looked up again.
+bool RefuseAMisdial(NodeCall& call);
+
+// That, or if the client would take this backup's answer for that of its primaries. No answer can
 // be right, since clients differ on which slots those are.
 bool RefuseToStandIn(NodeCall& call);
 

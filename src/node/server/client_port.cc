@@ -166,6 +166,9 @@ class ClientPort::Connection final : private Watcher,
   }
 
   std::string PeerAddress() override { return stream_.socket().PeerAddress(); }
+  std::string DialledHost() override {
+    return stream_.tls() == nullptr ? "" : stream_.tls()->DialledHost();
+  }
   void Disconnect() override { TurnAway(); }
 
   void AskForFlush() {
