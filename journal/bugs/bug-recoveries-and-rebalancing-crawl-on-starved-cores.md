@@ -28,11 +28,11 @@ Recoveries crawled for another reason, which a trace of `tools/promises/run.py r
 `StartPull` now passes over refused slots, and `ChooseNextFills` puts such followers last among the repairs. `story/a-recovery-under-load-needs-few-round-trips` fails without that.
 The change was left out at first, because seed 7 of `swarm-of-power-cuts` then failed. That was [a mistake of the swarm's judge](bug-a-deletion-in-a-recovery-seemed-lost.md).
 
+## `gimbal rebalance`
+
+Each round planned anew, by rates that uneven CPU time had changed meanwhile. Once its data is even, a rebalance now keeps the rates of that moment, for up to 30 s. That is how long the balancer may then overlook a real shift; hot keys are still relieved.
+We did not hold them from the start, since copying data can take minutes. `Balance.ARebalanceEndsThoughServersAreStarvedInTurn` took 26 rounds before, and takes under 5. It was never reproduced on real processes.
+
 ## What stays open
 
 **Recoveries.** The story counts round trips. No run on starved cores is recorded since the change, so a recovery there may still be slow. That has no test.
-
-**Long stops.** A move between servers that stop for 135 ms in every 160 does not end within the 15 s of `known/servers-that-stop-for-long-move-at-a-useful-rate`. The cause is not established; it fails in the same way without the rule about slow probes.
-
-**`gimbal rebalance`.** Uneven CPU time probably makes the rates of requests noisy; `tools/promises/run.py roll` showed it. No fix was tried, and it has no test.
-We tried to reproduce it with five servers that were throttled by turns, under three loads, even and skewed. The command ended with 0 each time.

@@ -25,6 +25,8 @@ constexpr Duration kCalmFor = 3s;
 constexpr Duration kScanWaitMax = 10min;
 // An absence makes the cluster uneven only until it ends, but some server may always be absent.
 constexpr Duration kAbsenceWaitMax = 10min;
+// A real shift of the load is not followed meanwhile.
+constexpr Duration kRatesHeldMax = 30s;
 
 }  // namespace
 
@@ -36,6 +38,14 @@ void Balancer::Trigger::Observe(const Levels& levels, Instant now) {
     uneven_since[id] = found == earlier.end() ? now : found->second;
     if (now - uneven_since[id] >= kUnevenFor) pulled.insert(id);
   }
+}
+
+Context Balancer::ContextForPlans() {
+  if (!held_load_) return context_;
+  held_load_ = context_.load.WithRatesOf(*held_load_);
+  return {context_.clock,        context_.reports,   context_.detector, *held_load_,
+          context_.latencies,    context_.draft,     context_.events,   context_.survey,
+          context_.commit_notes, context_.operations};
 }
 
 // It copies nothing, and so need not yield to a repair.
@@ -56,6 +66,7 @@ void Balancer::Review() {
   const bool is_disrupted = context_.detector.network() >= NetworkState::kDisrupted;
   const bool repairing = is_disrupted || MustYieldToRepair();
   if (repairing) calm_at_ = now + kCalmFor;
+  if (now >= held_until_) held_load_.reset();
   const size_t moving = CountMoving();
   if (moving < std::exchange(moving_, moving)) {
     const Duration rest = kRestMin + kRestPerTablet * std::ssize(context_.map().tablets());
@@ -82,7 +93,8 @@ void Balancer::Review() {
     return;
   }
 
-  Plan plan(context_, context_.operations->Pinned(), Plan::Pace::kLimited);
+  const Context planned = ContextForPlans();
+  Plan plan(planned, context_.operations->Pinned(), Plan::Pace::kLimited);
   hot_key_relief_.KeepFreeIn(plan);
   if (makes_room) PlanRoomForRepairs(plan);
   PlanParting(plan);
@@ -187,17 +199,24 @@ absl::StatusOr<std::vector<PlannedMove>> Balancer::Rebalance(bool dry_run) {
     return Refusal("there are no tablets before `gimbal init`");
   }
   if (MustYieldToRepair()) return Refusal("tablets are being repaired");
-  Plan plan(context_, context_.operations->Pinned(), Plan::Pace::kUnlimited);
+  const Context planned = ContextForPlans();
+  Plan plan(planned, context_.operations->Pinned(), Plan::Pace::kUnlimited);
   PlanParting(plan);
   PlanDrains(plan, roster_.forced()).IgnoreError();
   PlanSeparation(plan);
   const auto anyone = [](NodeId) { return true; };
   PlanServers(plan, kData, anyone);
+  const bool data_is_even = plan.steps().empty();
   PlanServers(plan, kWork, anyone);
   PlanServers(plan, kOwnersWork, anyone);
   PlanShards(plan, anyone);
   std::vector<PlannedMove> steps = plan.steps();
+  if (!dry_run && steps.empty()) held_load_.reset();
   if (!dry_run && !steps.empty()) {
+    if (data_is_even && !held_load_) {
+      held_load_ = context_.load;
+      held_until_ = context_.clock.Now() + kRatesHeldMax;
+    }
     context_.events.Add("balancer", "rebalancing: an operator asked");
     asked_ = true;
     calm_at_ = next_round_ = context_.clock.Now();

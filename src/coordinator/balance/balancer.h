@@ -3,6 +3,7 @@
 #include <absl/status/statusor.h>
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -45,6 +46,7 @@ class Balancer {
     void Observe(const Levels& levels, Instant now);
   };
 
+  Context ContextForPlans();
   void RelieveOfHotKeys();
   void DrainBesideRepairs();
   void PlanUnpausedDrains(Plan& plan);
@@ -81,6 +83,10 @@ class Balancer {
   std::string drain_obstacle_;
   // An operator has asked for a rebalance, which is not yet finished.
   bool asked_ = false;
+  // Once its data is even, a rebalance goes by the requests of that moment. Otherwise it would
+  // never end while they waver.
+  std::optional<Load> held_load_;
+  Instant held_until_;
 };
 
 }  // namespace gimbal::coordination

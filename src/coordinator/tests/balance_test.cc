@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <random>
@@ -311,7 +310,7 @@ TEST_F(Balance, ADryRunChangesNothingAndARealOneWorksWithTheBalancerOff) {
 
 // Each server serves a share of its requests that changes every second, as on starved cores.
 // See journal/bugs/bug-recoveries-and-rebalancing-crawl-on-starved-cores.md.
-TEST_F(Balance, KnownIssueARebalanceEndsThoughServersAreStarvedInTurn) {
+TEST_F(Balance, ARebalanceEndsThoughServersAreStarvedInTurn) {
   Form(5);
   std::mt19937 random(1);
   std::map<ServerId, uint32_t> served;
@@ -329,7 +328,7 @@ TEST_F(Balance, KnownIssueARebalanceEndsThoughServersAreStarvedInTurn) {
     return rounds;
   };
   EXPECT_LT(rebalance(6, 6), 5);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(rebalance(2, 10), 5), "");
+  EXPECT_LT(rebalance(2, 10), 5);
 }
 
 TEST_F(Balance, YieldsToRepair) {

@@ -71,6 +71,16 @@ void Load::TakeTraffic(const SlotLoad& load, uint64_t added, double seconds, dou
   all_writes_.overwrites += smooth(slot.writes.overwrites, load.writes - inserts);
 }
 
+Load Load::WithRatesOf(const Load& earlier) const {
+  Load mixed = *this;
+  mixed.all_writes_ = earlier.all_writes_;
+  for (size_t slot = 0; slot < std::min(slots_.size(), earlier.slots_.size()); ++slot) {
+    mixed.slots_[slot].usage.traffic = earlier.slots_[slot].usage.traffic;
+    mixed.slots_[slot].writes = earlier.slots_[slot].writes;
+  }
+  return mixed;
+}
+
 Usage Load::Of(SlotRange slots) const {
   Usage sum;
   if (slots_.empty()) return sum;
