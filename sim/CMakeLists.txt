@@ -69,6 +69,7 @@ else()
   foreach(known
           "a-chain-of-keys-is-followed-in-a-slow-move:the script is told to try again"
           "a-limp-is-found-on-a-crowded-machine:the slow server has kept its tablets"
+          "a-repair-that-cannot-fit-makes-the-copies-that-do:tablets still lack a copy"
           "a-server-that-is-cut-off-names-no-replaced-owner:sent to the owner that was replaced"
           "an-overrun-filler-stops-no-deletion:a deletion was refused"
           "old-disks-get-back-a-large-slot:a backup needs the slot twice"

@@ -20,4 +20,5 @@ A second tester showed that this did not always end after the server's return. A
 If it owned all its tablets and the balancer was off, writes got `OOM` for good beside an empty neighbour. Those copies now go too, if no other can, and a backup takes over from an owner that leaves.
 `AServerThatOwnsAllItsTabletsGetsRoomBack` and `AServerWhoseTabletsHaveAllJustBeenMovedGetsRoomBack` fail without that.
 
-The refusals while the server is away are open, and we had no time for another attempt at them.
+The refusals while the server is away are open. With log members, parting could stop at 90% while it is expected back, and new writes would still be on three machines.
+We judged that by reading, and did not build it: the older keys that now reach the third machine would stay on two, which trades a refusal for a loss.

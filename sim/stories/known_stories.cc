@@ -6,6 +6,7 @@
 
 #include "disk/horizons.h"
 #include "sim/stories/disk_steps.h"
+#include "sim/stories/order_steps.h"
 #include "sim/stories/room_steps.h"
 
 namespace gimbal::sim {
@@ -117,6 +118,19 @@ void ALimpIsFoundOnACrowdedMachine(Story& s) {
   Expect(!Includes(s.tablet().members, slow), "the slow server has kept its tablets");
 }
 
+void ARepairThatCannotFitMakesTheCopiesThatDo(Story& s) {
+  SpreadBallast(s, 20).FillTo(0.83);
+  s.RunFor(2s);
+  for (const ServerNumber number : {0, 5}) s.faults.Crash(s.cluster.server(number));
+  s.RunFor(kRecoveryBound);
+  const auto count_short = [&] {
+    return std::ranges::count(s.cluster.map().tablets(), false, &Tablet::IsSettled);
+  };
+  const auto before = count_short();
+  s.RunFor(20s);
+  Expect(count_short() < before, "all {} tablets still lack a copy", before);
+}
+
 }  // namespace
 
 std::vector<Script> KnownStories() {
@@ -132,6 +146,9 @@ std::vector<Script> KnownStories() {
        TheHalvesOfASlotMeetInAFullCluster,
        {.tablets_per_shard = 8, .chunk_bytes = 16 * 1024, .memory_budget = room::kBudget}},
       {"a-chain-of-keys-is-followed-in-a-slow-move", AChainOfKeysIsFollowedInASlowMove},
+      {"a-repair-that-cannot-fit-makes-the-copies-that-do",
+       ARepairThatCannotFitMakesTheCopiesThatDo,
+       {.tablets_per_shard = 8, .chunk_bytes = 32 * kKiB, .memory_budget = 16 * kMiB}},
       {"a-limp-is-found-on-a-crowded-machine", ALimpIsFoundOnACrowdedMachine},
   };
 }
