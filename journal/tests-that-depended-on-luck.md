@@ -51,3 +51,11 @@ We infer that the client dialled them; 40 tries did not repeat it. The test now 
 
 `pipelined-reads-of-a-key-keep-their-order` failed in 3 seeds of 40, with reads that were right and in order. It holds a read until two writes have passed. But the map that settles the neighbouring tablets could arrive between them,
 which ran the read again. The story now lets that map arrive first, and expects what it did before.
+
+## The largest commands, at a server
+
+`test_every_command_at_its_largest_harms_nobody_else` has failed three times with "s1 is down", each at a load of 80 or more on 32 cores.
+In one run we measured the shard's processor time between two chances to report. The longest were 112 ms for `RPUSHX`, 99 for `HSETEX` and 98 for `SADD`, where 30 are estimated (J69). Crowds of 200 connections gave none longer.
+
+A report may be 100 ms old when such a command begins, and a server is down after 300 (F6). So a shard with under half of a core can be declared down.
+Reporting just before a costly request would allow down to about a third; that is untried. The test is unchanged.
