@@ -25,10 +25,15 @@ The refused command itself gets through after a rest of 40 ms, which keeps the h
 The first version let a read run behind a write that had been stopped by a refused read. It also gave stopped requests the reason of a time-out that was not theirs, which an existing test caught.
 A model tester then found that a repeat lifted only the stop of its own kind, so `SET`, `GET` was refused for the whole 0.3 s. `LetsTheRepeatOfReadsAndWritesThrough` keeps that.
 
-## What is left
+## A library that repeats in any order
 
 ioredis in cluster mode repeats each refused command by itself, at a random node. One that goes round by `MOVED` is then overtaken, though the server stopped the pipeline: 60 to 70 of 1,000 keys got no expiry.
-Holding a request for its user's next token, or for room to wait, would avoid the refusal when the wait is short. That has not been tried.
+
+- **Hold a request for its user's next token, or for room to wait.** Not built. It only makes refusals rarer: a wait must end within 2 s, so a longer pipeline or a slow failover is refused and reordered as before.
+- **Give ioredis no error that it repeats.** Every short refusal would reach its caller, lone ones too.
+- **Let only one of the commands that depend on each other be repeated.** Chosen. The others get `ERR`, so their caller knows that they did not run. Then 0 of 662 acknowledged keys lacked their expiry.
+
+That one is the first to be refused, which need not be the first that was sent: a later command can pass its user's rate while an earlier one is still held. `ClaimRepeat` decides where replies become final, so it covers both.
 
 ## What no server can do
 

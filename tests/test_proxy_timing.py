@@ -56,7 +56,28 @@ def test_nothing_on_a_key_runs_behind_a_request_that_may_be_repeated(cluster):
     wait_until(lambda: proxy.call("GET", "k") == "v", "the repeat")
 
 
-@pytest.mark.parametrize("commands", [[("WATCH", "k")] * 40, [("MGET", *range(20_000))]], ids=["WATCH", "MGET"])
+BOTH = ("MSET", "{k}read", 1, "k", 1)
+
+
+@pytest.mark.parametrize("refused, later", [
+    (("ONCE", 1, 1, 0, *BOTH), ("TRANSACT", "{k}", 0, 2, "DEL", "k")),
+    (("TRANSACT", "{k}", 0, len(BOTH), *BOTH), ("ONCE", 1, 1, 0, "DEL", "k")),
+    (("FLUSHALL",), ("SET", "k", 1)),
+], ids=lambda words: words[0])
+def test_a_refusal_stops_and_is_stopped_by_keys_that_are_not_named(cluster, refused, later):
+    proxy = connect_to_proxy(cluster)
+    pause_together(cluster.servers)
+    proxy.socket.sendall(encode("GET", "{k}read") + encode(*refused) + encode(*later)[:-1])
+    assert [proxy.read().code, proxy.read().code] == ["TRYAGAIN"] * 2
+    for server in cluster.servers:
+        server.resume()
+    proxy.socket.sendall(b"\n")
+    assert "an earlier request on this key" in str(proxy.read())
+    wait_until(lambda: proxy.call(*refused) in ("OK", ["OK"]), "the repeat")
+
+
+@pytest.mark.parametrize("commands", [[("WATCH", "k")] * 40 + [("GET", "k")], [("MGET", *range(20_000))]],
+                         ids=["WATCH", "MGET"])
 def test_the_timeout_counts_from_receipt_also_for_what_must_wait_to_be_parsed(cluster, commands):
     proxy = connect_to_proxy(cluster, "--timeout-ms", 500)
     pause_together(cluster.servers)

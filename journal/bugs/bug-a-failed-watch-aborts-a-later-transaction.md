@@ -1,19 +1,22 @@
 # A failed WATCH aborts a later transaction on its connection
 
 - Row: none
-- State: partly fixed
+- State: fixed
 - Found by: an independent tester
-- Cost: a transaction that watches one slot and writes another, and so always gets `CROSSSLOT`, runs without a watch if its `WATCH` has got an error
+- Cost: a `WATCH` no longer says that its slot is in trouble; the next read does
 
 When `WATCH` gets `TRYAGAIN` in a slow failover, redis-py takes it that nothing is watched, and puts the connection back in its pool with no `UNWATCH`. The next `EXEC` on that connection got nil and was not run, though it watched nothing.
 
 The nil is deliberate. A client that has sent `WATCH`, `MULTI` and `EXEC` together, or that goes on after the error, would otherwise run its transaction unguarded and overwrite another client's write. The server sees the same commands from
 such a client as from the pool's next user.
 
-But a watch can guard only a transaction of its own slot. So the server and the proxy now note the slot of the failed `WATCH`, and run an unwatched transaction of any other slot.
-`AFailedWatchStopsOnlyATransactionThatItCouldHaveGuarded` fails without the fix.
+The first fix noted the slot of the failed `WATCH`, and ran an unwatched transaction of any other slot. In the same slot the two clients cannot be told apart, and this stayed open as C4.
 
-## What is left
+## The fix
 
-In the same slot the two clients cannot be told apart, and nil is the answer that loses no write. It is also given to a transaction without keys, and in every slot after watches have failed in 64.
-`tests/known/test_clients.py::test_a_failed_watch_aborts_no_later_transaction` now uses the same slot, and is expected to fail. Its other case has another slot, and must pass.
+They need not be told apart if the client knows that it has a watch. A `WATCH` that would get `TRYAGAIN` or `CLUSTERDOWN` now gets `OK`, and counts as one whose key has changed. Its client then ends it, with an `EXEC` that gets nil or with `UNWATCH`.
+Nil was already the answer to a watched `EXEC` that cannot run. `EndFailedWatch` does this for the server and the proxy.
+
+Only a request that is itself wrong still gets an error. The next `EXEC` in its slot then gets `EXECABORT`, which says why.
+
+The tests are `test_a_failed_watch_aborts_no_later_transaction` and `AWatchThatTimesOutStopsOnlyItsOwnTransaction`.

@@ -56,6 +56,11 @@ CommandKind KindOfTransaction(Words words) {
 
 bool IsDeletion(Words command) { return !command.empty() && TraitsOf(command[0]).may_only_remove; }
 
+Words WithoutItsName(Words command) {
+  if (command.empty() || !Is(command[0], "once")) return command;
+  return command.subspan(std::min(kWordsOfOnce, command.size()));
+}
+
 }  // namespace
 
 CommandKind KindOf(std::string_view name) { return TraitsOf(name).kind; }
@@ -88,10 +93,13 @@ bool MayNeedNoMemory(Words command) {
   return IsOrCarries(command, IsDeletion) || CarriesAName(command);
 }
 
+bool IsAWritingScript(Words command) {
+  command = WithoutItsName(command);
+  return !command.empty() && (Is(command[0], "eval") || Is(command[0], "evalsha"));
+}
+
 std::string_view FirstKeyOf(Words command) {
-  if (!command.empty() && Is(command[0], "once")) {
-    command = command.subspan(std::min(kWordsOfOnce, command.size()));
-  }
+  command = WithoutItsName(command);
   const size_t position = command.empty() ? 1 : TraitsOf(command[0]).first_key_at;
   return position < command.size() ? command[position] : std::string_view();
 }

@@ -47,6 +47,9 @@ bool Is(std::string_view word, std::string_view lower);
 // Whether a full server may take it, if it need not keep the reply: it deletes, or may be a repeat.
 bool MayNeedNoMemory(Words command);
 
+// EVAL or EVALSHA, perhaps under a name.
+bool IsAWritingScript(Words command);
+
 // The key that selects its slot. It is empty for a command that has too few words.
 std::string_view FirstKeyOf(Words command);
 

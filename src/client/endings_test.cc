@@ -66,5 +66,22 @@ TEST_F(ClientTest, ACountTakesNoStepOnceItsTimeHasRunOut) {
   EXPECT_EQ(shards_[0].received.size(), 3);
 }
 
+TEST_F(ClientTest, AScriptThatMayHaveWrittenIsNotCalledRefused) {
+  SetMembers({0});
+  Connect();
+  const auto outcome_of = [&](std::string_view error) {
+    shards_[0].script = {fmt::format("-{}\r\n", error)};
+    const Answer answer = Await(client_->Call({"EVAL", "script", "1", "k"}, Keep()));
+    EXPECT_EQ(answer.error, error);
+    return answer.outcome;
+  };
+  for (const char* own : {"APPLIED ERR over budget", "BUDGET spent", "ERROR", "OOM_SOON"}) {
+    EXPECT_EQ(outcome_of(own), Outcome::kScriptError) << own;
+  }
+  for (const char* refusal : {"ERR over budget", "NOSCRIPT", "WRONGTYPE of the key"}) {
+    EXPECT_EQ(outcome_of(refusal), Outcome::kRefused) << refusal;
+  }
+}
+
 }  // namespace
 }  // namespace gimbal::client

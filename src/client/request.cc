@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "base/error_codes.h"
 #include "base/marks.h"
 #include "base/once.h"
 #include "client/command_kinds.h"
@@ -111,7 +112,7 @@ bool Request::DropNameAfter(std::string_view error) {
   if (!progress.is_named || progress.maybe_applied || !awaited.empty() || verb == Verb::kSet) {
     return false;
   }
-  if (!error.starts_with("OOM")) return false;
+  if (!HasCode(error, "OOM")) return false;
   RespValue request;
   ReadResp(encoded, request);
   std::vector<std::string_view> all;

@@ -9,6 +9,7 @@
 #include "command/multi/watch_guard.h"
 #include "command/node/gimbal_map.h"
 #include "command/node/handlers.h"
+#include "command/node/libraries.h"
 #include "command/request_check.h"
 #include "command/table.h"
 #include "wire/log_messages.h"

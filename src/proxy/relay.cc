@@ -11,6 +11,7 @@
 #include "base/wait_aof.h"
 #include "command/arguments.h"
 #include "command/multi/multi.h"
+#include "command/multi/watch_guard.h"
 
 namespace gimbal::proxy {
 namespace {
@@ -191,10 +192,11 @@ void WriteResult(const RelayedRequest& request, const client::Result& result, Re
   WriteReplyTo(request.args.args(), *result.reply, reply);
 }
 
-void NoteWatched(const RelayedRequest& watch, const client::Result& result, MultiState& multi) {
+void NoteWatched(const RelayedRequest& watch, const client::Result& result, MultiState& multi,
+                 Reply& reply) {
   const Args keys = watch.args.args().subspan(1);
   if (result.outcome != Outcome::kOk || result.reply->elements.size() != keys.size()) {
-    return multi.NoteFailedWatch(SlotOfKey(keys.front()));
+    return EndFailedWatch(SlotOfKey(keys.front()), multi, reply);
   }
   multi.AddSlot(SlotOfKey(keys.front()));
   for (size_t i = 0; i < keys.size(); ++i) {

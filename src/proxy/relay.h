@@ -18,7 +18,8 @@ bool SendToCluster(const RelayedRequest& request, Duration timeout, client::Clie
 void WriteResult(const RelayedRequest& request, const client::Result& result, Reply& reply);
 
 // Adds the keys of a WATCH, with the stamps in its result, to the connection's transaction.
-void NoteWatched(const RelayedRequest& watch, const client::Result& result, MultiState& multi);
+void NoteWatched(const RelayedRequest& watch, const client::Result& result, MultiState& multi,
+                 Reply& reply);
 
 // About how long the reply will be.
 size_t ReplyBytesOf(const client::Result& result);

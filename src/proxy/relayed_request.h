@@ -35,8 +35,6 @@ struct RelayedRequest {
 
   bool IsPart() const { return form == Form::kPart || form == Form::kLastPart; }
 
-  PipelineStops::Asked AsAsked() const { return {keys, writes, place, args.args()}; }
-
   size_t MemoryBytes() const {
     return sizeof(RelayedRequest) + args.MemoryBytes() + reply.capacity() +
            keys.size() * kBytesPerKey;
@@ -53,6 +51,8 @@ struct RelayedRequest {
   uint8_t key_at = 0;
   bool is_read = false;
   bool writes = false;
+  // Such as FLUSHALL.
+  bool writes_any_key = false;
   // It was refused because an earlier request was.
   bool was_stopped = false;
   bool may_share_result = false;

@@ -180,8 +180,8 @@ Duration Session::RunLocally(const Command& command, Args args, Duration budget)
     Answer(local_reply_);
   } else {
     // A command that leaves a procedure has found its arguments good, and needs the data.
-    RelayAlone(command.name == "watch" ? Form::kWatch : Form::kPlain, args,
-               client::KindOf(args[0]) == client::CommandKind::kFlush);
+    Admit(EnqueueAlone(command.name == "watch" ? Form::kWatch : Form::kPlain, args,
+                       client::KindOf(args[0]) == client::CommandKind::kFlush));
   }
   return run.work;
 }
@@ -208,9 +208,10 @@ bool Session::RunCostlyCommand() {
 void Session::RelayOnKeys(const Route& route, Args args) {
   const Command& command = *route.command;
   if (command.in_multi != InMulti::kExecutes) {
-    if (!NamesItsKeys(command)) return RelayAlone(Form::kPlain, args, route.writes);
     RelayedRequest& request =
-        Enqueue(IsMGet(args) ? Form::kMGet : Form::kPlain, args, !route.writes);
+        !NamesItsKeys(command)
+            ? EnqueueAlone(Form::kPlain, args, route.writes)
+            : Enqueue(IsMGet(args) ? Form::kMGet : Form::kPlain, args, !route.writes);
     request.may_share_result &= !command.is_random && command.carries == Carries::kNothing;
     AddKeys(command, args, request, order_);
     return Admit(request);
@@ -229,7 +230,7 @@ void Session::RelayOnKeys(const Route& route, Args args) {
   Admit(request);
 }
 
-void Session::RelayAlone(Form form, Args args, bool writes) {
+RelayedRequest& Session::EnqueueAlone(Form form, Args args, bool writes) {
   last_runs_alone_ = true;
   RelayedRequest& request = Enqueue(form, args, /*is_read=*/false);
   if (!writes) NoteThatItOnlyReads(request);
@@ -237,7 +238,8 @@ void Session::RelayAlone(Form form, Args args, bool writes) {
   const client::CommandKind kind = client::KindOf(args[0]);
   request.is_sweep = kind == client::CommandKind::kCountKeys ||
                      kind == client::CommandKind::kFlush || kind == client::CommandKind::kWaitAof;
-  Admit(request);
+  request.writes_any_key = kind == client::CommandKind::kFlush;
+  return request;
 }
 
 // WATCH is a part of a transaction that writes, and has that one's time. WAIT waits for writes.
@@ -396,10 +398,10 @@ void Session::OnResult(RelayedRequest& request, const client::Result& result) {
 RelayedRequest* Session::Finish(RelayedRequest& request, uint64_t sent_in_round,
                                 const client::Result& result) {
   const bool is_late = result.outcome == Outcome::kTimedOut;
-  if (request.form == Form::kWatch) NoteWatched(request, result, client_.multi);
   const bool is_next = &request == &requests_.front() && !request.IsPart();
   Reply reply(is_next ? link_->Output() : request.reply, request.protocol);
   WriteResult(request, result, reply);
+  if (request.form == Form::kWatch) NoteWatched(request, result, client_.multi, reply);
   Count(request, result, reply.Written());
   StopOthersIfRefused(request, reply.Written());
   if (request.hides_keys) HideForeignKeys(*client_.user, reply);

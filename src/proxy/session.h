@@ -12,6 +12,7 @@
 #include "command/command.h"
 #include "gimbal/client.h"
 #include "proxy/key_order.h"
+#include "proxy/key_stops.h"
 #include "proxy/pauses.h"
 #include "proxy/relayed_request.h"
 #include "proxy/shared_flush.h"
@@ -154,7 +155,7 @@ class Session {
   Duration Dispatch(Args args);
   Duration RunLocally(const Command& command, Args args, Duration budget);
   void RelayOnKeys(const Route& route, Args args);
-  void RelayAlone(Form form, Args args, bool writes);
+  RelayedRequest& EnqueueAlone(Form form, Args args, bool writes);
   void ResendFirst();
   void NoteThatItOnlyReads(RelayedRequest& request) const;
   void BeginSpreading(const Command& command, Args args);
@@ -212,7 +213,7 @@ class Session {
   std::deque<RelayedRequest> requests_;
   KeyOrder order_;
   InputPlaces places_;
-  PipelineStops stops_;
+  KeyStops stops_;
   // For Settle() to send, as far as MaySend() allows.
   std::deque<RelayedRequest*> unblocked_;
   // The last of `requests_` must run alone.

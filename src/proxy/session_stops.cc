@@ -5,8 +5,7 @@
 namespace gimbal::proxy {
 
 bool Session::IsStopped(RelayedRequest& request) {
-  std::string unused;
-  request.was_stopped = stops_.Stop(request.AsAsked(), now_, unused);
+  request.was_stopped = stops_.Stop(request, now_);
   if (!request.was_stopped) return false;
   Finish(request, request.round,
          {.outcome = client::Outcome::kTimedOut,
@@ -21,7 +20,7 @@ void Session::StopOthersIfRefused(const RelayedRequest& request, std::string_vie
       request.form == Form::kElement)
     return;
   const bool is_brief = request.has_read_deadline && services_.timeouts.read;
-  stops_.Add(request.AsAsked(), reply, now_, is_brief ? Duration{} : PipelineStops::kPipelinePause);
+  stops_.Add(request, reply, now_, is_brief ? Duration{} : PipelineStops::kPipelinePause);
 }
 
 }  // namespace gimbal::proxy

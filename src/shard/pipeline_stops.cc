@@ -59,6 +59,7 @@ void PipelineStops::Keep(const Asked& refused, Refusal added, Instant now) {
     absl::erase_if(refusals_, [&](const auto& entry) { return now >= entry.second.ends_by; });
     sweep_at_size_ = 2 * refusals_.size();
   }
+  added.claimed.reset();
   added.first = refused.place.number;
   added.hash_of_first = HashOf(refused.args);
   for (const uint64_t subject : refused.subjects) {
@@ -69,6 +70,7 @@ void PipelineStops::Keep(const Asked& refused, Refusal added, Instant now) {
       kept.first = old.first;
       kept.hash_of_first = old.hash_of_first;
     }
+    kept.claimed = old.claimed;
     kept.last = std::max(kept.last, old.last);
     kept.until_silence = std::max(kept.until_silence, old.until_silence);
     kept.ends_by = std::max(kept.ends_by, old.ends_by);
@@ -110,6 +112,24 @@ bool PipelineStops::Stop(const Asked& request, Instant now, std::string& out) {
     return true;
   }
   return false;
+}
+
+bool PipelineStops::ClaimRepeat(const Asked& refused, Instant now) {
+  const std::lock_guard lock(mutex_);
+  const Repeat claim{refused.place.number, HashOf(refused.args)};
+  const auto is_anothers = [&](Subject subject) {
+    const auto found = refusals_.find(subject);
+    if (found == refusals_.end() || !found->second.Reaches(refused.place, now)) return false;
+    const std::optional<Repeat>& earlier = found->second.claimed;
+    return earlier && (earlier->hash != claim.hash || refused.place.answered < earlier->number);
+  };
+  for (const uint64_t subject : refused.subjects) {
+    if (is_anothers({subject, true}) || (refused.writes && is_anothers({subject, false})))
+      return false;
+    const auto own = refusals_.find(Subject{subject, refused.writes});
+    if (own != refusals_.end()) own->second.claimed = claim;
+  }
+  return true;
 }
 
 void PipelineStops::ForgetBefore(const InputPlace& place) {

@@ -17,6 +17,7 @@
 #include <string_view>
 #include <utility>
 
+#include "base/error_codes.h"
 #include "base/time.h"
 #include "command/request_parser.h"
 
@@ -71,7 +72,7 @@ class PipelineStops {
   };
 
   static bool InvitesARepeat(std::string_view reply) {
-    return reply.starts_with('-') && (reply.starts_with("-TRYAGAIN") || IsAboutTheMap(reply));
+    return reply.starts_with('-') && (HasCode(reply, "-TRYAGAIN") || IsAboutTheMap(reply));
   }
 
   void Add(const Asked& refused, std::string_view reply, Instant now,
@@ -79,6 +80,9 @@ class PipelineStops {
   bool empty() const { return size_.load(std::memory_order_relaxed) == 0; }
   // Returns whether the request is stopped, and then appends its reply.
   bool Stop(const Asked& request, Instant now, std::string& out);
+  // For a refused request of a client that repeats in any order. Of those that depend on each
+  // other, only the first to ask may be repeated.
+  bool ClaimRepeat(const Asked& refused, Instant now);
   // Forgets what can stop no request from `place` on. No earlier one may be asked about again.
   void ForgetBefore(const InputPlace& place);
 
@@ -88,6 +92,11 @@ class PipelineStops {
   // With whether a write was refused.
   using Subject = std::pair<uint64_t, bool>;
 
+  struct Repeat {
+    uint64_t number = 0;
+    uint64_t hash = 0;
+  };
+
   struct Refusal {
     // It stops requests after `first`, at least until `last` has been answered.
     uint64_t first = 0;
@@ -96,12 +105,13 @@ class PipelineStops {
     Duration until_silence{};
     Instant ends_by;
     std::shared_ptr<const std::string> reply;
+    std::optional<Repeat> claimed;
 
     bool Reaches(const InputPlace& place, Instant now) const;
   };
 
   static bool IsAboutTheMap(std::string_view reply) {
-    return reply.starts_with("-MOVED") || reply.starts_with("-CLUSTERDOWN");
+    return HasCode(reply, "-MOVED") || HasCode(reply, "-CLUSTERDOWN");
   }
 
   void Keep(const Asked& refused, Refusal added, Instant now);

@@ -133,5 +133,43 @@ TEST_F(ServingTest, NothingRunsBehindAWriteThatWasDroppedWithItsConnection) {
   EXPECT_EQ(Ask("EXISTS {h}second\r\n"), ":0\r\n");
 }
 
+TEST_F(ServingTest, IoredisIsInvitedToRepeatOnlyOneOfTheRequestsThatDependOnEachOther) {
+  const std::string greeting = "CLIENT SETINFO lib-name ioredis\r\n";
+  const auto codes_of = [](const Client& client) {
+    std::string codes;
+    for (const auto line : absl::StrSplit(client.output, "\r\n")) {
+      codes += std::string(line.substr(0, line.find(' ')));
+    }
+    return codes;
+  };
+  is_cut_off_ = true;
+  Turns(100, 10ms);
+  Client& reader = Connect(greeting + "GET a\r\nTTL a\r\nDEL a\r\n");
+  Turns(300, 10ms);
+  EXPECT_EQ(codes_of(reader), "+OK-TRYAGAIN-TRYAGAIN-ERR");
+  is_cut_off_ = false;
+  Turns(100, 10ms);
+
+  backups_acknowledge_ = false;
+  const std::string large = Encode({"SET", "k", std::string(kValueBytesMax, 'v')});
+  for (int i = 0; i < 70; ++i, Turns(3)) Connect(large);
+  const auto set = [&](const char* key) { return Encode({"SET", key, std::string(5000, 'v')}); };
+  Client& writer = Connect(greeting + set("a") + set("a") + "EXPIRE a 9\r\nGET a\r\n" + set("b"));
+  Turns(10);
+  // The repeat may be repeated.
+  writer.Send(set("a"));
+  Turns(10);
+  EXPECT_EQ(codes_of(writer), "+OK-TRYAGAIN-ERR-ERR-ERR-TRYAGAIN-TRYAGAIN");
+}
+
+TEST_F(ServingTest, AScriptsOwnErrorStopsNothing) {
+  for (const std::string code : {"TRYAGAIN_LATER", "MOVED_ON", "CLUSTERDOWNS"}) {
+    const std::string script = Encode({"EVAL", "return {err = '" + code + "'}", "1", "a"});
+    Client& client = Connect(script + "SET a 1\r\n");
+    Turns(10);
+    EXPECT_EQ(client.output, "-" + code + "\r\n+OK\r\n");
+  }
+}
+
 }  // namespace
 }  // namespace gimbal

@@ -68,10 +68,11 @@ TEST_F(ServingTest, AWatchedExecThatWasNotRunIsNil) {
   EXPECT_THAT(unwatched.output, testing::StartsWith("+OK\r\n+QUEUED\r\n-TRYAGAIN"));
 }
 
-TEST_F(ServingTest, AFailedWatchStopsOnlyATransactionThatItCouldHaveGuarded) {
+TEST_F(ServingTest, AWatchThatTimesOutStopsOnlyItsOwnTransaction) {
   is_cut_off_ = true;
   Turns(100, 10ms);
   Client& same_slot = Connect("WATCH k\r\n");
+  Client& next_user = Connect("WATCH k\r\n");
   Client& other_slot = Connect("WATCH k\r\n");
   Client& both_slots = Connect("WATCH n\r\n");
   Turns(300, 10ms);
@@ -80,12 +81,13 @@ TEST_F(ServingTest, AFailedWatchStopsOnlyATransactionThatItCouldHaveGuarded) {
   is_cut_off_ = false;
   Turns(100, 10ms);
   same_slot.Send("MULTI\r\nINCR {k}n\r\nEXEC\r\n");
+  next_user.Send("UNWATCH\r\nMULTI\r\nINCR {k}n\r\nEXEC\r\n");
   for (Client* client : {&other_slot, &both_slots}) client->Send("MULTI\r\nINCR n\r\nEXEC\r\n");
   Turns(10);
-  EXPECT_THAT(other_slot.output, StartsWith("-TRYAGAIN"));
-  EXPECT_THAT(other_slot.output, testing::EndsWith("*1\r\n:1\r\n"));
+  EXPECT_EQ(next_user.output, "+OK\r\n+OK\r\n+OK\r\n+QUEUED\r\n*1\r\n:1\r\n");
+  EXPECT_THAT(other_slot.output, testing::HasSubstr("-CROSSSLOT"));
   EXPECT_THAT(same_slot.output, testing::EndsWith("*-1\r\n"));
-  EXPECT_THAT(both_slots.output, testing::EndsWith("*-1\r\n"));
+  EXPECT_THAT(both_slots.output, testing::HasSubstr("-CROSSSLOT"));
 }
 
 TEST_F(ServingTest, AWatchNoticesAFieldThatExpiresAfterItAndNoneFromBefore) {

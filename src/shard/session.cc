@@ -38,12 +38,6 @@ constexpr size_t kUncountedReplyBytesMax = 4096;
 // To log in, name itself and load the map.
 constexpr uint64_t kGreetingRequestsMax = 16;
 
-// An EXEC has used up its watches, so a client that did as these errors say would send it again
-// without them. Both mean that it was not applied. Told of a change, the client starts over.
-bool InvitesARepeatWithoutWatches(const Route& route, std::string_view reply) {
-  return route.watches && (reply.starts_with("-TRYAGAIN") || reply.starts_with("-CLUSTERDOWN"));
-}
-
 // Other commands without keys either change the connection, or wait for its earlier requests.
 bool MayBeMultiplexed(const Command& without_keys) {
   return NameOf(without_keys) == "ping" || NameOf(without_keys) == "gimbal|map";
@@ -222,7 +216,7 @@ void Session::Dispatch(Args args) {
       call.StopsItsPipeline(written) && !is_stopped) {
     Address()->stops.Add(call.AsAsked(places_.last(), args), written, received_at_);
   }
-  NoteReply(call, out, begin);
+  NoteReply(call, places_.last(), args, out, begin);
   if (!client_.procedure) {
     ++services_.meters.answered_this_turn;
     return replies_.End();
@@ -257,22 +251,6 @@ void Session::HurryTheLastWrite() {
   if (in_flight_.IsIdle()) return;
   Mark("write.hurried_for_a_reply_behind_it");
   services_.forwarder.Hurry(ShardOf(slot), slot);
-}
-
-void Session::NoteReply(const Call& call, std::string& out, size_t begin) {
-  const Route& route = call.route;
-  if (InvitesARepeatWithoutWatches(route, std::string_view(out).substr(begin))) {
-    out.resize(begin);
-    Reply(out, call.protocol).NilArray();
-  }
-  const std::string_view reply = std::string_view(out).substr(begin);
-  if (reply.starts_with('-') && route.command != nullptr && NameOf(*route.command) == "exec") {
-    client_.multi.exec_failed = true;
-  }
-  if (client_.rate_limit != nullptr && reply.starts_with("-LARGE ")) {
-    client_.rate_limit->GiveBack(route.commands, client_.user->rate_max);
-  }
-  services_.commands.counts().NoteReply(route.counted_as, reply);
 }
 
 bool Session::StartOnNode(const Call& call, Args args, std::string& out) {
@@ -468,7 +446,7 @@ void Session::Complete(Request& request) {
     if (!request.reply.empty()) round_.error = std::exchange(request.reply, {});
     round_.waited |= request.waited.has_value();
   } else {
-    NoteReply(request.call, request.reply, 0);
+    NoteReply(request.call, request.place, request.args.args(), request.reply, 0);
     if (request.waited >= SlowLog::kThreshold) {
       services_.commands.slow_log().Add({services_.clock.WallNow(),
                                          *request.waited,

@@ -159,7 +159,8 @@ class Session final : private Requester, private RunQueue::Task {
   void ChooseHaste(Call& write);
   void HurryTheLastWrite();
   // For every reply, before it is final.
-  void NoteReply(const Call& call, std::string& out, size_t begin);
+  void NoteReply(const Call& call, const InputPlace& place, Args args, std::string& out,
+                 size_t begin);
   void Complete(Request& request);
 
   SessionServices& services_;

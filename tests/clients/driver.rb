@@ -9,6 +9,7 @@ methods = {
   "get" => ->(key) { client.get(key) },
   "swap" => ->(key, value) { client.getset(key, value) },
   "keys" => -> { client.scan_each.to_a },
+  "scan" => ->(cursor) { %w[cursor keys].zip(client.scan(cursor)).to_h },
   "count" => -> { client.dbsize },
   "flush" => -> { client.flushall },
   "pipeline" => ->(*keys) { client.pipelined { |batch| keys.each { |key| batch.get(key) } } }

@@ -32,13 +32,14 @@ ISOLATED = ["unshare", "--map-root-user", "--net", "--pid", "--kill-child", "--m
 class Script:
     def __init__(self, path):
         self.path, self.name = path, path.stem
-        notes = dict(re.findall(r"^# (Takes|Needs|Shows|Heavy): (.+)", path.read_text(), re.M))
+        notes = dict(re.findall(r"^# (Takes|Needs|Shows|Heavy|Safe): (.+)", path.read_text(), re.M))
         self.seconds = int(notes.get("Takes", "30 s").removesuffix(" s"))
         self.needs = notes.get("Needs", "").split()
         self.always_shows = notes.get("Shows") == "always"
         self.heavy = "Heavy" in notes
+        self.safe_setting = notes.get("Safe")
 
-    def run(self):
+    def run(self, **variables):
         """Returns the outcome, what was seen, and all of the output."""
         for need in self.needs:
             if not os.access(NEEDS[need], os.R_OK):
@@ -50,7 +51,7 @@ class Script:
                 ["timeout", "--foreground", "--signal=KILL", str(limit), *ISOLATED,
                  sys.executable, self.path, os.path.abspath(GIMBAL)],
                 stdin=subprocess.DEVNULL, capture_output=True, text=True, errors="replace",
-                cwd=folder, env={**os.environ, **OTHERS, "TMPDIR": folder})
+                cwd=folder, env={**os.environ, **OTHERS, **variables, "TMPDIR": folder})
         output = done.stdout + done.stderr
         word, seen = [("", ""), *re.findall(r"^(ok|DEFECT): (.*)", done.stdout, re.M)][-1]
         if outcome := {("DEFECT", 1): SHOWN, ("ok", 0): NOT_SHOWN}.get((word, done.returncode)):

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/error_codes.h"
 #include "base/marks.h"
 #include "base/once.h"
 #include "client/buffers.h"
@@ -233,7 +234,7 @@ bool Pipeline::Deliver(std::string_view& input, Duration age) {
     }
     if (reply_.type == RespValue::Type::kError) {
       if (attempt.kind == Kind::kLogin) login_error_ = reply_.text;
-      if (!login_error_.empty() && reply_.text.starts_with("NOAUTH")) reply_.text = login_error_;
+      if (!login_error_.empty() && HasCode(reply_.text, "NOAUTH")) reply_.text = login_error_;
     }
     if (index >= overtaken_ && attempt.IsTimed() && !timed_sent) timed_sent = attempt.sent;
     OnAnswered(index, now);
@@ -266,8 +267,7 @@ bool Pipeline::MayBeBelieved(Kind kind) {
   } else if (kind == Kind::kHistory && reply_.type == RespValue::Type::kError) {
     is_unproven_ |= reply_.text.starts_with(kWrongCluster);
   }
-  if (!is_unproven_ ||
-      (reply_.type == RespValue::Type::kError && reply_.text.starts_with("NOAUTH"))) {
+  if (!is_unproven_ || (reply_.type == RespValue::Type::kError && HasCode(reply_.text, "NOAUTH"))) {
     return true;
   }
   refusal_ = reply_.text.starts_with(kWrongCluster)

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/error_codes.h"
 #include "base/marks.h"
 #include "base/once.h"
 #include "command/arguments.h"
@@ -98,7 +99,7 @@ std::string_view CheckMaker(OutcomeKey key, const Record& outcome, const Request
 // SETV and DELV may be inside a request that has an outcome of its own. If they could repeat any
 // reply, replies would nest without a limit.
 bool CouldAnswer(std::string_view outcome, Args request) {
-  return outcome.starts_with(':') || outcome.starts_with("-CONFLICT") ||
+  return outcome.starts_with(':') || HasCode(outcome, "-CONFLICT") ||
          !(IsWord(request[0], "setv") || IsWord(request[0], "delv"));
 }
 
@@ -143,7 +144,7 @@ void StoreOutcome(OutcomeKey key, WallMs born, std::string_view outcome,
 
 bool IsOutcome(std::string_view reply) {
   return !reply.starts_with('-') ||
-         (reply.starts_with("-CONFLICT") && !Planted("once.conflict_is_not_logged"));
+         (HasCode(reply, "-CONFLICT") && !Planted("once.conflict_is_not_logged"));
 }
 
 // Runs `write`, which replies, unless the request has an outcome already. The outcome commits

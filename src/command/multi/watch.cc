@@ -27,9 +27,9 @@ class WatchKeys final : public Procedure {
       return {};
     }
     if (!last.error.empty()) {
-      // After a redirect the client watches elsewhere. Otherwise it may have sent EXEC already.
-      if (!last.error.starts_with("-MOVED")) multi_.NoteFailedWatch(slot);
       reply.Raw(last.error);
+      // After a redirect the client watches elsewhere.
+      if (!last.error.starts_with("-MOVED")) EndFailedWatch(slot, multi_, reply);
       return {};
     }
     multi_.AddSlot(slot);
@@ -72,7 +72,7 @@ void Watch(NodeCall& call) {
   size_t bytes = 0;
   for (const std::string_view key : keys) bytes += key.size() + kBytesPerWatch;
   if (!multi.Grow(bytes)) {
-    multi.NoteFailedWatch(SlotOfKey(keys.front()));
+    multi.NoteRefusedWatch(SlotOfKey(keys.front()));
     return call.reply.Error(kNoRoomForTransaction);
   }
   call.client.procedure = std::make_unique<WatchKeys>(keys, call.client);

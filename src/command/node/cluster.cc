@@ -62,7 +62,11 @@ void ClusterNodes(NodeCall& call) {
   call.reply.Text(call.commands.map_replies().Nodes(call.client.port));
 }
 
-void ClusterInfo(NodeCall& call) { call.reply.Text(call.commands.map_replies().Info()); }
+// GLIDE scans a node again if its epoch has changed meanwhile.
+void ClusterInfo(NodeCall& call) {
+  call.reply.Text(fmt::format("{}cluster_my_epoch:{}\r\n", call.commands.map_replies().Info(),
+                              call.sweeps.slots.At(call.client.port).scanned_since));
+}
 
 void GimbalMap(NodeCall& call) {
   if (call.args.size() > 3) return call.reply.Error(kSyntaxError);

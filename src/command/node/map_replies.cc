@@ -61,7 +61,7 @@ void WriteShardsNode(const ClientNode& node, std::string_view role, Reply& reply
   field("role", role);
   reply.Bulk("replication-offset");
   reply.Integer(kReplicationOffset);
-  field("health", "online");
+  field("health", node.is_filling ? "loading" : "online");
 }
 
 void WriteShards(const Topology& topology, Reply& reply) {
@@ -128,7 +128,7 @@ std::string Summarize(const ClusterMap& map, const Topology& topology) {
   return fmt::format(
       "cluster_state:{0}\r\ncluster_slots_assigned:{1}\r\ncluster_slots_ok:{2}\r\n"
       "cluster_slots_pfail:0\r\ncluster_slots_fail:{3}\r\ncluster_known_nodes:{4}\r\n"
-      "cluster_size:{5}\r\ncluster_current_epoch:{6}\r\ncluster_my_epoch:{6}\r\n",
+      "cluster_size:{5}\r\ncluster_current_epoch:{6}\r\n",
       ok == 0 ? "fail" : "ok", ok + failed, ok, failed, nodes, CountWithSlots(topology),
       map.version());
 }

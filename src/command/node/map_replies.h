@@ -27,7 +27,7 @@ class MapReplies {
   // The replies to CLUSTER SLOTS and SHARDS.
   std::string_view Slots(Protocol protocol) const;
   std::string_view Shards(Protocol protocol) const;
-  // The texts of CLUSTER NODES and INFO.
+  // The texts of CLUSTER NODES, and of INFO up to the address's own epoch.
   std::string Nodes(PortOffset asked) const;
   std::string_view Info() const { return info_; }
 

@@ -37,6 +37,12 @@ class MapRepliesTest : public testing::Test {
     CHECK(node_.map.Apply({.cluster = 9, .from = version, .to = version + 1, .servers = {server}}));
   }
 
+  void Put(Tablet tablet) {
+    const MapVersion version = node_.map.version();
+    tablet.epoch = Epoch{static_cast<uint32_t>(10 + version)};
+    CHECK(node_.map.Apply({.cluster = 9, .from = version, .to = version + 1, .tablets = {tablet}}));
+  }
+
   std::string IdOf(uint64_t server, PortOffset port) const {
     return ClientNode(*node_.map.FindServer(ServerId{server}), port).id;
   }
@@ -175,6 +181,24 @@ TEST_F(MapRepliesTest, GimbalClusterGivesTheMapsTagAndRefusesAnother) {
 TEST_F(MapRepliesTest, DigestsAreHexOrNil) {
   EXPECT_EQ(node_("gimbal digest 10 11"), "*2\r\n$16\r\n000000000000000a\r\n$-1\r\n");
   EXPECT_THAT(node_("gimbal digest 0 16384"), HasSubstr("out of range"));
+}
+
+TEST_F(MapRepliesTest, AReplicaThatIsBeingFilledIsLoading) {
+  EXPECT_THAT(node_("cluster shards"), Not(HasSubstr("loading")));
+  Put({.slots = {0, 99}, .members = {Node(1), Node(2), Node(3)}, .filling = {Node(2)}});
+  const std::string shards = node_("cluster shards");
+  const size_t health = shards.find("health", shards.find(IdOf(2, 1)));
+  EXPECT_EQ(shards.find("health\r\n$7\r\nloading"), health);
+  EXPECT_EQ(shards.rfind("health\r\n$7\r\nloading"), health);
+}
+
+TEST_F(MapRepliesTest, ANodesEpochChangesOnlyWithTheSlotsThatItScans) {
+  EXPECT_THAT(node_("cluster info"), HasSubstr("cluster_my_epoch:1\r\n"));
+  Put({.slots = {100, 16383}, .members = {Node(3), Node(2), Node(4)}});
+  EXPECT_THAT(node_("cluster info"),
+              HasSubstr("cluster_current_epoch:2\r\ncluster_my_epoch:1\r\n"));
+  Put({.slots = {100, 16383}, .members = {Node(1), Node(2), Node(4)}});
+  EXPECT_THAT(node_("cluster info"), HasSubstr("cluster_my_epoch:3\r\n"));
 }
 
 }  // namespace

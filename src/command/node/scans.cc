@@ -14,6 +14,7 @@
 #include "command/glob.h"
 #include "command/node/cluster_cursor.h"
 #include "command/node/handlers.h"
+#include "command/node/libraries.h"
 #include "command/node/node_sweep.h"
 #include "command/scan_options.h"
 
@@ -42,8 +43,26 @@ void ReplyScan(std::string_view cursor, const std::vector<std::string>& keys, Re
 
 // The cursor is one more than the place, since 0 must mean the end even when nothing has been
 // visited.
-std::string NumericCursor(ScanPlace place) {
-  return std::to_string(place < kEndOfScan ? place + 1 : 0);
+std::string NumericCursor(ScanPlace place, uint64_t stamp = 0) {
+  return std::to_string(place < kEndOfScan ? stamp + place + 1 : 0);
+}
+
+// A stamp is a multiple of this.
+constexpr uint64_t kStampUnit = 2 * kEndOfScan;
+
+// node-redis and ruby-redis take a scan's next primary from their present map, so they never ask
+// one that has left it. ruby-redis may even send a cursor to another primary. So their cursors hold
+// only here, and while the primaries are the same. node-redis 4 has no such scan, and would round
+// the cursor.
+std::optional<uint64_t> StampOfCursors(const NodeCall& call) {
+  const Library library = LibraryOf(call.client);
+  const bool follows_the_map =
+      library == Library::kLikeRubyRedis ||
+      (library == Library::kNodeRedis && !call.client.library_version.starts_with("1.") &&
+       !call.client.library_version.starts_with("4."));
+  if (!follows_the_map || call.client.may_span_slots || call.node.Map().tablets().empty())
+    return std::nullopt;
+  return kStampUnit * call.sweeps.slots.At(call.client.port).primaries_hash;
 }
 
 // What one request has found so far.
@@ -215,8 +234,8 @@ class ScanOwnedSlots final : public Procedure {
 // Goes through the slots that the address owns or covers, by the map of each moment.
 class ScanAddress final : public NodeSweep {
  public:
-  ScanAddress(const NodeCall& call, ScanPage page, bool is_first)
-      : NodeSweep(call, Sweep::kScan, is_first), page_(std::move(page)) {}
+  ScanAddress(const NodeCall& call, ScanPage page, bool is_first, uint64_t stamp)
+      : NodeSweep(call, Sweep::kScan, is_first), page_(std::move(page)), stamp_(stamp) {}
 
   void RunStep(Slot slot, Transaction& transaction) override { page_.RunStep(slot, transaction); }
   size_t MemoryBytes() const override { return page_.MemoryBytes(); }
@@ -238,7 +257,7 @@ class ScanAddress final : public NodeSweep {
     if (next != page_.slot()) asked_.reset();
     page_.SkipTo(next);
     if (!run || EndsThePage(last) || page_.IsFull()) {
-      ReplyScan(NumericCursor(page_.place()), page_.keys(), reply);
+      ReplyScan(NumericCursor(page_.place(), stamp_), page_.keys(), reply);
       return {};
     }
     const Tablet& tablet = *node_.Map().FindTablet(run->first);
@@ -252,7 +271,8 @@ class ScanAddress final : public NodeSweep {
   }
 
   void GiveUp(Reply& reply) const override {
-    is_first_ ? NodeSweep::GiveUp(reply) : ReplyScan(NumericCursor(page_.place()), {}, reply);
+    is_first_ ? NodeSweep::GiveUp(reply)
+              : ReplyScan(NumericCursor(page_.place(), stamp_), {}, reply);
   }
 
   // Of the step or the request that is under way. Returns its error.
@@ -280,6 +300,7 @@ class ScanAddress final : public NodeSweep {
   }
 
   ScanPage page_;
+  const uint64_t stamp_;
   bool has_step_ = false;
   // For the page's present place.
   std::optional<Asked> asked_;
@@ -287,8 +308,15 @@ class ScanAddress final : public NodeSweep {
 
 // `args` are a numeric cursor and the options. Returns nothing, having written the error, if they
 // are wrong.
-std::optional<ScanPage> ParseScan(Args args, Reply& reply) {
-  const std::optional<uint64_t> cursor = ParseInteger<uint64_t>(args[0]);
+std::optional<ScanPage> ParseScan(Args args, Reply& reply, std::optional<uint64_t> stamp = {}) {
+  std::optional<uint64_t> cursor = ParseInteger<uint64_t>(args[0]);
+  if (stamp && cursor >= kStampUnit) {
+    if (*cursor / kStampUnit != *stamp / kStampUnit) {
+      reply.Error("ERR invalid cursor: the primaries have changed, so scan again from 0");
+      return std::nullopt;
+    }
+    *cursor -= *stamp;
+  }
   ScanOptions options;
   std::string_view error =
       !cursor || *cursor > kEndOfScan ? kInvalidCursor : ParseScanOptions(args.subspan(1), options);
@@ -315,10 +343,12 @@ std::unique_ptr<Procedure> ScanForAPeer(const NodeView& node, const SweepRequest
 namespace handlers {
 
 void Scan(NodeCall& call) {
-  std::optional<ScanPage> page = ParseScan(call.args.subspan(1), call.reply);
+  const std::optional<uint64_t> stamp = StampOfCursors(call);
+  std::optional<ScanPage> page = ParseScan(call.args.subspan(1), call.reply, stamp);
   if (!page || RefuseToStandIn(call)) return;
   const bool is_first = ParseInteger<uint64_t>(call.args[1]) == 0;
-  call.client.procedure = std::make_unique<ScanAddress>(call, *std::move(page), is_first);
+  call.client.procedure =
+      std::make_unique<ScanAddress>(call, *std::move(page), is_first, stamp.value_or(0));
 }
 
 void GimbalScan(NodeCall& call) {

@@ -1,13 +1,31 @@
 #include "command/node/swept_slots.h"
 
+#include <set>
+
 #include "base/marks.h"
 #include "command/command.h"
 
 namespace gimbal {
+namespace {
+
+uint16_t HashOf(ServerId self, const std::set<ServerId>& primaries) {
+  auto hash = static_cast<uint64_t>(self);
+  for (const ServerId primary : primaries) {
+    hash = ((hash ^ hash >> 29) + static_cast<uint64_t>(primary)) * 0x9e3779b97f4a7c15;
+  }
+  return static_cast<uint16_t>(hash >> 48);
+}
+
+}  // namespace
 
 const SweptSlots::AtAddress& SweptSlots::At(PortOffset port) {
   Cached& cached = by_port_[port];
-  if (cached.version != node_.Map().version()) cached = {node_.Map().version(), List(port)};
+  if (const MapVersion version = node_.Map().version(); cached.version != version) {
+    AtAddress slots = List(port);
+    const bool is_same = slots.swept.scan == cached.slots.swept.scan;
+    slots.scanned_since = is_same ? cached.slots.scanned_since : version;
+    cached = {version, std::move(slots)};
+  }
   return cached.slots;
 }
 
@@ -18,7 +36,7 @@ SweptSlots::AtAddress SweptSlots::List(PortOffset port) const {
   const ServerId self = node_.Self().server;
   const ClientAddress address = node_.Server().AddressForClients(port);
   const std::vector<ServerId> primaries = map.Primaries();
-  AtAddress slots;
+  AtAddress slots{.primaries_hash = HashOf(self, {primaries.begin(), primaries.end()})};
   for (size_t i = 0; i < primaries.size(); ++i) {
     const Tablet& tablet = map.tablets()[i];
     const bool is_owner = port == kPrimaryPort && tablet.Owner().server == self;

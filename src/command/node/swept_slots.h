@@ -21,6 +21,10 @@ class SweptSlots {
     bool is_shared = false;
     // `own`, and what the address covers.
     BySweep<SlotSet> swept;
+    // An earlier map, or this one, in which `swept.scan` was the same. It changes only with that.
+    MapVersion scanned_since = 0;
+    // A hash of which servers are primaries, and of which one this is.
+    uint16_t primaries_hash = 0;
   };
 
   explicit SweptSlots(const NodeView& node) : node_(node) {}

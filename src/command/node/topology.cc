@@ -96,6 +96,7 @@ Topology::Topology(const ClusterMap& map, const ServerInfo& self) {
     if (map.IsLive(id)) group_of(server);
   }
   ReplicaMatching matching(map);
+  std::set<std::pair<ServerId, ServerId>> fills_from;
   for (const Tablet* next = map.tablets().data(); const ServerId primary : map.Primaries()) {
     const Tablet& tablet = *next++;
     const ServerInfo* listed = map.FindServer(primary);
@@ -106,22 +107,25 @@ Topology::Topology(const ClusterMap& map, const ServerInfo& self) {
       ranges_.push_back({tablet.slots, &group});
     ranges_.back().slots.last = tablet.slots.last;
     matching.AddTablet(tablet, server.id);
+    for (const NodeId filler : tablet.filling) fills_from.emplace(filler.server, server.id);
   }
   for (const auto& [server, primaries] : matching.Match()) {
-    for (const ServerId primary : primaries) AddReplica(*map.FindServer(server), primary);
+    for (const ServerId primary : primaries) {
+      AddReplica(*map.FindServer(server), primary, fills_from.contains({server, primary}));
+    }
   }
 }
 
 // The search for a port starts from the primary's id, so that the replica mostly keeps its address,
 // and its clients their connections, as others come and go. A port for peers comes last, because
 // one thread serves all its connections.
-void Topology::AddReplica(const ServerInfo& server, ServerId primary) {
+void Topology::AddReplica(const ServerInfo& server, ServerId primary, bool is_filling) {
   const size_t client_ports = server.shards - 1;
   for (size_t i = 0;; ++i) {
     const auto offset = static_cast<PortOffset>(
         1 + (i < client_ports ? (static_cast<uint32_t>(primary) + i) % client_ports : i));
     if (primary_of_.try_emplace({server.id, offset}, primary).second) {
-      groups_.at(primary).replicas.emplace_back(server, offset);
+      groups_.at(primary).replicas.emplace_back(server, offset).is_filling = is_filling;
       return;
     }
   }

@@ -32,6 +32,8 @@ struct ClientNode {
   // Where Redis has its cluster bus.
   uint16_t peer_port = 0;
   bool has_tls = false;
+  // Of a replica: it is still copying some of its primary's slots.
+  bool is_filling = false;
 };
 
 class Topology {
@@ -64,7 +66,7 @@ class Topology {
   bool IsReplicaOf(Slot slot, ServerId server, PortOffset offset) const;
 
  private:
-  void AddReplica(const ServerInfo& server, ServerId primary);
+  void AddReplica(const ServerInfo& server, ServerId primary, bool is_filling);
 
   std::map<ServerId, Group> groups_;
   std::vector<Range> ranges_;

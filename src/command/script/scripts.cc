@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "base/error_codes.h"
 #include "base/marks.h"
 #include "base/once.h"
 #include "command/arguments.h"
@@ -25,16 +26,6 @@ namespace {
 
 using script::Environment;
 using script::Sandbox;
-
-// Clients act on these errors by themselves, for example by connecting to the address in a MOVED.
-// So a script may not begin its own error with one.
-constexpr std::array<std::string_view, 11> kClustersErrorCodes = {
-    "MOVED",    "ASK",      "TRYAGAIN", "UNCERTAIN", "CLUSTERDOWN", "LOADING",
-    "CONFLICT", "NOSCRIPT", "NOAUTH",   "LARGE",     "OOM"};
-
-// These, too, tell a client that nothing was written.
-constexpr std::array<std::string_view, 5> kRefusalCodes = {"ERR", "WRONGTYPE", "CROSSSLOT",
-                                                           "NOPERM", "EXECABORT"};
 
 // What must stand before a script's error, so that it promises nothing false.
 std::string_view PrefixFor(std::string_view error, bool keeps_writes) {

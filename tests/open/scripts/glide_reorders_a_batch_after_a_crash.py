@@ -2,6 +2,7 @@
 """After a crash GLIDE sends each command of a batch to a random node and follows each MOVED by itself. So two
 commands on one key run in reverse, with no error: SET and then EXPIRE leaves a key that never expires."""
 # Takes: 8 s
+# Safe: ClusterBatch(true)
 # Needs: NODE_PATH
 from rig_users import *
 

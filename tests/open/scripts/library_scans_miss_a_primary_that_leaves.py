@@ -1,7 +1,9 @@
 #!/usr/bin/python3
 """node-redis and ruby-redis scan the primaries of their present map, one after another. When a server that they have
-not reached yet gets SIGTERM (or TRIGGER=drain, or crash), they never ask it, and miss keys with no error."""
+not reached yet gets SIGTERM (or TRIGGER=drain, or crash) while they rest between two primaries,
+they never ask it, and miss keys with no error."""
 # Takes: 14 s
+# Safe: CLUSTERSCAN
 # Needs: NODE_PATH
 import signal
 from rig_users import *
@@ -23,4 +25,5 @@ with DefaultCluster() as cluster:
         time.sleep(1)
         cluster.await_health()
     found = {name: ask("go on") for name, ask in scans.items()}
+    assert not SAFE or all(map(str.isdigit, found.values())), found
     verdict(any(count.isdigit() and int(count) < TOTAL for count in found.values()), f"of {TOTAL} keys, found {found}")

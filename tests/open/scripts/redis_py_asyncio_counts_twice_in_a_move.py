@@ -2,6 +2,7 @@
 """In a move with no fault (TRIGGER=drain: a drain), a current redis-py's asyncio client closes connections that have
 requests in flight, and sends those again. So INCR counts twice, with no error."""
 # Takes: 8 s
+# Safe: reinitialize_steps=0
 # Needs: NEW_PYTHON
 import asyncio, collections, logging
 from rig_users import *
@@ -25,7 +26,7 @@ async def count(client, task):
 
 async def main():
     global running
-    client = await redis.asyncio.RedisCluster("127.0.0.1", PORT).initialize()
+    client = await redis.asyncio.RedisCluster("127.0.0.1", PORT, **{"reinitialize_steps": 0} if SAFE else {}).initialize()
     tasks = asyncio.gather(*(count(client, task) for task in range(40)))
     for target in ("s2", "s3", "s4", "s5"):
         await asyncio.sleep(0.5)

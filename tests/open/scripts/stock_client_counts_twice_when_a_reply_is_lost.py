@@ -2,6 +2,7 @@
 """The reply to one INCR of redis-py's is lost, and its connection breaks. The library sends it again, and it counts twice.
 CONTROL=1 loses nothing."""
 # Takes: 2 s
+# Safe: ONCE
 import logging
 import redis
 from rig_leads import *
@@ -19,5 +20,5 @@ with Cluster("--no-disk", servers=3) as c:
         return read(connection, *words, **options)
 
     redis.Connection.read_response = read if CONTROL else lose_the_reply
-    count = client.incr("n")
+    count = client.execute_command("ONCE", 7, 1, 0, "INCR", "n") if os.environ.get("SAFE") == "1" else client.incr("n")
 verdict(count != 1, f"one INCR of 0 gave {count}")

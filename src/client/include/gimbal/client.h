@@ -76,6 +76,8 @@ enum class Outcome : uint8_t {
   kRefused,    // Not applied; `error` says why.
   kTimedOut,   // Not applied.
   kUncertain,  // A write that may have been applied, or may yet be.
+  // A script ran, and returned an `error` of its own. Whatever it wrote is applied.
+  kScriptError,
 };
 
 // Where a write went, for Writes.

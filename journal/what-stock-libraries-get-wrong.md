@@ -1,0 +1,1 @@
+# What stock libraries get wrong
