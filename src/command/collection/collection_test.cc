@@ -52,6 +52,17 @@ TEST_F(CollectionTest, RandomFieldsAreDrawnWithoutAWalkThoughManyHaveExpired) {
   EXPECT_EQ(std::set(many.begin(), many.end()).size(), 600);
 }
 
+TEST_F(CollectionTest, ARandomFieldIsFoundAmongVeryManyThatHaveExpired) {
+  Fill("hset", "h", 16);
+  for (int i = 0; i < 400'000;) {
+    Words words{"hsetex", "h", "px", "1", "fields", "2000"};
+    for (const int end = i + 2000; i < end; ++i) words.insert(words.end(), {std::to_string(i), ""});
+    ASSERT_EQ(Run(words)[0], "1");
+  }
+  node_.now += 2;
+  for (int i = 0; i < 60; ++i) ASSERT_THAT(Say("hrandfield h"), StartsWith("e"));
+}
+
 TEST_F(CollectionTest, EveryCommandWorksOnAHundredThousand) {
   Fill("zadd", "z", 100'000);
   EXPECT_EQ(Say("zrank z e76543"), "76543");

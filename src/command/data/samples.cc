@@ -61,17 +61,20 @@ std::vector<Element> Draw(int64_t count, Collection& collection, Transaction& tr
 
   std::vector<Element> elements;
   // Only a pass over all could give the positions among expired fields. So it draws among all the
-  // places, and again where it meets one.
-  if (size < collection.Places() && collection.AreFew(wanted)) {
+  // places, and again where it meets one. It gives up long before that costs as much as the pass.
+  const size_t places = collection.Places();
+  const size_t draws_max = 4 * wanted + places / 1024;
+  if (size < places && collection.AreFew(wanted) && wanted * places / size <= draws_max / 2) {
     absl::btree_set<size_t> drawn;
-    while (elements.size() < wanted) {
+    for (size_t draws = 0; draws < draws_max && elements.size() < wanted; ++draws) {
       transaction.meter().Charge(kWorkPerDraw);
-      const size_t place = draw_up_to(collection.Places() - 1);
+      const size_t place = draw_up_to(places - 1);
       if (count > 0 && !drawn.insert(place).second) continue;
       const std::optional<Element> field = collection.At(place);
       if (field || !collection.error().empty()) elements.push_back(field.value_or(Element{}));
     }
-    return elements;
+    if (elements.size() == wanted) return elements;
+    elements.clear();
   }
 
   std::vector<size_t> positions;
