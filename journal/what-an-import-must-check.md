@@ -16,7 +16,7 @@ and after storing the value `ha` from a file that was cut short. So we listed ev
 | A collection is deleted in mid-scan, which ends its scan early. | It asks for the key's time to live after each page, and drops what it has read. |
 | A file ends inside a line, or is empty. | It refuses, before it writes anything unless the file is a pipe. A hand-written file may only lack its last newline, but the two cannot be told apart. |
 
-A file that is cut exactly between two commands cannot be noticed, and neither can writes to the source during the import.
+A file that is cut exactly between two commands cannot be noticed. We thought the same of writes to the source during the import, [wrongly](bugs/bug-an-import-missed-later-writes-and-a-cut-file.md).
 
 ## Large collections
 

@@ -2,12 +2,15 @@
 
 import concurrent.futures
 import contextlib
+import itertools
 import select
 import socket
+import threading
+import time
 
 import pytest
 
-from harness import run_gimbal, wait_until
+from harness import key_in, run_gimbal, wait_until
 from test_transfer import NOWHERE, transfer
 
 
@@ -41,8 +44,8 @@ def test_large_values_make_a_nearly_full_source_evict_nothing(new_cluster, new_r
     assert cluster.connect(cluster.add_proxy("--timeout-ms", 50_000).name).call("DBSIZE") == keys
 
 
-def import_around(cluster, address, change):
-    """The change is made while the import waits for its first page of keys."""
+def import_around(cluster, address, change, command=b"SCAN"):
+    """The change is made while the first such command of the import is on its way."""
     with concurrent.futures.ThreadPoolExecutor() as pool, socket.create_server(
         ("127.0.0.1", 0)
     ) as listener:
@@ -51,7 +54,7 @@ def import_around(cluster, address, change):
         def carry(one, other):
             with contextlib.suppress(OSError):
                 while data := one.recv(65536):
-                    if b"SCAN" in data and changes:
+                    if command in data and changes:
                         changes.pop()()
                     other.sendall(data)
             other.shutdown(socket.SHUT_RDWR)
@@ -133,21 +136,103 @@ def test_a_layout_that_a_primary_does_not_confirm_is_refused(new_redis):
     assert result.returncode == 1 and "has other slots" in result.stderr
 
 
+@contextlib.contextmanager
+def lagging_replica(new_redis):
+    """Gives its address, its primary, and an event without which the replica is sent nothing."""
+    (primary_address, primary), (address, replica) = (
+        new_redis("--repl-diskless-sync-delay", 0, "--repl-timeout", 600) for _ in range(2)
+    )
+    flows = threading.Event()
+    flows.set()
+
+    def carry(one, other, is_the_stream):
+        with contextlib.suppress(OSError), one:
+            while data := one.recv(2000):
+                if is_the_stream:
+                    flows.wait()
+                    time.sleep(0.02)
+                other.sendall(data)
+
+    def accept():
+        with contextlib.suppress(OSError):
+            for number in itertools.count():
+                near = listener.accept()[0]
+                far = socket.create_connection(primary_address.split(":"))
+                for ends in (near, far, False), (far, near, number == 0):
+                    threading.Thread(target=carry, args=ends, daemon=True).start()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=accept, daemon=True).start()
+        assert replica.call("REPLICAOF", *listener.getsockname()) == "OK"
+        wait_until(lambda: "master_link_status:up" in replica.call("INFO"), "the replica to follow")
+        yield address, primary, flows
+        flows.set()
+        listener.shutdown(socket.SHUT_RDWR)
+
+
 def test_a_replica_whose_link_is_up_but_silent_is_refused(new_redis):
-    primary_address, primary = new_redis(
-        "--repl-diskless-sync-delay", 0, "--repl-ping-replica-period", 3000
-    )
-    address, replica = new_redis("--repl-timeout", 600)
-    assert replica.call("REPLICAOF", *primary_address.split(":")) == "OK"
-    wait_until(lambda: "master_link_status:up" in replica.call("INFO"), "the replica to follow")
-    assert primary.pipeline([("SET", "k", 1), ("DEL", "k"), ("WAIT", 1, 0)]) == ["OK", 1, 1]
-    # The last that the primary sends is the question of that WAIT.
-    wait_until(
-        lambda: figure(replica, "slave_repl_offset") == figure(primary, "master_repl_offset"),
-        "the replica to have everything",
-    )
-    result = run_gimbal("import", "--redis", address, *NOWHERE)
+    with lagging_replica(new_redis) as (address, primary, flows):
+        flows.clear()
+        assert primary.call("SET", "k", 1) == "OK"
+        result = run_gimbal("import", "--redis", address, *NOWHERE)
     assert result.returncode == 1 and "hears nothing from its primary" in result.stderr
+
+
+def test_an_import_waits_until_a_replica_has_caught_up(new_cluster, new_redis):
+    cluster = new_cluster(servers=3, disks=False)
+    with lagging_replica(new_redis) as (address, primary, _):
+        primary.pipeline([("SET", number, "x" * 1000) for number in range(300)])
+        result = transfer(cluster, "import", "--redis", address)
+    assert result.returncode == 0, result.stderr
+    assert cluster.client().pipeline([("EXISTS", str(i)) for i in range(300)]) == [1] * 300
+
+
+def test_a_replica_whose_primary_cannot_be_asked_is_refused(new_redis):
+    with lagging_replica(new_redis) as (address, primary, _):
+        assert primary.call("ACL", "SETUSER", "default", "-info") == "OK"
+        result = run_gimbal("import", "--redis", address, *NOWHERE)
+    assert result.returncode == 1 and "does not confirm" in result.stderr
+
+
+@pytest.mark.parametrize("question", [b"PTTL", b"HPTTL"])
+def test_a_stall_of_the_source_ends_nothing_early(new_cluster, question):
+    source, target = new_cluster(servers=3, disks=False), new_cluster(servers=3, disks=False)
+    key, expiry = key_in(0), 4_000_000_000_000
+    assert source.client().pipeline(
+        [
+            ("HSET", key, "f", 1),
+            ("HPEXPIREAT", key, expiry, "FIELDS", 1, "f"),
+            ("PEXPIREAT", key, expiry),
+        ]
+    ) == [1, [1], 1]
+    address = source[source.tablet(0)["owner"]].address
+    result = import_around(target, address, lambda: time.sleep(2), question)
+    assert result.returncode == 0, result.stderr
+    of_key, [of_field] = target.client().pipeline(
+        [("PEXPIRETIME", key), ("HPEXPIRETIME", key, "FIELDS", 1, "f")]
+    )
+    assert min(of_key, of_field) > expiry - 1900
+
+
+def test_a_source_that_hides_its_evictions_is_copied_but_not_vouched_for(new_cluster, new_redis):
+    cluster, (address, source) = new_cluster(servers=3, disks=False), new_redis()
+    source.pipeline([("SET", "k", "v"), ("ACL", "SETUSER", "default", "-@dangerous")])
+    result = transfer(cluster, "import", "--redis", address)
+    assert result.returncode == 1 and "must allow INFO" in result.stderr
+    assert cluster.client().call("GET", "k") == "v"
+
+
+def test_only_a_write_to_the_source_meanwhile_is_a_failure(new_cluster, new_redis):
+    cluster, (address, source) = new_cluster(servers=3, disks=False), new_redis()
+    source.call("SET", "k", 1)
+
+    def outcome(*command):
+        result = import_around(cluster, address, lambda: source.call(*command))
+        return result.returncode, "was written to meanwhile" in result.stderr
+
+    assert outcome("EVAL", "return redis.call('GET', KEYS[1])", 1, "k") == (0, False)
+    assert outcome("EVAL", "return redis.call('INCR', KEYS[1])", 1, "k") == (1, True)
+    assert outcome("SET", "k", 3) == (1, True)
 
 
 def test_the_targets_own_proxy_is_refused(new_cluster):

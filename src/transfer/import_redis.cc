@@ -29,12 +29,17 @@ absl::StatusOr<TargetReading> ReadTarget(const Endpoint& server, const client::L
   if ((*reply)->elements.size() > 1 && (*reply)->elements[1].integer == 0) {
     return absl::UnavailableError(server.ToString() + " does not know its cluster's time");
   }
-  if (reply = link->Call({"TIME"}); !reply.ok()) return reply.status();
-  const std::vector<RespValue>& time = (*reply)->elements;
-  const auto seconds = time.size() == 2 ? ParseInteger<int64_t>(time[0].text) : std::nullopt;
-  const auto micros = time.size() == 2 ? ParseInteger<int64_t>(time[1].text) : std::nullopt;
-  if (!seconds || !micros) return absl::UnavailableError(server.ToString() + " tells no time");
-  TargetReading reading{*seconds * 1000 + *micros / 1000, SystemClock().Now()};
+  TargetReading reading;
+  const absl::Status read = AskPromptly(0, [&]() -> absl::StatusOr<bool> {
+    if (reply = link->Call({"TIME"}); !reply.ok()) return reply.status();
+    const std::vector<RespValue>& time = (*reply)->elements;
+    const auto seconds = time.size() == 2 ? ParseInteger<int64_t>(time[0].text) : std::nullopt;
+    const auto micros = time.size() == 2 ? ParseInteger<int64_t>(time[1].text) : std::nullopt;
+    if (!seconds || !micros) return absl::UnavailableError(server.ToString() + " tells no time");
+    reading = {*seconds * 1000 + *micros / 1000, SystemClock().Now()};
+    return true;
+  });
+  if (!read.ok()) return read;
   if (reply = link->Call({"GIMBAL", "CLUSTER"}); !reply.ok()) return reply.status();
   reading.tag = (*reply)->integer;
   return reading;
@@ -81,7 +86,6 @@ absl::Status CopyAll(const SourceLayout& layout, const SourceFacts& facts,
   for (const auto& [at, node] : layout) {
     absl::StatusOr<Link> link = OpenSourceNode(at, node, login);
     absl::Status opened = link.ok() ? CheckIsNotTheTarget(at, *link, target) : link.status();
-    if (opened.ok()) opened = AwaitItsPrimary(at, *link);
     if (!opened.ok()) return opened;
     readers.emplace_back(*std::move(link), sink, target_time, facts);
     total += static_cast<double>(readers.back().CountKeys().value_or(0));
@@ -129,6 +133,15 @@ absl::StatusOr<Tally> ImportRedis(const Options& options, const Endpoint& source
         fmt::format("the source evicted {} keys meanwhile, which may be missing: give it more "
                     "memory, and import again",
                     facts->evicted_keys - at_first.evicted_keys));
+  }
+  if (at_first.hides_changes || facts->hides_changes) {
+    sink.tally().doubt =
+        "the source must allow INFO, which shows whether it evicted keys or was written to "
+        "meanwhile, so keys may be missing";
+  } else if (facts->writes != at_first.writes && options.keep == Keep::kNone) {
+    sink.tally().doubt =
+        "the source was written to meanwhile, and those writes may be missing: stop its writers "
+        "and import again, or have them write to both and give --keep-existing";
   }
   return sink.tally();
 }

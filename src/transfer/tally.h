@@ -18,6 +18,8 @@ struct Tally {
   std::vector<std::string> left_out_examples;
   // Keys of the source that are not in its database 0.
   uint64_t in_other_databases = 0;
+  // Why more may be missing, though all that was found has been copied.
+  std::string doubt;
 
   // The parts of a collection count as one record.
   void Count(const Record& record);

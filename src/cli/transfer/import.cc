@@ -32,7 +32,8 @@ Action Define(CLI::App& app) {
   app.footer(
       "From Redis it copies database 0 but for its streams and the types of modules, with the\n"
       "expiry of keys and fields. It exits with 1 if it leaves anything out. It scans once, and\n"
-      "does not follow later writes. For an RDB file, start a redis-server on it first.\n\n"
+      "exits with 1 if the source is written to meanwhile, unless you give --keep-existing.\n"
+      "For an RDB file, start a redis-server on it first.\n\n"
       "Example:\n  gimbal import --redis 127.0.0.1:6379 --servers 127.0.0.1:7000");
   return [flags] {
     return flags->Run("Imported", [&](const auto& options) { return Import(*flags, options); });

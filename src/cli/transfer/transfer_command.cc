@@ -27,6 +27,7 @@ absl::Status WhatWasLeftOut(const transfer::Tally& tally) {
         "{} keys of other databases were left out: MOVE those that you need to database 0",
         tally.in_other_databases));
   }
+  if (!tally.doubt.empty()) reasons.push_back(tally.doubt);
   return reasons.empty() ? absl::OkStatus()
                          : absl::UnimplementedError(fmt::format("{}", fmt::join(reasons, "; ")));
 }

@@ -105,4 +105,18 @@ absl::StatusOr<std::vector<Link::Holders>> Link::AskForHolders() {
   return ranges;
 }
 
+absl::Status AskPromptly(size_t bytes, absl::FunctionRef<absl::StatusOr<bool>()> ask) {
+  constexpr Duration kPrompt = 100ms;
+  constexpr int kTriesMax = 10;
+  const Duration step = kPrompt + static_cast<int64_t>(bytes) * 1us;
+  for (int tries = 0; tries < kTriesMax; ++tries) {
+    const Instant due = SystemClock().Now() + kPrompt + tries * step;
+    const absl::StatusOr<bool> has_a_time = ask();
+    if (!has_a_time.value_or(false) || SystemClock().Now() <= due) return has_a_time.status();
+  }
+  return absl::UnavailableError(
+      "a server keeps answering too slowly to tell when keys expire: import again when it is less "
+      "busy");
+}
+
 }  // namespace gimbal::transfer

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
 #include <optional>
@@ -47,5 +48,10 @@ class Link {
   size_t consumed_ = 0;
   RespValue reply_;
 };
+
+// An answer about a time is of an unknown moment between the question and the reply. So this calls
+// `ask` until that is over promptly, or returns false because the answer had no time in it.
+// It allows 100 ms at first, and more with each try, for a link that is far or slow for `bytes`.
+absl::Status AskPromptly(size_t bytes, absl::FunctionRef<absl::StatusOr<bool>()> ask);
 
 }  // namespace gimbal::transfer

@@ -8,9 +8,11 @@
 #include <optional>
 #include <sstream>
 #include <thread>
+#include <utility>
 
 #include "client/cluster_replies.h"
 #include "command/arguments.h"
+#include "command/table.h"
 #include "io/system_clock.h"
 
 namespace gimbal::transfer {
@@ -142,6 +144,13 @@ uint64_t FigureAfter(std::string_view label, std::string_view line) {
   return figure;
 }
 
+std::string LineAfter(std::string_view label, std::string_view text) {
+  const size_t at = text.find(label);
+  if (at == std::string_view::npos) return "";
+  text.remove_prefix(at + label.size());
+  return std::string(text.substr(0, text.find_first_of("\r\n")));
+}
+
 absl::Status AddKeyspaceFacts(const Endpoint& at, Link& link, SourceFacts& facts) {
   const auto info = link.Call({"INFO", "keyspace"});
   if (!info.ok()) return info.status();
@@ -164,11 +173,43 @@ absl::Status AddKeyspaceFacts(const Endpoint& at, Link& link, SourceFacts& facts
   return absl::OkStatus();
 }
 
+// By the source's own word, unless it has hidden that command or COMMAND.
+absl::StatusOr<bool> IsAWrite(std::string_view name, Link& link) {
+  const auto reply = link.Call({"COMMAND", "INFO", name});
+  if (!reply.ok()) return reply.status();
+  // [[name, arity, flags, ...]]
+  if (const auto& all = (*reply)->elements; !all.empty() && all[0].elements.size() > 2) {
+    return std::ranges::count(all[0].elements[2].elements, "write", &RespValue::text) > 0;
+  }
+  const Command* command = FindCommand(name);
+  return command != nullptr && command->access == Access::kWrite;
+}
+
+absl::Status AddChanges(Link& link, SourceFacts& facts) {
+  auto reply = link.Call({"INFO", "stats"});
+  if (!reply.ok()) return reply.status();
+  if (IsError(*reply)) {
+    reply = link.Call({"DBSIZE"});
+    facts.hides_changes |= reply.ok() && (IsError(*reply) || (*reply)->integer > 0);
+    return reply.status();
+  }
+  facts.evicted_keys += FigureAfter("\nevicted_keys:", (*reply)->text);
+  if (reply = link.Call({"INFO", "commandstats"}); !reply.ok()) return reply.status();
+  // A line is like "cmdstat_set:calls=3,usec=20". What scripts call is counted too.
+  constexpr std::string_view kMark = "cmdstat_";
+  std::istringstream lines{std::string((*reply)->text)};
+  for (std::string line; std::getline(lines, line);) {
+    if (!line.starts_with(kMark)) continue;
+    const absl::StatusOr<bool> writes =
+        IsAWrite(line.substr(kMark.size(), line.find(':') - kMark.size()), link);
+    if (!writes.ok()) return writes.status();
+    if (*writes) facts.writes += FigureAfter(":calls=", line);
+  }
+  return absl::OkStatus();
+}
+
 absl::Status AddServerFacts(const Endpoint& at, const SourceNode& node, Link& link,
                             SourceFacts& facts) {
-  const auto info = link.Call({"INFO", "stats"});
-  if (!info.ok()) return info.status();
-  facts.evicted_keys += FigureAfter("\nevicted_keys:", (*info)->text);
   const auto memory = link.Call({"INFO", "memory"});
   if (!memory.ok()) return memory.status();
   const uint64_t limit = FigureAfter("\nmaxmemory:", (*memory)->text);
@@ -192,6 +233,68 @@ absl::Status CheckReplication(const Endpoint& at, Link& link) {
   return absl::FailedPreconditionError(fmt::format(
       "{} is a replica, and its INFO does not show it in touch with its primary: import from that",
       at.ToString()));
+}
+
+// How far a server has come in a history of writes.
+struct Replication {
+  std::optional<Endpoint> primary;
+  std::string history;
+  uint64_t offset = 0;
+};
+
+absl::StatusOr<Replication> AskForReplication(Link& link) {
+  const auto info = link.Call({"INFO", "replication"});
+  if (!info.ok()) return info.status();
+  const std::string_view text = (*info)->text;
+  const std::string history = LineAfter("master_replid:", text);
+  if (!Contains(text, "role:slave")) {
+    return Replication{std::nullopt, history, FigureAfter("master_repl_offset:", text)};
+  }
+  const Endpoint primary{LineAfter("master_host:", text),
+                         static_cast<uint16_t>(FigureAfter("master_port:", text))};
+  return Replication{primary, history, FigureAfter("slave_repl_offset:", text)};
+}
+
+// A replica's primary may be a replica too.
+absl::StatusOr<uint64_t> AskForLatestOffset(Replication replica, const client::Login& login) {
+  constexpr int kChainMax = 16;
+  for (int i = 0; i < kChainMax; ++i) {
+    if (!replica.primary) return replica.offset;
+    absl::StatusOr<Link> link = Link::Open(*replica.primary, login);
+    const absl::StatusOr<Replication> next = link.ok() ? AskForReplication(*link) : link.status();
+    if (!next.ok()) return next.status();
+    if (next->history != replica.history) {
+      return absl::FailedPreconditionError(fmt::format(
+          "the INFO of {} does not show the replica's history", replica.primary->ToString()));
+    }
+    replica = *next;
+  }
+  return absl::FailedPreconditionError("replicas follow each other in a circle");
+}
+
+// Nothing at a replica shows how much is still on its way there.
+absl::Status AwaitItsPrimary(const Endpoint& at, Link& link, const client::Login& login) {
+  const absl::StatusOr<Replication> first = AskForReplication(link);
+  if (!first.ok() || !first->primary) return first.status();
+  const absl::StatusOr<uint64_t> goal = AskForLatestOffset(*first, login);
+  if (!goal.ok()) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} is a replica, and its primary does not confirm that it has every write "
+                    "({}): import from that",
+                    at.ToString(), std::string(goal.status().message())));
+  }
+  uint64_t reached = first->offset;
+  for (Instant grew_at = SystemClock().Now();
+       SystemClock().Now() < grew_at + kPrimarysSilenceMax;) {
+    const absl::StatusOr<Replication> now = AskForReplication(link);
+    if (!now.ok()) return now.status();
+    if (now->history != first->history) break;
+    if (now->offset >= *goal) return absl::OkStatus();
+    if (now->offset > std::exchange(reached, now->offset)) grew_at = SystemClock().Now();
+    std::this_thread::sleep_for(kReplicaPollGap);
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      "{} is a replica, and hears nothing from its primary: import from that", at.ToString()));
 }
 
 }  // namespace
@@ -254,27 +357,14 @@ absl::StatusOr<Link> OpenSourceNode(const Endpoint& at, const SourceNode& node,
       at.ToString()));
 }
 
-// A replica calls its link up for a minute after that has fallen silent. Only an offset that grows,
-// as it does with every ping, shows that it has what was written before.
-absl::Status AwaitItsPrimary(const Endpoint& at, Link& link) {
-  const Instant deadline = SystemClock().Now() + kPrimarysSilenceMax;
-  for (std::optional<uint64_t> first; SystemClock().Now() < deadline;) {
-    const auto info = link.Call({"INFO", "replication"});
-    if (!info.ok() || !Contains((*info)->text, "role:slave")) return info.status();
-    const uint64_t offset = FigureAfter("slave_repl_offset:", (*info)->text);
-    if (offset > first.value_or(offset)) return absl::OkStatus();
-    first = offset;
-    std::this_thread::sleep_for(kReplicaPollGap);
-  }
-  return absl::FailedPreconditionError(fmt::format(
-      "{} is a replica, and hears nothing from its primary: import from that", at.ToString()));
-}
-
 absl::StatusOr<SourceFacts> InspectSource(const SourceLayout& layout, const client::Login& login) {
   SourceFacts facts;
   for (const auto& [at, node] : layout) {
     absl::StatusOr<Link> link = OpenSourceNode(at, node, login);
     absl::Status status = link.ok() ? CheckReplication(at, *link) : link.status();
+    if (status.ok()) status = AwaitItsPrimary(at, *link, login);
+    if (status.ok()) status = AddChanges(*link, facts);
+    // This may leave the link in another database.
     if (status.ok()) status = AddKeyspaceFacts(at, *link, facts);
     if (status.ok()) status = AddServerFacts(at, node, *link, facts);
     if (!status.ok()) return status;

@@ -29,9 +29,6 @@ absl::StatusOr<SourceLayout> AskForLayout(const Endpoint& seed, const client::Lo
 absl::StatusOr<Link> OpenSourceNode(const Endpoint& at, const SourceNode& node,
                                     const client::Login& login);
 
-// If it is a replica, this returns once it has heard from its primary, and fails if it does not.
-absl::Status AwaitItsPrimary(const Endpoint& at, Link& link);
-
 // What a scan of database 0 does not show.
 struct SourceFacts {
   uint64_t keys_of_other_databases = 0;
@@ -39,12 +36,16 @@ struct SourceFacts {
   bool has_expiring_fields = false;
   // Since its servers started.
   uint64_t evicted_keys = 0;
+  uint64_t writes = 0;
+  // A server that may have keys does not tell those two.
+  bool hides_changes = false;
   // The least that one of its servers can take before it evicts, as far as they tell.
   uint64_t spare_bytes = UINT64_MAX;
   // Of a cluster's primaries. One that gains a slot takes a new epoch.
   std::vector<std::string> epochs;
 };
-// It also fails for a replica that is not following its primary.
+// For a replica, it first waits until that has all that its primary had. It fails if the primary
+// cannot be asked, or the replica stops catching up.
 absl::StatusOr<SourceFacts> InspectSource(const SourceLayout& layout, const client::Login& login);
 
 }  // namespace gimbal::transfer

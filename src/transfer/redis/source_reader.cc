@@ -158,36 +158,63 @@ absl::Status SourceReader::CopyKeys() {
     keys.push_back(std::move(next.key));
   }
   elements_per_page_ = total < kBytesPerRound ? kElementsPerRound : 1;
-  std::string commands;
-  for (const std::string& key : keys) {
-    // Most keys are strings, which then take no second round trip.
-    for (const char* name : {"TYPE", "GET", "PTTL"}) AppendCommand({name, key}, commands);
-  }
-  absl::Status status = Send(commands);
-  for (size_t i = 0; i < keys.size() && status.ok(); ++i) status = CopyKey(keys[i]);
+  absl::StatusOr<std::vector<ReadKey>> read = ReadValues(std::move(keys));
+  if (!read.ok()) return read.status();
+  absl::Status status = ReadDeadlines(*read);
+  for (size_t i = 0; i < read->size() && status.ok(); ++i) status = CopyKey((*read)[i]);
   return status;
 }
 
-absl::Status SourceReader::CopyKey(const std::string& key) {
-  auto reply = Receive();
-  if (!reply.ok()) return reply.status();
-  const std::string type((*reply)->text);
-  if (reply = Receive(); !reply.ok()) return reply.status();
-  const bool is_string = (*reply)->type == RespValue::Type::kString;
-  const bool is_other = (*reply)->type == RespValue::Type::kError;
-  const std::string value((*reply)->text.substr(0, kValueBytesMax + 1));
-  if (reply = Receive(); !reply.ok()) return reply.status();
-  const absl::StatusOr<std::optional<WallMs>> deadline = DeadlineOf((*reply)->integer);
-  if (!deadline.ok() || !*deadline || (!is_string && !is_other)) return deadline.status();
+absl::StatusOr<std::vector<SourceReader::ReadKey>> SourceReader::ReadValues(
+    std::vector<std::string> keys) {
+  std::string commands;
+  for (const std::string& key : keys) {
+    // Most keys are strings, which then take no second round trip.
+    for (const char* name : {"TYPE", "GET"}) AppendCommand({name, key}, commands);
+  }
+  if (absl::Status sent = Send(commands); !sent.ok()) return sent;
+  std::vector<ReadKey> all;
+  for (std::string& key : keys) {
+    auto reply = Receive();
+    if (!reply.ok()) return reply.status();
+    ReadKey read{std::move(key), std::string((*reply)->text)};
+    if (reply = Receive(); !reply.ok()) return reply.status();
+    if ((*reply)->type == RespValue::Type::kString) {
+      read.value = (*reply)->text.substr(0, kValueBytesMax + 1);
+    }
+    if (read.value || (*reply)->type == RespValue::Type::kError) all.push_back(std::move(read));
+  }
+  return all;
+}
 
+absl::Status SourceReader::ReadDeadlines(std::vector<ReadKey>& keys) {
+  std::string commands;
+  for (const ReadKey& read : keys) AppendCommand({"PTTL", read.key}, commands);
+  return AskPromptly(commands.size(), [&]() -> absl::StatusOr<bool> {
+    if (absl::Status sent = Send(commands); !sent.ok()) return sent;
+    bool any_expires = false;
+    for (ReadKey& read : keys) {
+      const auto reply = Receive();
+      const auto deadline = reply.ok() ? DeadlineOf((*reply)->integer) : reply.status();
+      if (!deadline.ok()) return deadline.status();
+      read.deadline = *deadline;
+      any_expires |= deadline->value_or(0) != 0;
+    }
+    return any_expires;
+  });
+}
+
+absl::Status SourceReader::CopyKey(const ReadKey& read) {
+  const auto& [key, type, value, deadline] = read;
+  if (!deadline) return absl::OkStatus();
   if (key.size() > kKeyBytesMax) {
     sink_.tally().LeaveOut(key, "a key of over 64 KiB");
-  } else if (is_string && value.size() > kValueBytesMax) {
+  } else if (value && value->size() > kValueBytesMax) {
     sink_.tally().LeaveOut(key, kStringIsTooLong);
-  } else if (is_string) {
-    return sink_.Add({.key = {key}, .value = value, .expires_at = **deadline});
+  } else if (value) {
+    return sink_.Add({.key = {key}, .value = *value, .expires_at = *deadline});
   } else if (const std::optional<Kind> kind = KindNamed(type)) {
-    OpenCollection& open = collections_.emplace_back(OpenCollection{key, *kind, **deadline});
+    OpenCollection& open = collections_.emplace_back(OpenCollection{key, *kind, *deadline});
     open.writer.emplace(Key{open.key}, *kind, Version{}, open.deadline, store_part_);
   } else if (type == "string" || type == "none") {
     keys_.push_back(key);
@@ -265,7 +292,14 @@ absl::Status SourceReader::ReadFieldDeadlines() {
     for (const std::string_view word : words) AppendArgument(word, commands);
     for (size_t i = 0; i < fields; ++i) AppendArgument(open.page[2 * i], commands);
   }
-  if (absl::Status sent = Send(commands); !sent.ok()) return sent;
+  return AskPromptly(commands.size(), [&]() -> absl::StatusOr<bool> {
+    if (absl::Status sent = Send(commands); !sent.ok()) return sent;
+    return TakeFieldDeadlines(hashes);
+  });
+}
+
+absl::StatusOr<bool> SourceReader::TakeFieldDeadlines(const std::vector<OpenCollection*>& hashes) {
+  bool any_expires = false;
   for (OpenCollection* open : hashes) {
     const auto reply = link_.Receive();
     if (!reply.ok()) return reply.status();
@@ -283,9 +317,10 @@ absl::Status SourceReader::ReadFieldDeadlines() {
       const auto deadline = DeadlineOf((*reply)->elements[i].integer);
       if (!deadline.ok()) return deadline.status();
       open->field_deadlines[i] = *deadline;
+      any_expires |= deadline->value_or(0) != 0;
     }
   }
-  return absl::OkStatus();
+  return any_expires;
 }
 
 absl::Status SourceReader::StorePage(OpenCollection& open) {

@@ -47,6 +47,15 @@ class SourceReader {
     bool is_string = false;
   };
 
+  struct ReadKey {
+    std::string key;
+    std::string type;
+    // Nothing if it is no string.
+    std::optional<std::string> value;
+    // Nothing if it is gone.
+    std::optional<WallMs> deadline;
+  };
+
   struct OpenCollection {
     std::string key;
     collection::Kind kind{};
@@ -72,10 +81,15 @@ class SourceReader {
   absl::Status ScanKeys();
   absl::Status SizeKeys();
   absl::Status CopyKeys();
-  absl::Status CopyKey(const std::string& key);
+  // It leaves out the keys that are gone.
+  absl::StatusOr<std::vector<ReadKey>> ReadValues(std::vector<std::string> keys);
+  absl::Status ReadDeadlines(std::vector<ReadKey>& keys);
+  absl::Status CopyKey(const ReadKey& read);
   absl::Status ReadPages();
   static absl::Status TakePage(const RespValue& reply, size_t asked, OpenCollection& open);
   absl::Status ReadFieldDeadlines();
+  // Returns whether any field expires.
+  absl::StatusOr<bool> TakeFieldDeadlines(const std::vector<OpenCollection*>& hashes);
   absl::Status StorePage(OpenCollection& open);
 
   Link link_;
@@ -84,8 +98,7 @@ class SourceReader {
   const bool needs_field_expiry_;
   const uint64_t spare_bytes_;
   bool lacks_field_expiry_ = false;
-  // When the last commands were sent. The source answers at once, but storing one key can delay the
-  // reading of the next for seconds, and no key may live longer for that.
+  // When the last commands were sent. Times to live count from then, so that no key lives longer.
   Instant asked_at_;
 
   std::string cursor_ = "0";
