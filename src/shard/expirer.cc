@@ -88,6 +88,9 @@ void Expirer::Step() {
 Owner* Expirer::OwnerOf(Slot slot) {
   const Replica* replica = tablets_.slots()[slot].replica;
   if (replica == nullptr || !context_.time.IsKnown()) return nullptr;
+  // A lost slot takes no writes. Each would put the salvage of `gimbal accept-loss` out of date.
+  const Fill* fill = tablets_.fills().Find(replica->ref());
+  if (fill != nullptr && fill->IsLost(slot)) return nullptr;
   return tablets_.replicas().FindOwner(replica->ref());
 }
 
