@@ -44,8 +44,7 @@ These are the servers' CPU times for a request on a busy machine, as the median 
 
 Each difference is within the spread of the runs, so a cost of a few percent is neither shown nor ruled out.
 
-**Not guarded.** `GIMBAL DEADLINE` is on the same clock, so a write that waited at a frozen server can still run, late by the standstill. It runs at most once.
-Refusing such writes would turn each false alarm into an `UNCERTAIN`.
+**Deadlines** were not guarded at first, since refusing the writes that had waited would turn each false alarm into an `UNCERTAIN`. [They now count the standstill](bugs/bug-a-write-outlived-its-deadline-at-a-frozen-machine.md).
 
 **Tests.** `sim/stories/clock_stories.cc` has a story for each guard, and `tests/test_clocks.py` has the frozen owner, which fails at 60206d1. With the counter ignored, `swarm-clocks` fails in 24 of 100 seeds.
 The client's guard is tested in two halves, in that story and in `AServerWhoseClockHasStoodStillIsToldBeforeTheNextRead`, since a test cannot stop the real counter.

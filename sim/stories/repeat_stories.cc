@@ -174,11 +174,36 @@ void AWriteDoesNotRunPastItsDeadline(Story& s) {
   s.See(send(Story::Parse("GET k")), "1");
 }
 
+// The owner stands still with its clock, while a deadline and its write wait in a socket.
+template <bool kFlushes>
+void ADeadlinePassesInAStandstill(Story& s) {
+  s.traffic.Hush();
+  s.See("SET k kept", "+OK");
+  s.RunFor(1s);
+  const NodeId owner = s.tablet().Owner();
+  Client client(s.world, s.cluster);
+  const auto send = [&](const Command& command) { return Story::SendOn(client, owner, command); };
+  const auto set_deadline = [&](int64_t ms) { send({"GIMBAL", "DEADLINE", std::to_string(ms)}); };
+  const auto read_clock = [&] { return IntegerIn(s.Await(send({"GIMBAL", "DEADLINE"}))); };
+  const int64_t before = read_clock();
+  s.faults.Freeze(s.ServerOf(owner), Process::Counter::kRunsOn);
+  set_deadline(before + 100);
+  const Awaited write = send(kFlushes ? Command{"FLUSHALL"} : Story::Parse("SET k late"));
+  s.RunFor(150ms);
+  s.ServerOf(owner).Resume();
+  s.See(write, "-UNCERTAIN");
+  s.See("GET k", "kept");
+  set_deadline(read_clock() + 100);
+  s.See(send(Story::Parse("SET k timely")), "+OK");
+}
+
 }  // namespace
 
 std::vector<Script> RepeatStories() {
   return {{"a-backups-wall-clock-ends-no-outcome", ABackupsWallClockEndsNoOutcome},
           {"an-owners-wall-clock-ends-no-outcome", AnOwnersWallClockEndsNoOutcome},
+          {"a-writes-deadline-passes-in-a-standstill", ADeadlinePassesInAStandstill<false>},
+          {"a-flushs-deadline-passes-in-a-standstill", ADeadlinePassesInAStandstill<true>},
           {"idle-backups-forget-outcomes", IdleBackupsForgetOutcomes},
           {"outcomes-go-though-their-slot-keeps-moving", OutcomesGoThoughTheirSlotKeepsMoving},
           {"every-wall-clock-together-ends-no-outcome", EveryWallClockTogetherEndsNoOutcome},

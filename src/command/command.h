@@ -149,6 +149,9 @@ class NodeView {
   virtual DiskCounts* disk_counts() { return nullptr; }
   // The same for all the shards of a server.
   virtual Instant MonotonicNow() const = 0;
+  // The clock that is told to others, and on which they set deadlines. It also counts the time for
+  // which the monotonic one is known to have stood still.
+  virtual Instant DeadlineNow() const { return MonotonicNow(); }
   virtual const Clock& clock() const = 0;
   // Nothing before other servers have been heard.
   virtual std::optional<ClusterClock::Time> ClusterTime() const { return std::nullopt; }

@@ -33,8 +33,9 @@ bool HasNotRun(const Wait& wait) {
   return wait.what == Wait::For::kChange || wait.what == Wait::For::kKey;
 }
 
-bool IsTooLate(const Route& route, const Clock& clock) {
-  return route.writes && route.deadline != Instant::max() && clock.Now() > route.deadline;
+bool IsTooLate(const Route& route, const Context& context) {
+  return route.writes && route.deadline != Instant::max() &&
+         context.deadline_now() > route.deadline;
 }
 
 // A write that cannot be ordered is not run, since its work would be thrown away. A cheap one need
@@ -193,7 +194,7 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
     if (fill.IsLost(slot)) return ReplyLost(slot, fill.lost_at, reply);
   }
 
-  if (IsTooLate(call.route, context_.clock) && !Planted("write.runs_past_its_deadline")) {
+  if (IsTooLate(call.route, context_) && !Planted("write.runs_past_its_deadline")) {
     // Another attempt may have been applied, and its outcome forgotten.
     reply.Error("UNCERTAIN this attempt came after its deadline, and was not run");
     return {};

@@ -48,7 +48,8 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
       reporter_(context_, tablets_, meters_, scheduler_, group_->hot_keys(options.index),
                 disk_.get(), options_.server, options.coordinators, options.kernel),
       standstills_(clock,
-                   [this](Duration length) {
+                   [this, in_all = Duration{}](Duration length) mutable {
+                     group_->node_state()->stood_still.RaiseTo(in_all += length);
                      tablets_.peers().OnStandstill();
                      map_follower_.OnStandstill(length);
                    }),
@@ -64,6 +65,7 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
                 standstills_,  reader_,        Lookahead(*group_, options.index, tablets_.slots())},
       forwarder_(services_) {
   context_.disk_counts = &disk_counts_;
+  context_.deadline_now = [this] { return DeadlineNow(); };
   context_.next_page = collection::Tree::NextPage;
   if (options.scripts_are_off) commands_.TurnScriptsOff();
   AddBackgroundTasks();

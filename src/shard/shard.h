@@ -166,6 +166,9 @@ class Shard : private TabletEvents, private NodeView {
   DiskCounts* disk_counts() override { return &disk_counts_; }
   const Clock& clock() const override { return context_.clock; }
   Instant MonotonicNow() const override { return context_.clock.Now(); }
+  Instant DeadlineNow() const override {
+    return MonotonicNow() + group_->node_state()->stood_still.Get();
+  }
   std::optional<ClusterClock::Time> ClusterTime() const override { return context_.time.Now(); }
   std::optional<DigestPart> DigestOf(Slot slot, uint32_t hash_from) const override;
   std::optional<SalvageStep> Salvage(Slot slot, Version after,

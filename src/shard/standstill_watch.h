@@ -14,7 +14,8 @@ namespace gimbal {
 // virtual machine that was paused. Leases from before may then have ended unseen.
 //
 // It learns the counter's rate from the monotonic clock. A false alarm only makes reads wait for
-// one round trip, so the counter need not be a good one.
+// one round trip, and brings the deadlines of writes nearer by its length, so the counter need not
+// be a good one.
 class StandstillWatch {
  public:
   // The function is told how long the clock stood still.

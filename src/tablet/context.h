@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -46,6 +47,7 @@ struct Context {
   ClusterClock time{clock, map, self.server};
   // Set by the shard, for the commands that it runs.
   DiskCounts* disk_counts = nullptr;
+  std::function<Instant()> deadline_now = [this] { return clock.Now(); };
   // Also set by the shard, since only commands know what is in a collection's pages. Gives the page
   // below this one on the way to `goal`, and leaves in `goal` what to look for there.
   std::optional<PageNumber> (*next_page)(std::string_view page, std::string& goal) = nullptr;

@@ -212,16 +212,16 @@ void GimbalMultiplex(NodeCall& call) {
 
 void GimbalDeadline(NodeCall& call) {
   if (!TakeInstant(call, call.client.writes_deadline)) return;
-  call.reply.Integer(call.node.MonotonicNow().time_since_epoch() / 1ms);
+  call.reply.Integer(call.node.DeadlineNow().time_since_epoch() / 1ms);
 }
 
 void GimbalClock(NodeCall& call) {
   Instant expected = Instant::min();
   if (!TakeInstant(call, expected)) return;
-  const Instant now = call.node.MonotonicNow();
+  const Instant now = call.node.DeadlineNow();
   if (expected > now && !Planted("standstill.client_is_ignored")) {
     Mark("standstill.seen_by_a_client");
-    call.client.clock_doubted_at = now;
+    call.client.clock_doubted_at = call.node.MonotonicNow();
   }
   call.reply.Array(2);
   call.reply.Integer(now.time_since_epoch() / 1ms);

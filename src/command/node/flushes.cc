@@ -78,7 +78,7 @@ class SlotFlusher {
     return rest;
   }
 
-  bool IsPastItsDeadline() const { return node_.MonotonicNow() > deadline_; }
+  bool IsPastItsDeadline() const { return node_.DeadlineNow() > deadline_; }
   size_t MemoryBytes() const { return waiting_.size() * sizeof(Slot); }
 
  private:
@@ -121,7 +121,7 @@ class FlushUnderALease final : public Procedure {
     std::vector<Slot> round = flusher_.NextRound();
     if (!round.empty() && !last.late && !flusher_.IsPastItsDeadline()) return round;
     if (!round.empty()) result_.unfinished = {round.front(), last_};
-    result_.clock = node_.MonotonicNow();
+    result_.clock = node_.DeadlineNow();
     reply.Ok();
     return {};
   }
@@ -227,7 +227,7 @@ class FlushAddress final : public NodeSweep {
     part.expires_at = now + kFlushLease;
     if (owners_clock) {
       part.state = Delegated::State::kLeased;
-      const Duration lease = std::min(part.expires_at, deadline_) - now;
+      const Duration lease = std::min<Duration>(kFlushLease, deadline_ - node_.DeadlineNow());
       request.lease_end =
           *owners_clock + std::chrono::duration_cast<Duration>(kOwnersShareOfALease * lease);
     }

@@ -39,6 +39,8 @@ struct SharedNodeState {
   SharedMaximum<MapVersion> swept_by_map{0};
   // When a client's FLUSHALL last began.
   SharedMaximum<Instant> flushed_at{Instant::min()};
+  // For how long the monotonic clock has stood still in all, as far as any thread has noticed.
+  SharedMaximum<Duration> stood_still{Duration{}};
 };
 
 }  // namespace gimbal
