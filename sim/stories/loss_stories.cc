@@ -104,6 +104,27 @@ void ThreeDonorsAreGivenUp(Story& s) {
   s.See("GET later", Story::kNil);
 }
 
+// An expiry would be one more write above the cut, and would put each salvage out of date.
+void NothingExpiresInALostSlot(Story& s) {
+  const Nodes donors = SetSlotApart(s);
+  s.See("SET k lost", "+OK");
+  auto bulk = s.Lose<SlotPull>();
+  MoveSlotAlone(s);
+  for (int i = 1; i <= 60; ++i) s.See(fmt::format("SET session{} x EX {}", i, i), "+OK");
+  for (const NodeId donor : donors) s.Crash(donor);
+  bulk.Lift();
+  const auto later_fragments = [&] {
+    s.RunFor(10s);
+    const absl::StatusOr<RecoveryPlan> plan = s.TryRecovery({.accept_loss = true, .dry_run = true});
+    Expect(plan.ok() && plan->fragments != 0, "the dry run said {}", plan.status().ToString());
+    return plan->fragments;
+  };
+  const uint64_t salvaged = later_fragments();
+  Expect(later_fragments() == salvaged, "the lost slot was written to");
+  s.AcceptLoss();
+  s.AwaitSettled();
+}
+
 // The new members have only the later write when the three donors are lost.
 void AnAcceptedLossKeepsATransactionWhole(Story& s) {
   const Nodes donors = SetSlotApart(s);
@@ -452,6 +473,7 @@ std::vector<Script> LossStories() {
       {"three-members-are-given-up", ThreeMembersAreGivenUp},
       {"three-donors-return", ThreeDonorsReturn},
       {"a-loss-ends-before-the-sweep-comes", ALossEndsBeforeTheSweepComes},
+      {"nothing-expires-in-a-lost-slot", NothingExpiresInALostSlot},
       {"three-donors-are-given-up", ThreeDonorsAreGivenUp},
       {"an-accepted-loss-covers-no-later-epoch", AnAcceptedLossCoversNoLaterEpoch},
       {"backups-keep-nothing-from-above-the-cut", BackupsKeepNothingFromAboveTheCut},

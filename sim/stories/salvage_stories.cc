@@ -98,26 +98,6 @@ void ASalvageHasAWriteThatWasOnlyPending(Story& s) {
   s.See("GET c", "pending");
 }
 
-// An expiry would be one more write above the cut, and would put each salvage out of date.
-void NothingExpiresInALostSlot(Story& s) {
-  s.losses = Losses::kBeyondPromise;
-  s.traffic.Hush();
-  const Nodes donors(s.tablet().members);
-  auto bulk = s.Lose<SlotPull>();
-  MoveAcrossAGap(s);
-  for (int i = 1; i <= 60; ++i) s.See(fmt::format("SET session{} x EX {}", i, i), "+OK");
-  for (const NodeId donor : donors) s.faults.Crash(s.ServerOf(donor));
-  s.RunFor(20ms);
-  for (const NodeId donor : donors) s.cluster.disk(NumberOf(donor)) = Disk(1);
-  bulk.Lift();
-  s.faults.EndAll();
-  s.RunFor(15s);
-  const Version saved = CutOfATrial(s).last_write;
-  s.RunFor(8s);
-  Expect(CutOfATrial(s).last_write == saved, "the lost slot was written to");
-  SalvageAndGoOn(s);
-}
-
 void LoseEveryDisk(Story& s) {
   CutPower(s);
   s.RunFor(20ms);
@@ -412,34 +392,32 @@ void AnOldDiskIsNotFreedOnTheWordOfTheDead(Story& s) {
 
 std::vector<Script> SalvageStories() {
   constexpr Shape kWithDisks{.disks = true};
-  return {
-      {"a-salvage-has-writes-deletions-and-collections", ASalvageHasWritesDeletionsAndCollections,
-       kWithDisks},
-      {"a-salvaged-queue-has-no-job-that-was-popped", ASalvagedQueueHasNoJobThatWasPopped,
-       kWithDisks},
-      {"a-salvage-has-a-write-that-was-only-pending", ASalvageHasAWriteThatWasOnlyPending,
-       kWithDisks},
-      {"nothing-expires-in-a-lost-slot", NothingExpiresInALostSlot, {.servers = 6, .disks = true}},
-      {"a-salvage-has-a-first-write-from-before-an-earlier-recovery",
-       ASalvageHasAFirstWriteFromBeforeAnEarlierRecovery, kWithDisks},
-      {"recover-refuses-a-gap-that-no-coordinator-noted", RecoverRefusesAGapThatNoCoordinatorNoted,
-       kWithDisks},
-      {"recover-refuses-disks-that-are-behind", RecoverRefusesDisksThatAreBehind, kWithDisks},
-      {"backups-note-what-their-owner-cannot", BackupsNoteWhatTheirOwnerCannot, kWithDisks},
-      {"a-whole-log-does-not-hide-what-a-lost-epoch-inherited",
-       AWholeLogDoesNotHideWhatALostEpochInherited, kWithDisks},
-      {"writes-on-top-of-a-crashed-donors-disk-are-kept", WritesOnTopOfACrashedDonorsDiskAreKept,
-       kWithDisks},
-      {"a-backups-disk-is-not-dated-after-a-write-that-it-lacks",
-       ABackupsDiskIsNotDatedAfterAWriteThatItLacks, kWithDisks},
-      {"a-write-that-one-backup-lacks-is-not-missed", AWriteThatOneBackupLacksIsNotMissed,
-       kWithDisks},
-      {"a-backup-notes-no-commit-that-may-be-stale", ABackupNotesNoCommitThatMayBeStale,
-       kWithDisks},
-      {"a-late-install-does-not-date-a-copy", ALateInstallDoesNotDateACopy, kWithDisks},
-      {"a-proposal-hides-no-commit", AProposalHidesNoCommit, kWithDisks},
-      {"an-old-disk-is-not-freed-on-the-word-of-the-dead", AnOldDiskIsNotFreedOnTheWordOfTheDead,
-       kWithDisks}};
+  return {{"a-salvage-has-writes-deletions-and-collections",
+           ASalvageHasWritesDeletionsAndCollections, kWithDisks},
+          {"a-salvaged-queue-has-no-job-that-was-popped", ASalvagedQueueHasNoJobThatWasPopped,
+           kWithDisks},
+          {"a-salvage-has-a-write-that-was-only-pending", ASalvageHasAWriteThatWasOnlyPending,
+           kWithDisks},
+          {"a-salvage-has-a-first-write-from-before-an-earlier-recovery",
+           ASalvageHasAFirstWriteFromBeforeAnEarlierRecovery, kWithDisks},
+          {"recover-refuses-a-gap-that-no-coordinator-noted",
+           RecoverRefusesAGapThatNoCoordinatorNoted, kWithDisks},
+          {"recover-refuses-disks-that-are-behind", RecoverRefusesDisksThatAreBehind, kWithDisks},
+          {"backups-note-what-their-owner-cannot", BackupsNoteWhatTheirOwnerCannot, kWithDisks},
+          {"a-whole-log-does-not-hide-what-a-lost-epoch-inherited",
+           AWholeLogDoesNotHideWhatALostEpochInherited, kWithDisks},
+          {"writes-on-top-of-a-crashed-donors-disk-are-kept",
+           WritesOnTopOfACrashedDonorsDiskAreKept, kWithDisks},
+          {"a-backups-disk-is-not-dated-after-a-write-that-it-lacks",
+           ABackupsDiskIsNotDatedAfterAWriteThatItLacks, kWithDisks},
+          {"a-write-that-one-backup-lacks-is-not-missed", AWriteThatOneBackupLacksIsNotMissed,
+           kWithDisks},
+          {"a-backup-notes-no-commit-that-may-be-stale", ABackupNotesNoCommitThatMayBeStale,
+           kWithDisks},
+          {"a-late-install-does-not-date-a-copy", ALateInstallDoesNotDateACopy, kWithDisks},
+          {"a-proposal-hides-no-commit", AProposalHidesNoCommit, kWithDisks},
+          {"an-old-disk-is-not-freed-on-the-word-of-the-dead",
+           AnOldDiskIsNotFreedOnTheWordOfTheDead, kWithDisks}};
 }
 
 }  // namespace gimbal::sim
