@@ -65,6 +65,8 @@ else()
            swarm-waves-sigterm-memory:200
            swarm-waves-with-disks:100
            swarm-with-disks:840)
+  # Only in some seeds do the two servers have peers in common.
+  sim_test(drain_beside_maintenance --cases pair/maintenance-then-drain:12)
   # These show open bugs. Each passes here if it fails with its own message.
   foreach(known
           "a-chain-of-keys-is-followed-in-a-slow-move:the script is told to try again"
