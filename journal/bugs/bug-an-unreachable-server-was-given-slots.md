@@ -3,7 +3,7 @@
 - Row: H25
 - State: partly fixed
 - Found by: the outside review of 3e19b13
-- Cost: coordinators now dial each server once; where a firewall keeps them from under a third of the servers, those get no new tablets and own none; `gimbal init` waits for the dials, which behind a firewall take 1.5 s for every 32 servers; a sound server that has no tablets yet gets none while another's wrong `--host` leads to it, and `gimbal init` counts neither
+- Cost: coordinators now dial each server once; where a firewall keeps them from under a third of the servers, those get no new tablets and own none; `gimbal init` waits for the dials, which behind a firewall take 1.5 s for every 32 servers; each dial is a peer's handshake, with TLS if that is on
 
 A server whose `--host` did not resolve joined, since it dials everyone itself. The balancer gave it slots that no client could reach.
 
@@ -28,7 +28,9 @@ The tests are `TwoNames.NeitherIsBelievedUntilTheOtherHasGone` and `test_a_serve
 `tests/known/test_operations.py` has the script that first showed it as a test. That now accepts that `gimbal init` refuses five servers and names the wrong one, and then asks for three. Its reads and its verdict are unchanged.
 At first [a stale name blamed a sound server for good](bug-a-stale-name-blamed-a-sound-server.md).
 
+That still passed a second address of a machine whose server listens on all of them, and a server that a repair had given tablets before the check. So the dial now shakes hands as a peer does, and names the process that it means.
+No other answers that, 0.2.0 included. The comparison of places is gone, and a sound server is believed whoever else's name leads to it.
+The tests are `test_a_server_that_announces_a_second_address_of_a_peer_gets_no_slots` and `TwoNames.OneThatAlreadyHasTabletsIsNoticed`, which were expected failures, and `TwoNames.OnlyTheOneThatAnswersIsBelieved`, which replaces the first test above.
+
 **What is left.** If a third or more of the servers cannot be dialled, that cannot be told from a firewall, and nobody is blamed. `Planning.AThirdOfTheServersWithWrongAddressesAreExpectedToFailToBeNoticed` shows it.
-The check cannot tell what clients can reach. And a dial only connects, so a wrong host still passes if it is a second address of a machine whose server listens on all of them, or if a repair has given its server tablets before the check.
-The dial would have to ask who answers, which needs the peers' handshake and TLS, and was not built.
-`tests/known/test_operations.py::test_a_server_that_announces_a_second_address_of_a_peer_gets_no_slots` shows the second address, and `TwoNames.OneThatAlreadyHasTabletsIsExpectedToFailToBeNoticed` the repair. Both are expected to fail.
+The check cannot tell what clients can reach.

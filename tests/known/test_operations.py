@@ -80,7 +80,6 @@ def test_a_server_that_announces_another_name_of_a_peer_gets_no_slots(new_cluste
     promise_that_every_slot_is_reached(cluster)
 
 
-@known_issue("journal/bugs/bug-an-unreachable-server-was-given-slots.md")
 def test_a_server_that_announces_a_second_address_of_a_peer_gets_no_slots(new_cluster):
     cluster, second = with_four_servers(new_cluster, "--bind", "0.0.0.0"), "10.0.2.1"
     cluster["s1"].host.run("ip", "address", "add", second, "dev", "eth0")

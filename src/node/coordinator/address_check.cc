@@ -13,30 +13,13 @@ constexpr Duration kLookInterval = 50ms;
 constexpr Duration kAttemptMax = 1500ms;
 // Each takes a descriptor, or a thread that looks the name up.
 constexpr size_t kAttemptsMax = 32;
-
-std::string BytesOf(const Address& address) {
-  return {reinterpret_cast<const char*>(&address.storage), address.size};
-}
-
-// Empty unless it is connected.
-std::string PeerOf(const Socket& socket) {
-  Address peer{.size = sizeof peer.storage};
-  if (getpeername(socket.fd(), reinterpret_cast<sockaddr*>(&peer.storage), &peer.size) != 0) {
-    return "";
-  }
-  return BytesOf(peer);
-}
-
-// Of servers whose dials lead to one place, only such a one is believed.
-bool HasTablets(const ClusterMap& map, ServerId id) {
-  return std::ranges::any_of(map.tablets(), [&](const Tablet& tablet) {
-    return std::ranges::count(tablet.members, id, &NodeId::server) > 0;
-  });
-}
+// Servers take no call from a coordinator, so it calls as a server that is in no map.
+constexpr NodeId kCaller{ServerId{UINT64_MAX}};
 
 }  // namespace
 
 void AddressCheck::Advance(Coordinator& coordinator, Instant now) {
+  Flush();
   if (now < next_look_) return;
   next_look_ = now + kLookInterval;
   if (!coordinator.leader().is_self) return dials_.clear();
@@ -56,66 +39,39 @@ void AddressCheck::Look(const ClusterMap& map, Instant now,
   });
   unreached.resize(std::min(unreached.size(), kAttemptsMax));
   for (const ServerId id : unreached) {
-    const ServerInfo& server = *map.FindServer(id);
-    RedialRivalsThatMoved(map, server);
-    const std::optional<bool> reached = Try(map, server, dials_[id], now);
+    const std::optional<bool> reached = Try(*map.FindServer(id), dials_[id], now);
     if (!reached) continue;
-    dials_[id] = {.resolved_to = dials_[id].resolved_to,
-                  .led_to = dials_[id].led_to,
-                  .reached = *reached,
-                  .last_ended_at = now};
+    dials_[id] = {.reached = *reached, .last_ended_at = now};
     on_dialled(id, *reached);
-    // The one that was dialled first may be the wrong one.
-    for (const ServerId rival : RivalsOf(map, server)) {
-      if (!dials_[rival].reached || HasTablets(map, rival)) continue;
-      dials_[rival].reached = false;
-      on_dialled(rival, false);
-    }
   }
+  Flush();
 }
 
-std::optional<bool> AddressCheck::Try(const ClusterMap& map, const ServerInfo& server, Dial& dial,
-                                      Instant now) {
+std::optional<bool> AddressCheck::Try(const ServerInfo& server, Dial& dial, Instant now) {
   dial.began_at = dial.began_at.value_or(now);
-  const std::string peer = dial.socket ? PeerOf(*dial.socket) : "";
-  const bool is_over = now - *dial.began_at >= kAttemptMax;
-  // One that has tablets keeps its place while its name leads nowhere, or a rival would pass.
-  if (!peer.empty() || (is_over && !HasTablets(map, server.id))) dial.led_to = peer;
-  if (!peer.empty() && (RivalsOf(map, server).empty() || HasTablets(map, server.id))) return true;
-  if (dial.socket && !is_over) return std::nullopt;
-  const std::optional<Address> address = resolver_.Find({server.host, server.PeerPort(0)});
-  if (is_over) {
-    if (address && BytesOf(*address) == dial.resolved_to) resolver_.PassOver(*address);
+  const bool is_open = dial.link != nullptr && !dial.link->closed();
+  if (is_open && dial.link->peer_format() != 0) return true;
+  if (now - *dial.began_at >= kAttemptMax) {
+    if (dial.address) resolver_.PassOver(*dial.address);
     return false;
   }
-  if (address) {
-    dial.resolved_to = BytesOf(*address);
-    if (auto socket = Socket::Connect(*address); socket.ok()) dial.socket = *std::move(socket);
+  if (is_open || now < dial.redial_at) return std::nullopt;
+  dial.address = resolver_.Find({server.host, server.PeerPort(0)});
+  if (!dial.address) return std::nullopt;
+  dial.redial_at = now + kAttemptMax / 3;
+  if (auto socket = Socket::Connect(*dial.address); socket.ok()) {
+    PeerLink::Owner& owner = *this;
+    dial.link = std::make_unique<PeerLink>(loop_, *std::move(socket), owner, security_,
+                                           Hello{.from = kCaller, .to = {server.id}});
   }
   return std::nullopt;
 }
 
-// A rival may have been dialled on a stale answer from the name server. One whose answer stands is
-// not dialled again, since a failure during a cut would let the server pass in its place.
-void AddressCheck::RedialRivalsThatMoved(const ClusterMap& map, const ServerInfo& server) {
-  for (const ServerId id : RivalsOf(map, server)) {
-    const ServerInfo& rival = *map.FindServer(id);
-    const std::optional<Address> address = resolver_.Find({rival.host, rival.PeerPort(0)});
-    if (address && BytesOf(*address) != dials_[id].resolved_to) dials_[id].reached = false;
-  }
-}
-
-// The coordinator needs no dial to see that two servers have one name, or announce one address.
-std::vector<ServerId> AddressCheck::RivalsOf(const ClusterMap& map,
-                                             const ServerInfo& server) const {
-  std::vector<ServerId> rivals;
-  const std::string& place = dials_.at(server.id).led_to;
+void AddressCheck::Flush() {
+  if (!std::exchange(has_output_, false)) return;
   for (const auto& [id, dial] : dials_) {
-    if (place.empty() || dial.led_to != place) continue;
-    const ServerInfo& other = *map.FindServer(id);
-    if (other.name != server.name && other.host != server.host) rivals.push_back(id);
+    if (dial.link != nullptr) dial.link->Flush();
   }
-  return rivals;
 }
 
 }  // namespace gimbal

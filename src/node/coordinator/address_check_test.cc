@@ -1,11 +1,11 @@
 #include "node/coordinator/address_check.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
 #include <set>
-#include <thread>
+
+#include "io/peer/mesh.h"
 
 namespace gimbal {
 namespace {
@@ -20,7 +20,8 @@ TEST(AddressCheck, EveryServerIsDialledThoughAllDialsFail) {
   ClusterMap map;
   ASSERT_TRUE(map.Apply(update));
 
-  AddressCheck check;
+  EventLoop loop;
+  AddressCheck check(loop, {});
   std::set<ServerId> dialled;
   for (Instant now{1h}; now < Instant{1h + 5s}; now += 50ms) {
     check.Look(map, now, [&](ServerId id, bool /*reached*/) { dialled.insert(id); });
@@ -28,8 +29,8 @@ TEST(AddressCheck, EveryServerIsDialledThoughAllDialsFail) {
   EXPECT_EQ(dialled.size(), kServers);
 }
 
-// Two servers whose hosts are two names for the one place at which something listens.
-class TwoNames : public testing::Test {
+// Two servers whose hosts are two names for the place at which the first listens.
+class TwoNames : public testing::Test, public Mesh::Node {
  protected:
   static constexpr ServerId kFirst{1};
   static constexpr ServerId kSecond{2};
@@ -40,7 +41,7 @@ class TwoNames : public testing::Test {
     update.servers.push_back({.id = id,
                               .name = id == kFirst ? "a" : "b",
                               .host = id == kFirst ? first_host : "127.1",
-                              .port = static_cast<uint16_t>(listener_.LocalPort() - 1),
+                              .port = static_cast<uint16_t>(port_ - 1),
                               .state = state});
     ASSERT_TRUE(map_.Apply(update));
   }
@@ -54,7 +55,7 @@ class TwoNames : public testing::Test {
     ASSERT_TRUE(ComesTo({{kFirst, true}}));
   }
 
-  // The first has tablets, so it alone is believed.
+  // Only the first answers.
   void BlameTheSecond() {
     ASSERT_NO_FATAL_FAILURE(BelieveTheFirst());
     Put(kSecond, ServerState::kUp);
@@ -65,47 +66,62 @@ class TwoNames : public testing::Test {
   bool ComesTo(const Outcomes& wanted, int looks = 20'000) {
     for (int i = 0; i < looks && outcomes_ != wanted; ++i, now_ += 50ms) {
       check_.Look(map_, now_, [&](ServerId id, bool reached) { outcomes_[id] = reached; });
-      std::this_thread::sleep_for(1ms);
+      loop_.Poll(loop_.Now() + 1ms);
+      for (auto& [host, mesh] : listeners_) mesh.Flush();
     }
     return outcomes_ == wanted;
   }
 
-  Socket listener_ = *Socket::Listen({"127.0.0.1", 0});
+  void OnMessage(NodeId /*from*/, const Message& /*message*/) override {}
+  std::optional<Address> Locate(NodeId /*peer*/) override { return std::nullopt; }
+
+  void Listen(ServerId id, const std::string& host) {
+    listeners_.erase(host);
+    auto socket = Socket::Listen({host, port_});
+    ASSERT_TRUE(socket.ok());
+    port_ = socket->LocalPort();
+    listeners_.try_emplace(host, loop_, NodeId{id}, *std::move(socket), *this, security_);
+  }
+  void SetUp() override { Listen(kFirst, "127.0.0.1"); }
+
+  const PeerSecurity security_{"a secret"};
+  EventLoop loop_;
+  uint16_t port_ = 0;
+  std::map<std::string, Mesh> listeners_;
   ClusterMap map_;
-  AddressCheck check_;
+  AddressCheck check_{loop_, security_};
   Instant now_{1h};
   Outcomes outcomes_;
 };
 
-TEST_F(TwoNames, NeitherIsBelievedUntilTheOtherHasGone) {
+TEST_F(TwoNames, OnlyTheOneThatAnswersIsBelieved) {
   Put(kFirst, ServerState::kUp);
-  ASSERT_TRUE(ComesTo({{kFirst, true}}));
   Put(kSecond, ServerState::kUp);
-  ASSERT_TRUE(ComesTo({{kFirst, false}, {kSecond, false}}));
+  ASSERT_TRUE(ComesTo({{kFirst, true}, {kSecond, false}}));
   Put(kFirst, ServerState::kDown);
-  EXPECT_TRUE(ComesTo({{kFirst, false}, {kSecond, true}}));
+  EXPECT_FALSE(ComesTo({{kFirst, true}, {kSecond, true}}, /*looks=*/200));
 }
 
 // Another host in the map stands for another answer from the name server.
 TEST_F(TwoNames, TheSecondIsBelievedOnceTheFirstsNameLeadsElsewhere) {
   ASSERT_NO_FATAL_FAILURE(BlameTheSecond());
-  const auto elsewhere = Socket::Listen({"127.0.0.2", listener_.LocalPort()});
-  ASSERT_TRUE(elsewhere.ok());
+  ASSERT_NO_FATAL_FAILURE(Listen(kFirst, "127.0.0.2"));
+  ASSERT_NO_FATAL_FAILURE(Listen(kSecond, "127.0.0.1"));
   Put(kFirst, ServerState::kUp, "127.0.0.2");
   EXPECT_TRUE(ComesTo({{kFirst, true}, {kSecond, true}}));
 }
 
 TEST_F(TwoNames, TheSecondStaysBlamedWhileTheFirstsNameLeadsNowhere) {
-  ASSERT_NO_FATAL_FAILURE(BlameTheSecond());
   Put(kFirst, ServerState::kUp, "127.0.0.3");
+  Put(kSecond, ServerState::kUp);
   EXPECT_TRUE(ComesTo({{kFirst, false}, {kSecond, false}}));
   EXPECT_FALSE(ComesTo({{kFirst, false}, {kSecond, true}}, /*looks=*/200));
   Put(kFirst, ServerState::kUp);
   EXPECT_TRUE(ComesTo({{kFirst, true}, {kSecond, false}}));
 }
 
-// A known issue: a repair has given the second a tablet before its address was checked.
-TEST_F(TwoNames, OneThatAlreadyHasTabletsIsExpectedToFailToBeNoticed) {
+// A repair has given the second a tablet before its address was checked.
+TEST_F(TwoNames, OneThatAlreadyHasTabletsIsNoticed) {
   ASSERT_NO_FATAL_FAILURE(BelieveTheFirst());
   Put(kSecond, ServerState::kUp);
   ASSERT_TRUE(
@@ -113,7 +129,8 @@ TEST_F(TwoNames, OneThatAlreadyHasTabletsIsExpectedToFailToBeNoticed) {
                   .from = map_.version(),
                   .to = map_.version() + 1,
                   .tablets = {{kAllSlots, Epoch{2}, {NodeId{kFirst, 0}, NodeId{kSecond, 0}}}}}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ComesTo({{kFirst, true}, {kSecond, true}})), "");
+  EXPECT_TRUE(ComesTo({{kFirst, true}, {kSecond, false}}));
+  EXPECT_FALSE(ComesTo({{kFirst, true}, {kSecond, true}}, /*looks=*/200));
 }
 
 }  // namespace

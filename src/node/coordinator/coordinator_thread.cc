@@ -7,9 +7,10 @@ namespace gimbal {
 
 CoordinatorThread::CoordinatorThread(const CoordinatorConfig& config, Socket peer_listener,
                                      PeerSecurity security, const EtcdCluster& etcd)
-    : mesh_(loop_, NodeId::Coordinator(0), std::move(peer_listener), *this, std::move(security)),
+    : mesh_(loop_, NodeId::Coordinator(0), std::move(peer_listener), *this, security),
       store_(loop_, etcd),
       coordinator_(config, clock_, mesh_, store_),
+      addresses_(loop_, std::move(security)),
       thread_(&CoordinatorThread::Run, this) {}
 
 CoordinatorThread::~CoordinatorThread() {
