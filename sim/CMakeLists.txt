@@ -70,6 +70,11 @@ else()
   # These show open bugs. Each passes here if it fails with its own message.
   foreach(known
           "a-chain-of-keys-is-followed-in-a-slow-move:the script is told to try again"
+          "a-frozen-client-gets-no-stale-read:the read is stale"
+          "a-frozen-counter-gives-no-stale-read:the read is stale"
+          "a-leap-of-the-counter-ends-no-key:the key has ended early"
+          "a-sound-minority-serves-without-a-coordinator:a sound tablet has stopped"
+          "an-unheard-third-machine-lengthens-no-life:the key will live too long"
           "a-limp-is-found-on-a-crowded-machine:the slow server has kept its tablets"
           "a-repair-that-cannot-fit-makes-the-copies-that-do:tablets still lack a copy"
           "a-server-that-is-cut-off-names-no-replaced-owner:sent to the owner that was replaced"

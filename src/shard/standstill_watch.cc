@@ -16,13 +16,23 @@ constexpr Duration kRatePeriodMax = 250ms;
 constexpr double kCounterDiscount = 0.995;
 // A lease's margin covers this much besides the drift of clocks.
 constexpr double kGainedNsMax = kPromiseMargin / 2ns;
+// The counter of the sample before may have been read as late as kGainedNsMax.
+constexpr double kLeapNsMax = 2 * kGainedNsMax;
 
 }  // namespace
 
+double StandstillWatch::CountedUntil(const Sample& sample) const {
+  return static_cast<double>(static_cast<int64_t>(sample.ticks - last_.ticks)) * ns_per_tick_;
+}
+
 double StandstillWatch::GainedBy(const Sample& sample) const {
-  const auto ticks = static_cast<double>(static_cast<int64_t>(sample.ticks - last_.ticks));
   const auto passed = static_cast<double>((sample.time - last_.time) / 1ns);
-  return std::max(gained_ns_ + ticks * ns_per_tick_ * kCounterDiscount - passed, 0.0);
+  return std::max(gained_ns_ + CountedUntil(sample) * kCounterDiscount - passed, 0.0);
+}
+
+bool StandstillWatch::HasLeapt(const Sample& sample) const {
+  const auto passed = static_cast<double>((sample.time - last_.time) / 1ns);
+  return ns_per_tick_ > 0 && passed * kCounterDiscount - CountedUntil(sample) > kLeapNsMax;
 }
 
 Instant StandstillWatch::Check(Instant now) {
@@ -30,8 +40,9 @@ Instant StandstillWatch::Check(Instant now) {
   // The thread may only have lost its processor between the two readings.
   if (GainedBy(sample) > kGainedNsMax) sample = {clock_.Now(), clock_.Ticks()};
   gained_ns_ = GainedBy(sample);
+  const bool has_leapt = HasLeapt(sample);
   last_ = sample;
-  if (gained_ns_ > kGainedNsMax && !Planted("standstill.counter_is_ignored")) {
+  if ((gained_ns_ > kGainedNsMax || has_leapt) && !Planted("standstill.counter_is_ignored")) {
     Mark("standstill.seen_by_the_counter");
     const double ns =
         std::min<double>(std::exchange(gained_ns_, 0) / kCounterDiscount, 24h / 1.0ns);

@@ -11,7 +11,8 @@
 namespace gimbal {
 
 // Notices that the monotonic clock has stood still while the processor's counter ran on, as in a
-// virtual machine that was paused. Leases from before may then have ended unseen.
+// virtual machine that was paused. Leases from before may then have ended unseen. A leap of that
+// clock alone counts as a standstill of no length, since it carries the peers' times forward too.
 //
 // It learns the counter's rate from the monotonic clock. A false alarm only makes reads wait for
 // one round trip, and brings the deadlines of writes nearer by its length, so the counter need not
@@ -32,7 +33,9 @@ class StandstillWatch {
     uint64_t ticks = 0;
   };
 
+  double CountedUntil(const Sample& sample) const;
   double GainedBy(const Sample& sample) const;
+  bool HasLeapt(const Sample& sample) const;
   void LearnRate(const Sample& sample);
 
   const Clock& clock_;

@@ -17,6 +17,7 @@ class StandstillWatchTest : public testing::Test, Clock {
     return std::exchange(alarms_, 0);
   }
   void StandStill(Duration time) { ticks_ += 3 * (time / 1ns); }
+  void Leap(Duration time) { now_ += time; }
 
  private:
   Instant Now() const override { return now_; }
@@ -51,6 +52,12 @@ TEST_F(StandstillWatchTest, ShortStandstillsAddUp) {
     alarms += Run(10ms, 3);
   }
   EXPECT_EQ(alarms, 1);
+}
+
+TEST_F(StandstillWatchTest, ALeapThatTheCounterLacksIsSeen) {
+  EXPECT_EQ(Run(2s, 3), 0);
+  Leap(25ms);
+  EXPECT_EQ(Run(2s, 3), 1);
 }
 
 // As after a virtual machine has moved to another host.
