@@ -13,12 +13,13 @@ One JSON object a line; times are seconds on one monotonic clock. A line without
   px, race       SETV's lifetime; without race, nobody writes the key again while it runs
   count          a counter's value, after f = incr or get
   err, ro        first word of the error (TIMEOUT, BROKEN, CONNECT, BAD are the client's); READONLY read
-Other lines have "e": meta, fault, move, scan, stall, or problem for what the runner itself saw. A fault's "style" is
+Other lines have "e": meta, fault, move, scan, stall, synced (WAITAOF counted a disk for the write of v), or problem for what the runner itself saw. A fault's "style" is
   beyond         more is down than the promises cover, until its t1: CLUSTERDOWN is allowed, and outages are not judged
   strain         a server limps or is overloaded: outages are not judged, since probes give up after 0.25 s
   blip           one of a series: an outage counts from the latest one's start
 """
 import bisect, collections, gzip, itertools, json, multiprocessing, os, sys
+import losses
 
 INF = float("inf")
 ANY, UNREAD = "<any>", "<never read>"
@@ -284,7 +285,8 @@ def check_key(ops):
 
 
 def check_through_cuts(ops, cuts):
-    """check_key, where each power cut of all servers (t_cut; t_asked, when recovery was asked for) may lose its last second.
+    """check_key, where each power cut of all servers (t_cut; t_asked, when recovery was asked for) may lose its last second,
+    but for the writes that WAITAOF has vouched for.
 
     The history is judged whole up to each cut. Past it, that second's writes count as unknown and its reads are left out.
     """
@@ -300,46 +302,13 @@ def check_through_cuts(ops, cuts):
     return list(dict.fromkeys(found + check_key(ops)))
 
 
-def check_through_losses(ops, losses):
-    """check_key, where `accept-loss` (at t_accept, for lost_slots) takes a key back to one earlier value or to none: once, and for all readers.
-
-    It may not take a write that was acknowledged after the servers had failed (t_sure), nor issue a version again.
-    """
-    if not losses:
-        return check_key(ops)
-    loss, rest = losses[0], losses[1:]
-    dead, asked = loss["t_sure"], loss["t_accept"]
-    if not any(a <= ops[0]["slot"] <= b for a, b in loss["lost_slots"]) or any(
-            changed(o) and "repeat" not in o and dead < o["t0"] and o["t1"] < asked for o in ops):
-        return check_through_losses(ops, rest)
-    early = [o if o["t1"] < asked else forget(o) for o in ops if o["t0"] < dead or o["t1"] < asked]
-    tried = {o["once"] for o in early if "once" in o and o["out"] != "fail"}
-    nameless = lambda o: {k: v for k, v in forget(o).items() if k not in ("once", "cond")}  # its outcome may have been lost
-    late = [nameless(o) if o.get("once") in tried else o for o in ops if o["t0"] >= dead and o["t1"] >= asked]
-    found = check_key(list(early)) if early else []
-    top = max((o for o in early if o.get("ver")), key=lambda o: o["ver"], default={"ver": 0})
-    found += [("version", f"{show(top)}  |  {show(o)}") for o in late if changed(o) and o.get("ver", INF) <= top["ver"]]
-    if any("count" in o or o["f"] == "incr" for o in ops):
-        return found + check_through_losses([nameless(o) for o in early] + late, rest) if late else found
-    late += [nameless(o) for o in early if o["out"] == "unknown" and o["t1"] > dead - 1]  # these may still be on their way
-    old = {o["v"] for o in early if "v" in o and o["out"] in ("ok", "unknown")}
-    starts = [*dict.fromkeys(o["got"] for o in sorted(late, key=lambda o: o["t1"]) if o.get("got") in old)] + [None] + ["survivor/1"] * bool(old)
-    verdicts = []
-    for v in starts if late else ():
-        seed = [{"f": "set", "k": ops[0]["k"], "slot": ops[0]["slot"], "v": v, "out": "ok", "t0": dead - 9, "t1": dead - 9, "role": "survivor"}] * bool(v)
-        verdicts.append(check_through_losses(seed + late, rest))
-        if not verdicts[-1]:
-            return found
-    return found + min(verdicts, key=len, default=[])
-
-
 def blur(ops, start, dead, end):
     """Of the writes made wholly in that time only the last to survive can matter: so one unread put and one deletion stand for all."""
     inside = lambda o: start < o["t0"] and o["t1"] < end
     doubtful = lambda o: start < o["t1"] and (o["t1"] < end or o["t0"] < dead and "untimed" in o)  # its reply may have been read long after it came
     known, result, kinds = {o.get(field) for o in ops if not inside(o) for field in ("got", "once")} - {None}, [], set()
     for o in ops:
-        if doubtful(o):
+        if doubtful(o) and "synced" not in o:
             o = forget(o)
             if o["out"] == "unknown" and o.get("once") not in known:
                 o = {k: v for k, v in o.items() if k not in ("cond", "once")} if "cond" in o else o
@@ -412,7 +381,7 @@ def check_enough(ops, by_key, moves, scans, meta):
         counts["OOM"] += o.get("err") == "OOM"
         counts["flood refused"] += o.get("role") == "flood" and o.get("err") == "TRYAGAIN"
         if o["out"] == "ok":
-            counts.update(w for w in ("race", "multi", "to", "wrap", "since", "pipe", "mget", "stored") if o.get(w))
+            counts.update(w for w in ("race", "multi", "to", "wrap", "since", "pipe", "mget", "stored", "synced") if o.get(w))
             counts["proxied incr"] += o["f"] == "incr" and o["srv"] == "p1"
     for o in good:
         counts["conflict"] += o["out"] == "conflict"
@@ -480,15 +449,22 @@ WORK, SHARES = [], 32  # the workers inherit the history, and are told only whic
 
 
 def check_share(share):
-    return [v for ops in WORK[0][share::SHARES] for v in (check_through_losses(ops, WORK[2]) if WORK[2] else check_through_cuts(ops, WORK[1]))]
+    if not WORK[2]:
+        return [v for ops in WORK[0][share::SHARES] for v in check_through_cuts(ops, WORK[1])]
+    slots = collections.defaultdict(list)
+    for ops in WORK[0]:
+        slots[ops[0]["slot"]].append(ops)
+    return [v for slot, keys in slots.items() if slot % SHARES == share for v in losses.check_slot(keys, WORK[2])]
 
 
 def check(history):
     ops, other, by_key = [], collections.defaultdict(list), collections.defaultdict(list)
     for line in history:
         (other[line["e"]] if "e" in line else ops).append(line)
+    synced = {s["v"] for s in other["synced"]}
     for o in ops:
         by_key[o["k"]].append(o)
+        o.get("v") in synced and o.update(synced=True)
     meta, faults = (other["meta"] or [{}])[0], other["fault"]
     found = [(p["kind"], p["why"]) for p in other["problem"]]
     found += [("scan", f"a scan missed {s['missing']}: {show(s)}") for s in other["scan"] if s["missing"]]

@@ -397,6 +397,14 @@ class Session:
             self.stored[key] = {"ok": True, "fail": False}.get(self.routed({"f": "set", "k": key, "v": self.value(20_000)})["out"])
         time.sleep(0.02)
 
+    def durable(self):
+        """A write, and WAITAOF on its connection. Its keys are seldom written again, so a copy that skips a write stays wrong."""
+        key = self.rng.choice(self.host.plan["durable"][self.host.orders["focus"]])
+        if (done := self.routed({"f": "set", "k": key, "v": self.value(40)}))["out"] == "ok":
+            disks = self.at_node(self.address, "WAITAOF", 1, self.rng.randrange(3), self.rng.choice((60, 500)))
+            if type(disks) is list and sum(disks):
+                self.host.history.append({"e": "synced", "v": done["v"], "disks": disks, "t1": now()})
+
     def scanner(self):
         """One SCAN of the whole cluster, through the proxy. It must list every key that nobody deletes."""
         host, cursor, seen, t0 = self.host, "0", set(), now()
@@ -627,7 +635,8 @@ def main(path, name):
     gc.freeze()
 
     def session(number, *args):
-        proxy = {"proxied0": "p1", "proxied1": "p2", "scanner0": "p1", "janitor0": "p1" if number % 2 else None}.get(name)
+        proxy = {"proxied0": "p1", "proxied1": "p2", "scanner0": "p1", "janitor0": "p1" if number % 2 else None,
+                 "durable0": None if number % 4 else "p1"}.get(name)
         s = Session(host, role, number, proxy)
         while running():
             getattr(s, role)(*args)
@@ -641,7 +650,7 @@ def main(path, name):
     args = {"mixed": [()] * 8, "stale": [(i >= 4,) for i in range(12)], "probe": [(k,) for k in plan["probes"]],
             "reader": [(k,) for k in plan["readers"] | plan["writers"]], "compound": [()] * 8, "piped": [()] * 6,
             "proxied": [()] * (10 if name == "proxied0" else 5), "janitor": [()] * 4, "scanner": [()], "flood": [()], "heavy": [()] * 6,
-            "nodescan": [()], "nodecount": [()] * 2, "flusher": [()] * 3,
+            "nodescan": [()], "nodecount": [()] * 2, "flusher": [()] * 3, "durable": [()] * 16,
             "watch": [(cpu,) for cpu in sorted(os.sched_getaffinity(0))[:8]]}[role]
     if role not in ("proxied", "scanner", "watch"):
         host.learn()

@@ -1,6 +1,6 @@
 """Faults and procedures that are more than one blow. Each takes (run, who, mover, words...) and leaves every process running."""
-import concurrent.futures, contextlib, itertools, os, random, signal, threading, time
-import client, cluster
+import concurrent.futures, contextlib, itertools, os, pathlib, random, signal, threading, time
+import client, cluster, salvage
 from client import now
 from cluster import Problem, until
 
@@ -446,6 +446,7 @@ def accept_amid(run, who, mover, how, *faults):
     for name in names:
         net.procs[name].send_signal(signal.SIGSTOP)
     run.kill(*set(names) - set(paused))
+    f |= {"t_round": run.round_began, "t_stopped": now()}
     time.sleep(0.3)
     f["t_sure"] = now()
     run.order(forget=[(0, now() + 8)])
@@ -459,9 +460,11 @@ def accept_amid(run, who, mover, how, *faults):
     until(lambda: (s := store.status()) and all(t["state"] in ("ok", "unavailable") for t in s["tablets"]), now() + 60, "the other tablets' repair", 0.3)
     run.order(forget=[(0, now() + 3)])
     f |= {"t_accept": now(), "lost_slots": []}
-    if (result := store.finish(command := store.admin("accept-loss", "0-16383"), 30)) is None:
+    if (result := store.finish(command := store.admin("accept-loss", "0-16383", "--salvage", run.scratch / f"salvage{len(run.events)}"), 30)) is None:
         raise Problem("recover", "gimbal accept-loss failed; see admin.log")
-    f["lost_slots"] = result["slots"]
+    f |= {"t_accepted": now(), "lost_slots": result["slots"], "intact": result["intact"], "empty": result["lost"],
+          "salvage": salvage.reads([pathlib.Path(saved["file"]) for saved in result["salvaged"]])}
+    run.tally["keys salvaged"] += len(f["salvage"])
     run.say(f"accepted the loss of {result['slots']}")
     run.tally["losses accepted"] += bool(result["slots"])
     if how in ("late", "wake"):

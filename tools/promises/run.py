@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Run one scenario (scenarios.py) against a store and judge it. Needs root. Exit 0 only if every promise checked held."""
 import argparse, collections, contextlib, datetime, gc, gzip, itertools, json, os, pathlib, random, re, shutil, signal, subprocess, sys, tempfile, time
-import check, client, cluster, episodes
+import absences, check, client, cluster, copies, episodes
 from client import now
 from cluster import Problem, until
 from scenarios import MODES, SCENARIOS, WAYS
@@ -39,7 +39,7 @@ class Run:
         self.clients = ["mixed0", "mixed1", "mixed2", *STALE, "probe0", "reader0", "watch0"]
         self.clients += ["compound0", "piped0", "proxied0", "proxied1"] * self.store.gimbal
         self.clients += ["janitor0"] * (args.fill > 0) + ["scanner0"] * args.sweeps + ["flood0"] * args.flood + ["heavy0"] * args.heavy
-        self.clients += ["nodescan0", "nodecount0"] * args.node_sweeps
+        self.clients += ["nodescan0", "nodecount0"] * args.node_sweeps + ["durable0"] * args.waitaof
         self.idle, self.clients = (self.clients, ["flusher0"]) if args.flushes else ([], self.clients)  # FLUSHALL would delete their keys
         self.steps = []
         self.tally, self.operators = collections.Counter(), []
@@ -176,6 +176,9 @@ class Run:
         if not load.bulk([k for k in self.keys if k not in missing], make, now() + 20):
             raise Problem("liveness", f"could not preload: {check.show(self.host.history[-1])}")
         self.load_more(plan, load)
+        if args.waitaof:
+            plan["durable"] = some("durable", 12_000)
+            self.keys += itertools.chain(*plan["durable"])
         if args.node_sweeps:
             for bound, keys in (("least", plan["still"]), ("most", self.keys + [k + "'" for k in self.keys if client.shape(k) == "pair"])):
                 counts = collections.Counter(map(client.slot, set(keys)))
@@ -187,7 +190,7 @@ class Run:
         until(lambda: all((self.scratch / f"{name}.jsonl").exists() for name in self.clients), now() + 20, "the clients")
         self.meta |= {"t0": now(), **{k: plan[k] for k in ("probes", "readers", "writers")}, "need": ["get", "set", "del"] + ["readonly"] * plan["readonly"]
                       + ["getv", "setv", "delv", "nx", "ifversion", "conflict", "repeat", "multi", "to", "wrap", "since", "pipe", "mget", "proxied incr"] * store.gimbal
-                      + ["race"] * args.expiry + ["OOM"] * args.oom_serves + ["stored"] * (args.fill > 0) + ["flood refused"] * args.flood}
+                      + ["race"] * args.expiry + ["OOM"] * args.oom_serves + ["stored"] * (args.fill > 0) + ["flood refused"] * args.flood + ["synced"] * args.waitaof}
         self.meta |= {"node_need": ["scan", "count"] * args.node_sweeps + ["flush", "kept"] * args.flushes}
         if args.flushes:
             self.meta |= {"probes": {}, "readers": {}, "writers": {}, "need": [], "min_ok": 0}
@@ -317,6 +320,7 @@ class Run:
 
     def round(self, text, mode):
         """One move and its faults. False if the faults missed the move."""
+        self.round_began = now()
         if mode in ("drain", "balancer"):
             return self.balance_round(text, mode)
         args, store, rng = self.args, self.store, self.rng
@@ -362,7 +366,7 @@ class Run:
         faults = sum(e["e"] == "fault" for e in self.events)
         if text.startswith("@") and (in_move or not mover):
             name, *words = text[1:].split()
-            getattr(episodes, name)(self, who, mover, *words)
+            getattr(absences if name in absences.EPISODES else episodes, name)(self, who, mover, *words)
         elif text and (in_move or not mover):
             in_move = self.strike(text, who, mover)
         if self.lose_all:
@@ -524,19 +528,9 @@ class Run:
                 until(admitted, now() + 10, "status to show the lost tablet as unavailable")
 
     def compare_copies(self):
-        """Each tablet's three members must have complete copies with equal digests. Expiry may be at work, so it asks again."""
-        table = (client.ask(self.store.servers["s1"], "GIMBAL", "MAP", timeout=2) or [0, []])[1]
-        if not table:
-            return self.problem("rig", "no map to compare")
-        for first, last, _, members, _ in table if len(table) < 500 else table[::40]:
-            for _ in range(5):
-                digests = [client.ask(f"{host}:{port}", "GIMBAL", "DIGEST", first, last, timeout=5) for host, port, _ in members]
-                if len(digests) == 3 and digests[0] and None not in digests[0] and digests[0] == digests[1] == digests[2]:
-                    self.tally["tablets compared"] += 1
-                    break
-                time.sleep(0.3)
-            else:
-                return self.problem("copies", f"slots {first}-{last} differ among, or are incomplete at, {members}")
+        self.say("comparing the copies")
+        for kind, why in copies.compare(self.store.servers["s1"]):
+            self.problem(kind, why)
 
     def check_backup(self, read):
         """Flush, restore the backup that ran through the faults, and judge what it brings as reads made while it ran."""
@@ -570,6 +564,12 @@ class Run:
         if not session.bulk([o["k"] for o in lost], lambda k: {"f": "setv", "k": k, "v": session.value(40)}, now() + 10):
             self.problem("liveness", "the lost slots do not serve after accept-loss")
         self.after_loss, self.host.history[n:] = [o for o in self.host.history[n:] if o["out"] == "ok"], []
+        for name in self.clients:
+            del self.net.procs[name]  # they have ended, as they were told to
+        try:
+            self.settle()
+        except Problem as e:
+            self.problem(*e.args)
 
     def log_in_true_time(self, server):
         def mend(m):
@@ -630,7 +630,8 @@ class Run:
             if self.lose_all and not any(o.get("err") == "CLUSTERDOWN" for o in self.host.history):
                 self.problem("clusterdown", "every copy of a tablet was lost, yet no final read got -CLUSTERDOWN")
             if whole and store.gimbal:
-                self.accept_loss() if self.lose_all else self.compare_copies()
+                self.lose_all and self.accept_loss()
+                self.compare_copies()
                 self.backup and self.check_backup(read)
             history += self.host.history
         self.net.close()
@@ -690,6 +691,7 @@ def parse():
     p.add_argument("--shutdown", action="store_true", help="take the older dirs from a clean shutdown after the preload")
     p.add_argument("--expiry", action="store_true", help="half of all SETVs expire, in 1 ms to 5 s")
     p.add_argument("--sweeps", action="store_true", help="also SCAN through the proxy, and take a backup and restore it")
+    p.add_argument("--waitaof", action="store_true", help="add a client that sends WAITAOF after each write")
     p.add_argument("--flood", action="store_true", help="add the client that @overload needs")
     p.add_argument("--heavy", action="store_true", help="or one that writes values of 1 MiB")
     p.add_argument("--balancer", action="store_true", help="turn it on after the preload")

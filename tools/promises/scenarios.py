@@ -12,7 +12,7 @@ A round is one move, with the faults that strike together during it, as "fault:r
   cancel:before, cancel:after, steer:before, steer:after     `gimbal cancel` or `steer`, just before or after those faults
 "A / B" strikes B while A is being repaired, and "A // B" once status says that it has been. B's roles are read from status
 then: owner, member, filler, donor. "A !" kills two members at the moment that the move, or its cancelling, reports success.
-"@name words" runs that function of episodes.py instead. "MODE| ..." fixes the kind of move; "still" is none at all.
+"@name words" runs that function of episodes.py or absences.py instead. "MODE| ..." fixes the kind of move; "still" is none at all.
 """
 WAYS = ("ownership-first", "through-backups", "copy-first")
 MODES = ("default", "new-backups", *WAYS)
@@ -20,6 +20,7 @@ BIG = {"size": 4000, "max_rate": "12M"}  # so that a repair takes long enough to
 SLOW = BIG | {"link": 400, "keys": 3000, "max_rate": "6M"}  # so that it takes seconds
 LIGHT = {"think": 0.02, "probes": 6, "keys": 3000, "max_rate": "1M"}
 REFILL = {"size": 4000, "link": 200, "max_rate": "3M", "limit": 300}  # so that a recovery takes long enough to be hit
+SYNCED = LIGHT | {"waitaof": True, "final_read": 10}  # it has three times the keys
 VICTIMS = ("source", "target", "backup")
 
 SCENARIOS = {
@@ -132,5 +133,12 @@ SCENARIOS = {
     "merges-faults": (["still| @merges kill:source pause:backup cut:source kill:coordinator kill:source+kill:backup power:backup+pause:source bounce:source"], LIGHT | {"think": 0.012}),
     "merges-stutter": (["still| @merges stutter"], LIGHT | {"think": 0.012, "expiry": True, "rates": 0.02}),
     "witness": (["kill:source", "kill:backup pause:source", "bounce:source bounce:target", "kill:source cut:backup"], LIGHT | {"spare_witness": True}),
+    "waitaof": (["still| @blips backup backup2", "still| deaf:backup", "still| @maintenance backup kill pause:backup2", "still| @restart backup cut:backup2"],
+                SYNCED | {"hold": 1, "dirs": "old"}),
+    "waitaof-cuts": (["still| @power_cut", "new-backups+ownership-first| @power_cut"], SYNCED),
+    "absences": (["still| @restart source kill:backup kill:backup2", "still| @maintenance source term power:backup", "still| @restart_all"],
+                 SYNCED | {"servers": 5}),
+    "absences-machines": (["still| @restart source kill:backup kill:backup2", "still| @maintenance backup term kill:coordinator"],
+                          LIGHT | {"servers": 6, "per_machine": 2, "threads": 1, "memory": "128M", "fill": 0.55, "dirs": "empty"}),
     "upgrade": (["still| @swap new kill:source+kill:target", "still| @swap old pause:source"], LIGHT | {"upgrade": True, "servers": 5}),
 }

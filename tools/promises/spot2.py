@@ -47,7 +47,13 @@ def imports():
     bad = [i for i in range(300) if call("GET", f"s{i}") != "x" * i or call("HMGET", f"h{i}", "a", "b") != [str(i), ""]
            or not all(500_000 < ttl <= 600_100 if i % 2 else ttl == -1 for ttl in (call("PTTL", f"s{i}"), call("PTTL", f"h{i}")))]
     expect("import", not bad, f"values and expiry are the source's; wrong: {bad[:5]}")
-    for odd in (["RPUSH", "odd", 1], ["SET", "odd", "x" * (2 << 20)]):
+    for words, read in ((["RPUSH", "list", "b", "a", "b", ""], ["LRANGE", "list", 0, -1]), (["SADD", "set", "a", 1, ""], ["SMISMEMBER", "set", "a", 1, "", "b"]),
+                        (["ZADD", "zset", 2, "a", -1.5, "b"], ["ZRANGE", "zset", 0, -1, "WITHSCORES"])):
+        ask(REDIS, *words, timeout=5)
+        ask(REDIS, "PEXPIRE", words[1], 600_000, timeout=5)
+        expect("import", run() == 0 and call(*read) == ask(REDIS, *read, timeout=5) and 500_000 < call("PTTL", words[1]) <= 600_100,
+               f"it copies a {words[1]} with its expiry, and exits with 0")
+    for odd in (["XADD", "odd", "*", "a", 1], ["SET", "odd", "x" * (2 << 20)]):
         ask(REDIS, *odd, timeout=5)
         expect("import", run() == 1, f"it exits with 1 for a key that it cannot take ({odd[0]})")
         ask(REDIS, "DEL", "odd", timeout=5)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Tests of the checker: histories that it must reject, that it must accept, and its search against brute force."""
 import itertools, random, re, time, unittest
-import check, round
+import check, losses, round
 
 
 def op(f, t0, t1, out="ok", **fields):
@@ -250,10 +250,11 @@ class Tests(unittest.TestCase):
     def test_the_survivor_of_a_loss_may_be_read_last(self):
         """Two writes that were tried in the outage are applied after it, and read back before a slow read returns the survivor."""
         def judged(slow_read_began):
-            loss = {"t_sure": 10, "t_accept": 15, "lost_slots": [[0, 9]]}
+            loss = {"t_sure": 10, "t_accept": 15, "lost_slots": [[0, 9]], "t_round": 0, "t_stopped": 10, "t_accepted": 15,
+                    "hit": ["s1"], "intact": [], "empty": [], "salvage": {}}
             ops = [put("kept", 8, 8.5), put("x", 11, 12, U), put("y", 12, 13, U), put("new", 17, 17.1),
                    get("x", 18, 18.1), get("y", 18.5, 18.6), get("kept", slow_read_began, 19)]
-            return check.check_through_losses(ops, [loss])
+            return losses.check_slot([ops], [loss])
         self.assertEqual(judged(16), [])
         self.assertTrue(judged(18.9))
 
@@ -302,7 +303,7 @@ class Tests(unittest.TestCase):
         self.assertEqual(longest((2, 5)), 3)
 
     def test_every_rule_belongs_to_a_row(self):
-        source = "".join((round.HERE / name).read_text() for name in ("check.py", "run.py", "episodes.py", "spot.py", "spot2.py", "client.py"))
+        source = "".join((round.HERE / name).read_text() for name in ("check.py", "run.py", "episodes.py", "spot.py", "spot2.py", "client.py", "absences.py", "copies.py"))
         raised = set(re.findall(r'(?:bad|[Pp]roblem|expect|settle)\("([\w-]+)"|yield "([\w-]+)"', source))
         listed = set().union(*(rules for *_, rules in round.rows()))
         self.assertEqual({a or b for a, b in raised} - listed - round.UNPROVEN, set())
