@@ -36,3 +36,8 @@ def test_a_temporary_recording_follows_no_link(new_redis, tmp_path):
     assert result.stdout, result.stderr
     assert (tmp_path / "victim").read_bytes() == b"kept"
     assert not list(tmp_path.glob("gimbal-check-*"))
+
+
+def test_a_prefix_that_would_end_a_hash_tag_is_bad_usage():
+    result = run_gimbal("check", "--prefix", "{x}", "--cluster", "127.0.0.1:1")
+    assert result.returncode == 2 and "--prefix: it goes inside hash tags" in result.stderr

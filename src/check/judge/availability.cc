@@ -66,8 +66,8 @@ class SlotMeter {
   Unavailability outage_;
 };
 
-// A server holds a request for over a second before it refuses it, and only then do probes begin;
-// those of an outage's last second are held and served. SlotMeter sees neither end, and this does.
+// A server holds a request for over a second before it refuses it, and
+// those of an outage's last second are held and served. SlotMeter misses them, and this does not.
 // It is sure of what it reports: from the first request's sending to the last one's, one server
 // held or refused them all, and no server served the slot.
 class HoldMeter {

@@ -55,6 +55,8 @@ constexpr Duration kRepeatWithin = 30s;
 
 // Requests stuck at a paused server must not keep their key from being tried at its successor.
 constexpr Duration kStuckAfter = 500ms;
+// A server holds a request for over a second before it refuses it, which is most of an outage.
+constexpr Duration kSuspectAfter = 100ms;
 
 KeyId KeyOf(Sort sort, uint64_t index) {
   return static_cast<uint64_t>(sort.form) << kFormShift |
@@ -104,6 +106,10 @@ std::optional<Request> Workload::Next(Instant now) {
 }
 
 std::vector<Request> Workload::Probes(Instant now) {
+  for (const auto& [sent, key, is_read] : unanswered_) {
+    if (now - sent < kSuspectAfter) break;
+    suspects_.try_emplace({SlotOfKey(NameOf(key)) / kSlotsPerRange, is_read}, key);
+  }
   std::vector<Request> probes;
   for (const auto& [kind, key] : suspects_) {
     if (!Busy(key, now)) probes.push_back(Issue(kind.second ? DrawRead(key) : DrawWrite(key), now));
@@ -217,6 +223,7 @@ Request Workload::Issue(Operation op, Instant now) {
   if (op.once != 0) first_sent_.try_emplace(op.once, now);
   const std::string name = NameOf(op.key);
   op.invoked = now;
+  unanswered_.emplace(now, op.key, op.IsRead());
   op.recorder = options_.recorder;
   op.slot = SlotOfKey(name);
   // Mostly small, with one in sixteen up to the limit. A repeat must spell the same value.
@@ -248,6 +255,7 @@ Operation Workload::Finish(const Request& request, Operation result, EndpointId 
                            Instant now) {
   result.endpoint = endpoint;
   result.completed = now;
+  unanswered_.extract({request.op.invoked, request.op.key, request.op.IsRead()});
   KeyUse& use = Use(result.key);
   if (result.invoked >= use.counted_from && use.in_flight > 0) --use.in_flight;
   if (result.version > use.version_seen) {

@@ -8,12 +8,14 @@
 // out of Next() again.
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <optional>
 #include <random>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <vector>
 #include "check/operation.h"
 #include "check/workload/commands.h"
@@ -59,9 +61,9 @@ class Workload {
 
   // Always has a request, until the read-back starts; then nothing while none is due.
   std::optional<Request> Next(Instant now);
-  // Asks again for keys whose requests failed and that have not been served since: for one read and
-  // one write in each range at most. A driver that sends these regularly, besides the others, sees
-  // an outage that is too narrow for requests at random to show.
+  // Asks again for keys whose requests failed or are being held, and that have not been served
+  // since: for one read and one write in each range at most. A driver that sends these regularly,
+  // besides the others, sees an outage that is too narrow for requests at random to show.
   std::vector<Request> Probes(Instant now);
 
   // `reply` is a whole RESP2 reply to each of the commands, as received.
@@ -113,6 +115,8 @@ class Workload {
   absl::flat_hash_map<uint64_t, Instant> first_sent_;
   // The keys to probe, by their range and by whether a read failed.
   absl::btree_map<std::pair<size_t, bool>, KeyId> suspects_;
+  // When each was sent, its key, and whether it reads.
+  absl::btree_multiset<std::tuple<Instant, KeyId, bool>> unanswered_;
   bool reading_back_ = false;
   size_t unread_ = 0;
 };

@@ -185,15 +185,46 @@ TEST(Workload, GoesOnAskingForAKeyThatFailedUntilItIsServed) {
   const Instant now{};
   Request read = *workload.Next(now);
   while (read.op.verb != Verb::kGet) read = *workload.Next(now);
-  EXPECT_TRUE(workload.Probes(now + 1s).empty());
-  workload.OnReply(read, 1, "-TRYAGAIN 10 no owner\r\n", now + 1s);
+  EXPECT_TRUE(workload.Probes(now + 10ms).empty());
+  workload.OnReply(read, 1, "-TRYAGAIN 10 no owner\r\n", now + 10ms);
   for (const char* reply : {"-TRYAGAIN 10 no owner\r\n", "$-1\r\n"}) {
-    const std::vector<Request> probes = workload.Probes(now + 2s);
+    const std::vector<Request> probes = workload.Probes(now + 20ms);
     ASSERT_EQ(probes.size(), 1);
     EXPECT_TRUE(probes[0].op.key == read.op.key && probes[0].op.IsRead());
-    workload.OnReply(probes[0], 1, reply, now + 2s);
+    workload.OnReply(probes[0], 1, reply, now + 20ms);
   }
-  EXPECT_TRUE(workload.Probes(now + 3s).empty());
+  EXPECT_TRUE(workload.Probes(now + 30ms).empty());
+}
+
+TEST(Workload, ProbesShowAnOutageThatOneHeldRequestMet) {
+  const Instant end = Instant{} + 2500ms;
+  Workload workload({.plain = true});
+  std::vector<Operation> history;
+  Request read = *workload.Next({});
+  for (; read.op.verb != Verb::kGet; read = *workload.Next({}))
+    workload.OnReply(read, 1, "+OK\r\n", {});
+  std::vector<Request> held{read};
+  for (Instant now{}; now < end + 1s; now += 100ms) {
+    Operation neighbour{.invoked = now, .completed = now, .key = 1};
+    neighbour.slot = read.op.slot ^ 1;
+    neighbour.verb = Verb::kGet;
+    neighbour.outcome = Outcome::kOk;
+    history.push_back(neighbour);
+    if (now.time_since_epoch() % 200ms == 0ms) {
+      for (const Request& probe : workload.Probes(now)) {
+        if (probe.op.key == read.op.key && probe.op.IsRead()) held.push_back(probe);
+      }
+    }
+    std::erase_if(held, [&](const Request& request) {
+      if (now < end && now < request.op.invoked + 1400ms) return false;
+      history.push_back(
+          workload.OnReply(request, 1, now < end ? "-TRYAGAIN 10 held\r\n" : "$-1\r\n", now));
+      return true;
+    });
+  }
+  const Duration measured = Judge(history).reads_unavailable[read.op.slot / kSlotsPerRange].length;
+  EXPECT_GT(measured, 2s);
+  EXPECT_LE(measured, 2500ms);
 }
 
 TEST(Recording, IsRefusedOnceItHasLostItsEnd) {

@@ -197,7 +197,12 @@ void DefineRecording(CLI::App& app, Flags& flags) {
   // entry for it.
   app.add_flag("--no-judge", flags.no_judge, "Only record")->needs(file);
   app.add_option("--prefix", workload.prefix,
-                 "Of the keys: never used before, and the same for recorders judged together");
+                 "Of the keys: never used before, and the same for recorders judged together")
+      ->check([](const std::string& prefix) {
+        return prefix.find('}') == prefix.npos
+                   ? ""
+                   : "it goes inside hash tags, so it cannot have a '}'";
+      });
   app.add_option("--recorder", workload.recorder, "A different number for each of those");
   // It makes the times of several machines comparable. It is off because a wall clock can step;
   // turn it on only for recorders on separate machines. No gain was measured, and the journal has
