@@ -342,3 +342,20 @@ def test_a_deletion_that_waits_in_an_import_keeps_its_place_in_its_slot(new_clus
     file.write_text("RPUSH log 1\nSET a 1\nDEL log\nSET b 1\nRPUSH log 2\nDEL a\n")
     assert transfer(cluster, "import", "--file", file).returncode == 0
     assert cluster.client().pipeline([("LRANGE", "log", 0, -1), ("GET", "a")]) == [["2"], None]
+
+
+def test_an_import_runs_no_write_after_a_command_that_fails(new_cluster, tmp_path):
+    cluster, file = new_cluster(servers=3, disks=False), tmp_path / "commands"
+    cluster.client().call("SET", "text", "a string")
+    for failing in (
+        "HSET text f v",
+        "INCR text",
+        "SET k v EX 0",
+        "ZADD z nan m",
+        "HSET h f v odd",
+        "SADD s m\nRPUSH s e",
+        "SET {t}a v\nRENAME {t}a {t}b\nHSET {t}b f v",
+    ):
+        file.write_text(f"{failing}\nSET later x\n")
+        assert transfer(cluster, "import", "--file", file).returncode == 1
+        assert cluster.client().call("GET", "later") is None, failing

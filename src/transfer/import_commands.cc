@@ -1,3 +1,4 @@
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -13,6 +14,7 @@
 #include "command/table.h"
 #include "transfer/backup_file.h"
 #include "transfer/cluster/record_sink.h"
+#include "transfer/forecast.h"
 #include "transfer/transfer.h"
 
 namespace gimbal::transfer {
@@ -64,10 +66,44 @@ struct Step {
   std::string key;
   bool has_one_key = false;
   bool only_removes = false;
+  std::optional<PlainWrite> plain;
   Courier::Job job;
 };
 
-// Runs the commands of different slots side by side, and says which have run if one fails.
+// It asks for the types of the keys whose first write depends on that.
+absl::StatusOr<Forecast> ForecastFor(std::span<const Step> steps, const CourierOptions& cluster) {
+  std::map<Slot, std::deque<std::string>> asked;
+  absl::flat_hash_set<std::string_view> seen;
+  for (const Step& step : steps) {
+    if (!step.plain || (step.plain->needs.empty() && step.plain->leaves.empty())) continue;
+    if (seen.insert(step.key).second && !step.plain->needs.empty()) {
+      asked[SlotOfKey(step.key)].push_back(step.key);
+    }
+  }
+  Forecast forecast;
+  if (asked.empty()) return forecast;
+  Courier courier(cluster, [&](Slot slot, const RespValue& type) {
+    forecast.NoteType(asked[slot].front(), type.text);
+    asked[slot].pop_front();
+    return absl::OkStatus();
+  });
+  for (const auto& [slot, keys] : asked) {
+    for (const std::string& key : keys) {
+      Courier::Job job{.writes = false};
+      AppendCommand({"TYPE", key}, job.command);
+      courier.Add(slot, std::move(job));
+    }
+  }
+  if (const absl::Status status = courier.Deliver(); !status.ok()) {
+    return absl::Status(status.code(),
+                        fmt::format("{}. Only the first {} commands have run",
+                                    std::string(status.message()), steps.front().job.number - 1));
+  }
+  return forecast;
+}
+
+// Runs the commands of different slots side by side, but none after one that is not sure to
+// succeed until that has. It says which have run if one fails.
 class StepRunner {
  public:
   explicit StepRunner(const CourierOptions& cluster)
@@ -77,9 +113,9 @@ class StepRunner {
           return absl::OkStatus();
         }) {}
 
-  absl::Status Run(std::span<Step> steps) {
+  absl::Status Run(std::span<Step> steps, Forecast& forecast) {
     done_.clear();
-    return WithWhatHasRun(Send(steps));
+    return WithWhatHasRun(Send(steps, forecast));
   }
 
   absl::Status Finish() const { return courier_.CheckNoneWasUndone(); }
@@ -96,7 +132,7 @@ class StepRunner {
 
   // What a command removes may be the only copy of what an earlier one fails to write. So it is
   // held back, while the writes of other slots go on, and many removals share one wait.
-  absl::Status Send(std::span<Step> steps) {
+  absl::Status Send(std::span<Step> steps, Forecast& forecast) {
     bool has_queued_a_write = false;
     for (size_t i = 0; i < steps.size(); ++i) {
       Step& step = steps[i];
@@ -116,7 +152,15 @@ class StepRunner {
       } else {
         courier_.Add(slot, std::move(step.job));
       }
+      if (!forecast.Succeeds(step.key, step.plain)) {
+        if (absl::Status delivered = DeliverAll(); !delivered.ok()) return delivered;
+        has_queued_a_write = false;
+      }
     }
+    return DeliverAll();
+  }
+
+  absl::Status DeliverAll() {
     const absl::Status released = Release();
     return released.ok() ? courier_.Deliver() : released;
   }
@@ -181,7 +225,7 @@ absl::Status Queue(Args args, uint64_t number, std::vector<Step>& steps) {
   }
   const bool has_one_key = args.size() == 2 || command->keys.first == command->keys.last;
   steps.push_back({std::string(args[command->keys.first]), has_one_key, command->may_only_remove,
-                   std::move(job)});
+                   AsPlainWrite(*command, args), std::move(job)});
   return absl::OkStatus();
 }
 
@@ -237,7 +281,9 @@ absl::StatusOr<Tally> ImportCommands(const Options& options, const std::filesyst
           fmt::format("{}, command {}: {}. Only the first {} commands have run", file.string(),
                       tally.records + 1, std::string(status.message()), run));
     }
-    if (absl::Status delivered = runner.Run(steps); !delivered.ok()) return delivered;
+    absl::StatusOr<Forecast> forecast = ForecastFor(steps, options.cluster);
+    status = forecast.ok() ? runner.Run(steps, *forecast) : forecast.status();
+    if (!status.ok()) return status;
     options.on_progress(static_cast<double>(tally.bytes) / std::max(size, 1.0), tally);
   }
   // As a failed export leaves it.
