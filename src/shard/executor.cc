@@ -244,17 +244,23 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
 
   if (!replica.IsOwner()) {
     out.resize(begin);
-    if (!attempt.may_wait) return Hold(slot);
-    if (const auto wait = expiry_waits_.Await(slot, transaction_.TakeEntry().records)) {
-      return HoldForKey(*wait, transaction_.Now());
-    }
-    Mark("read.sent_to_owner_to_expire");
-    return RedirectTo(replica.members().front(), call, reply);
+    return AwaitExpiries(replica, call, attempt, reply);
   }
   if (only_expires) return LogExpiriesAndHold(static_cast<Owner&>(replica), slot);
   const Result result = FinishWrite(static_cast<Owner&>(replica), call.route, attempt, reply);
   if (attempt.may_wait && (!call.can_wait || !result.ordered)) Hurry(slot);
   return result;
+}
+
+Executor::Result Executor::AwaitExpiries(const Replica& replica, const Call& call,
+                                         const Attempt& attempt, Reply& reply) {
+  const Slot slot = *call.route.slot;
+  if (!attempt.may_wait) return Hold(slot);
+  if (const auto wait = expiry_waits_.Await(slot, transaction_.TakeEntry().records)) {
+    return HoldForKey(*wait, transaction_.Now());
+  }
+  Mark("read.sent_to_owner_to_expire");
+  return RedirectTo(replica.members().front(), call, reply);
 }
 
 Executor::Result Executor::LogExpiriesAndHold(Owner& owner, Slot slot) {

@@ -89,6 +89,9 @@ class Executor {
   Result HoldForKey(const Wait& wait, WallMs as_of);
   // Counts the request that has just run, for the reports.
   void Count(const Call& call, Args args, SlotState& state);
+  // At a backup, for a read that has met some.
+  Result AwaitExpiries(const Replica& replica, const Call& call, const Attempt& attempt,
+                       Reply& reply);
   Result LogExpiriesAndHold(Owner& owner, Slot slot);
   void KeepUpWithDeadPages(Slot slot, const Attempt& attempt);
   Result FinishWrite(Owner& owner, const Route& route, const Attempt& attempt, Reply& reply);
