@@ -49,6 +49,13 @@ We did not refuse scans past some bound: the refusal would have to last an hour 
   Unlike a key that is listed twice, a key that is counted twice is wrong. Valkey 9.1 misses the slot too.
 - **A sweep that rests for over an hour.** Its next request looks like the first of a new sweep. Any finite time has such a sweep, and with none every node ends up listing every key.
 - **A sweep that spans the loss of etcd and of every server's memory.** Nothing is left that knows of the earlier maps.
+- **A lone `FLUSHALL` at B that spares the slots which B has lost** (J17). A client flushes A, the slot moves to A, and it flushes B: the slot must be emptied. Or the first was the end of an earlier round, and the second is meant for B alone. Every server gets the same bytes.
+  B could fail both, but then flushes would fail after moves with no fault.
+
+## Forgetting while scans go on
+
+J55 has a bound that is not built. Call the scans of a node that began before a loss its first generation, and those that begin within an hour of one generation's last request the next. A sweep visits each primary once, so after as many generations as there are primaries, none that began before the loss is left.
+That needs the start of its scan in each cursor, and the oldest such start in each report.
 
 ## Checked by
 
