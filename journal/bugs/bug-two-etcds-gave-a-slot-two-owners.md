@@ -20,7 +20,7 @@ The old side must go on, since it may as well have lost a machine. So the new si
 Only the last was built (`decide/provenance`). Each term compares that lead with a note, and rewrites the note only once it has accepted the store. It accepts a restored one when fewer than three
 servers are unaccounted for, since a tablet needs three; so two crashes are still failed over. It then changes the map's version at once, and a coordinator of the old etcd that hears any of these servers stops.
 
-`Copies.ARestoredEtcdChangesNothingWhileThreeServersMayServeElsewhere` and `test_a_restored_etcd_awaits_servers_that_may_be_serving_under_the_old_one` fail without this.
+`Copies.ARestoredEtcdChangesNothingWhileThreeServersMayServeElsewhere` and `test_a_restored_etcd_awaits_servers_that_may_be_serving_under_the_old_one` fail without this. It was run only with etcd 3.4.
 
 ## What is left
 

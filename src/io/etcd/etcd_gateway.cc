@@ -37,7 +37,9 @@ absl::Status FailureIn(const HttpMessage& response) {
   const std::string words =
       MessageInEtcdError(response.body)
           .value_or(fmt::format("HTTP {}: {:.200}", response.status, response.body));
-  const bool is_lasting = response.status >= 400 && response.status < 500 && response.status != 408;
+  const bool is_lasting =
+      (response.status >= 400 && response.status < 500 && response.status != 408) ||
+      words.ends_with("permission denied");
   return is_lasting ? absl::FailedPreconditionError(words) : absl::UnavailableError(words);
 }
 

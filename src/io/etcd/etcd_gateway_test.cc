@@ -69,5 +69,18 @@ TEST(EtcdGateway, ARefusalInChunksWithATrailerIsGivenInItsOwnWords) {
   EXPECT_EQ(status, absl::FailedPreconditionError("no space"));
 }
 
+// A coordinator goes on without etcd's status only if that is refused.
+TEST(EtcdGateway, ADeniedPermissionIsARefusalUnderAnyCode) {
+  const FakeMember etcd([](const std::string& /*path*/) -> std::string {
+    return "HTTP/1.1 500 Internal Server Error\r\n\r\n{\"message\":\"auth: permission denied\"}";
+  });
+  EtcdGateway gateway(etcd.cluster());
+  absl::Status status = absl::UnavailableError("");
+  for (int tries = 0; tries < 60 && absl::IsUnavailable(status); ++tries) {
+    status = gateway.Call("/status", {}).status();
+  }
+  EXPECT_EQ(status, absl::FailedPreconditionError("auth: permission denied"));
+}
+
 }  // namespace
 }  // namespace gimbal
