@@ -171,13 +171,41 @@ void AMoveInWavesKeepsItsRoom(Story& s) {
   ExpectWithinBudgets(s);
 }
 
+// The data is newer than the coordinator's figures, so only a donor's answer can reserve its room.
+void FillersWithNoCompleteMemberReserveAtOnce(Story& s) {
+  for (int i = 0; i < 20; ++i) {
+    s.See(s.console.Send({"SET", LongKey(i), std::string(kBudget / 80, 'v')}), "+OK");
+  }
+  auto stalled = s.Lose<SlotPull>();
+  s.MoveTo(s.Outsider(), /*new_backups=*/true);
+  s.RunFor(100ms);
+  for (const NodeId member : s.tablet().members) {
+    Expect(s.ServerOf(member).pool().Incoming() > kBudget / 5, "a filler has no reservation");
+  }
+}
+
+// The simulated network delays each chunk by itself, and the first gap ends a pull.
+void ChunksThatComeOutOfOrderAreNotWasted(Story& s) {
+  constexpr size_t kKeys = 500;
+  for (size_t i = 0; i < kKeys; ++i) s.See(s.console.Send({"SET", LongKey(i), "1"}), "+OK");
+  s.world.network.weather.bulk_delay = 5ms;
+  size_t sent = 0;
+  const auto counting = s.Watch<SlotChunk>([&](const Envelope&, const SlotChunk& chunk) {
+    for (const SlotPart& part : chunk.parts) sent += part.records.size();
+  });
+  s.MoveTo(s.Outsider());
+  s.AwaitSettled();
+  Expect(sent < 2 * kKeys * 1000, "most chunks were wasted: {} bytes were sent", sent);
+}
+
 constexpr Shape kLarge{
     .tablets_per_shard = 8, .chunk_bytes = 256 * kKiB, .memory_budget = 56 * kMiB};
 
 }  // namespace
 
 std::vector<Script> KnownTombstoneStories() {
-  return {{"an-overrun-filler-stops-no-deletion", DeleteBesideAPausedMember<true>, kLarge}};
+  return {{"an-overrun-filler-stops-no-deletion", DeleteBesideAPausedMember<true>, kLarge},
+          {"chunks-that-come-out-of-order-are-not-wasted", ChunksThatComeOutOfOrderAreNotWasted}};
 }
 
 std::vector<Script> TombstoneStories() {
@@ -193,6 +221,8 @@ std::vector<Script> TombstoneStories() {
           {"a-waiting-filler-needs-no-witness-of-a-crash",
            DeletionsLeaveAWaitingFillerWithinItsMemory<Strike::kCrashWithoutAWitness>, small},
           {"a-move-in-waves-keeps-its-room", AMoveInWavesKeepsItsRoom, small},
+          {"fillers-with-no-complete-member-reserve-at-once",
+           FillersWithNoCompleteMemberReserveAtOnce, small},
           {"tombstones-that-must-stay-have-a-bound", DeleteBesideAPausedMember<false>, kLarge}};
 }
 

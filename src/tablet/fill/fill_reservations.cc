@@ -320,7 +320,8 @@ size_t FillReservations::CountCompleteCopies(const Fill& fill) const {
   return tablet == nullptr ? kCopies : context_.map.CountCompleteCopies(*tablet);
 }
 
-// Members are preferred, since a donor's copy does not follow the writes and deletions.
+// Complete members are preferred, since a donor's copy does not follow the writes and deletions.
+// Those that are filling come last, since they seldom answer.
 void FillReservations::Ask(Fill& fill, Instant now) {
   const Tablet* tablet = fills_.Lineage(fill);
   if (tablet == nullptr) return;
@@ -328,6 +329,11 @@ void FillReservations::Ask(Fill& fill, Instant now) {
   for (const NodeId node : fill.live_holders) {
     if (Includes(tablet->members, node) && !Includes(tablet->filling, node))
       holders.push_back(node);
+  }
+  if (holders.empty()) {
+    for (const NodeId donor : tablet->donors) {
+      if (context_.map.IsLive(donor.server)) holders.push_back(donor);
+    }
   }
   if (holders.empty()) holders = fill.live_holders;
   if (holders.empty()) return;
