@@ -43,3 +43,21 @@ The cleaner may leave a 256th of the memory as garbage, and a fill gets only hal
   Without that condition it passed, by another course. We did not keep that: with no complete member, those records may be the last that `accept-loss` could find.
 
 **Since then** both of those stories pass, and `swarm-crowded-moves` has found [three more causes](../charging-for-memory.md#donors-and-fillers-that-wait-for-each-other). About one of its seeds in 300 still fails. One case that must be left is a single slot whose old and new halves fit together nowhere, after its reservation was given up by a second move or a cancel.
+
+## Reservations that came too late
+
+With no allowance for donors, 5 of 800 fresh seeds of `swarm-crowded-moves` failed, from 9100000, as did 88040025. Seed 146 no longer did.
+In 88040025 a second move took the range back to its old members while clients filled the cluster. The coordinator then passed it round all six full servers. We first tried to mend that, on those six seeds:
+
+| change | seeds that then passed |
+|---|---|
+| with no complete member, seat no full donor again | none |
+| split a stuck tablet without waiting 7 s | none |
+| that, and split before any filler is replaced | one |
+| all three | the same one |
+
+None was kept. The cause lay earlier: [fillers heard their size 750 ms late](bug-fillers-asked-each-other-for-the-size.md). With that mended, both named seeds and 3,000 from 9100000 pass.
+
+That swarm has therefore lost its allowance for donors. The swarms with faults keep theirs, and were not tried without it. All still delete data while three copies would pass the limit for writes.
+
+**What is left** is the slot whose halves fit together nowhere after a cancel: `known/the-halves-of-a-slot-meet-in-a-full-cluster`.

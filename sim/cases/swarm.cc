@@ -27,6 +27,7 @@ class Swarm {
         hot_(traffic.workload.slots),
         sigterms_(options.sigterms),
         limps_(options.limps),
+        excuses_donors_(!options.crowded_moves),
         scale_(options.collections ? kCollectionScale : 1),
         scenario_(world, DrawShape(random_, options), traffic),
         nemesis_(scenario_, hot_) {}
@@ -263,8 +264,8 @@ class Swarm {
     const double fullness = ballast_->Fullness();
     // What donors hold of tablets that lack two copies or more counts against it: see
     // journal/bugs/bug-donors-hold-what-their-fills-need.md.
-    return fullness <= kFullnessWithRoom ||
-           (is_whole && fullness + ballast_->HeldByDonors() <= kFullnessOfWrites);
+    const double excused = excuses_donors_ ? ballast_->HeldByDonors() : 0;
+    return fullness <= kFullnessWithRoom || (is_whole && fullness + excused <= kFullnessOfWrites);
   }
 
   // A cluster that has room must settle by itself. One that has not must once enough is deleted.
@@ -423,6 +424,7 @@ class Swarm {
   const SlotRange hot_;
   const bool sigterms_;
   const bool limps_;
+  const bool excuses_donors_;
   const size_t scale_;
   // How likely each kind of order is in this run.
   const double new_backups_ = random_.OneOf({0.0, 0.4, 1.0});
