@@ -1,7 +1,7 @@
 # A lossy machine was seated as a log member again and again
 
 - Row: none
-- State: fixed
+- State: partly fixed
 - Found by: an independent model tester
 - Cost: after a second cut within a minute, a mended machine stays cut off for 10 to 80 s. Writes are on two machines meanwhile, and the status says so. A new coordinator may count afresh
 
@@ -10,7 +10,7 @@ One of three machines lost 30% of its packets. Whenever its links seemed whole f
 Waiting 10 s after every cut, as parting does, would put writes on two machines after each clean mend. So a first cut still ends at once. Only a relapse keeps the link cut for a time, which doubles (`watch/cut_links`).
 The seat, the choice of servers and the status all read that one verdict.
 
-The tester's script watches 20 s. The figures after the fix, and 0.2.0's at 15%, are single runs on a shared machine; two more runs at 15% gave no verdict.
+The tester's script watches 20 s. The figures after the fix, and 0.2.0's at 15%, are single runs on a busy machine; two more runs at 15% gave no verdict.
 
 | loss | before | after | 0.2.0 |
 |---|---|---|---|

@@ -1,7 +1,7 @@
 # A move in waves lost the room that it was promised
 
 - Row: none
-- State: fixed
+- State: partly fixed
 - Found by: an independent model tester of moves
 - Cost: a paused move keeps writes out of the room for its remaining waves
 

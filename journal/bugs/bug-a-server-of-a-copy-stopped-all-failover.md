@@ -1,7 +1,7 @@
 # One server of a cloned cluster stopped all failover
 
 - Row: J49
-- State: fixed
+- State: partly fixed
 - Found by: the journal, and then an independent model tester
 - Cost: a note in etcd for an hour after such a server was last heard
 

@@ -1,7 +1,7 @@
 # A write outlived its deadline at a frozen machine
 
 - Row: J30
-- State: fixed
+- State: partly fixed
 - Found by: [the design of the guards](../a-clock-that-stood-still.md), and shown by an independent model tester
 - Cost: a false alarm brings the deadlines already given nearer by its length; one more load for each write with a deadline, not measured
 

@@ -1,7 +1,7 @@
 # `gimbal check` passed an outage of 4.5 s of a narrow tablet
 
 - Row: J34
-- State: fixed
+- State: partly fixed
 - Found by: an independent tester
 - Cost: probes begin about a second sooner
 

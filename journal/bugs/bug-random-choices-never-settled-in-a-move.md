@@ -1,7 +1,7 @@
 # Random choices never settled in a move
 
 - Row: none
-- State: fixed
+- State: partly fixed
 - Found by: an independent model tester of data types
 - Cost: a script that has waited for eight pulls may see a TIME from up to 1.5 s earlier
 

@@ -1,7 +1,7 @@
 # Stand-ins filled their servers with tombstones
 
 - Row: none
-- State: fixed
+- State: partly fixed
 - Found by: an independent model tester of moves
 - Cost: such a tablet is copied, and the server that was away does not get that seat back
 
