@@ -3,7 +3,7 @@
 - Row: none
 - State: fixed
 - Found by: an independent model tester of disks
-- Cost: such a folder is not shortened until its slots are repaired or recovered, and with a hole in it a clean stop counts as a crash until then
+- Cost: such a folder is not shortened until its slots are repaired or recovered
 
 The last good folder was started with a middle file missing. Within seconds the server had saved its copies again, as they were before the gap, and removed every older file. About 4,400 of 6,000 keys were gone.
 A missing first file does the same, and leaves no gap to notice.

@@ -49,7 +49,7 @@ NodeId LeaveOneDiskWithManyFiles(Story& s) {
   return owner;
 }
 
-template <bool kIsFirst>
+template <bool kIsFirst, bool kStopsCleanly = false>
 void AMissingFileCanBeBrought(Story& s) {
   const NodeId survivor = LeaveOneDiskWithManyFiles(s);
   Files& files = FilesOf(s, survivor);
@@ -57,6 +57,10 @@ void AMissingFileCanBeBrought(Story& s) {
   const Files found = files;
   for (int start = 0; start < 2; ++start) {
     StartAll(s);
+    if (kStopsCleanly) {
+      s.faults.Stop(s.cluster.server(NumberOf(survivor)));
+      s.RunFor(2s);
+    }
     CrashEveryServer(s);
   }
   for (const auto& [name, file] : found) Expect(files.contains(name), "{} was removed", name);
@@ -204,6 +208,8 @@ std::vector<Script> EvidenceStories() {
   const Shape disks{.disks = true};
   const Shape policy{.disks = true, .auto_recover = true};
   return {{"a-missing-file-can-be-brought", AMissingFileCanBeBrought<false>, disks},
+          {"a-missing-file-can-be-brought-after-clean-stops", AMissingFileCanBeBrought<false, true>,
+           disks},
           {"a-missing-first-file-can-be-brought", AMissingFileCanBeBrought<true>, disks},
           {"a-file-that-is-brought-too-late-undoes-nothing", AFileThatIsBroughtTooLateUndoesNothing,
            disks},

@@ -118,6 +118,10 @@ struct Tail {
 
 // The shard was sealed for good, and the stream up to here is exactly its last state.
 struct Closed {
+  // Added to `copies` while a file is missing. The item then counts only in a load that finds no
+  // other copy. To 0.2.0 the count is wrong, so it takes the stop for a crash.
+  static constexpr uint64_t kBesideAMissingFile = uint64_t{1} << 62;
+
   // The incarnation that it belonged to, then those that this one was the heir of.
   std::vector<ServerId> incarnations;
   uint64_t copies = 0;

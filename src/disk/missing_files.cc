@@ -10,8 +10,7 @@ MissingFiles::MissingFiles(const Loaded& loaded)
     : owner_(loaded.end.owner),
       has_hole_(loaded.has_hole),
       was_failing_(loaded.failed_after != 0),
-      may_matter_(was_failing_ ||
-                  (loaded.heir_of.empty() && (loaded.has_hole || loaded.lacks_its_start))) {
+      may_matter_(was_failing_ || has_hole_ || (loaded.heir_of.empty() && loaded.lacks_its_start)) {
   if (Planted("disk.removes_files_beside_a_missing_one")) may_matter_ = false;
   for (const auto& copy : loaded.copies) unaffected_[copy->slot] = !has_hole_;
 }

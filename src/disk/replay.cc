@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -397,11 +399,12 @@ void Replay::ForgetDeletions() {
 
 bool Replay::On(const item::Closed& closed) {
   const auto is_behind = [&](const std::unique_ptr<Copy>& copy) { return copy->saved.run != run_; };
-  size_t following = 0;
-  for (const Copies& copies : slots_) {
-    following += copies.size() - std::ranges::count_if(copies, is_behind);
-  }
-  if (following != closed.copies && !Planted("disk.trusts_any_closed_stream")) return true;
+  const auto all = std::views::join(slots_);
+  const size_t following = std::ranges::count_if(all, std::not_fn(is_behind));
+  const bool any_behind = std::ranges::any_of(all, is_behind);
+  const uint64_t ignored = any_behind ? 0 : item::Closed::kBesideAMissingFile;
+  if (following != (closed.copies & ~ignored) && !Planted("disk.trusts_any_closed_stream"))
+    return true;
   const std::set<CopyName> with_tails(closed.with_tails.begin(), closed.with_tails.end());
   for (Copies& copies : slots_) {
     // These were dropped during a gap.

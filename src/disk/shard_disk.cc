@@ -271,8 +271,8 @@ void ShardDisk::WriteClosed() {
       items.emplace_back(item::Tail{closed.with_tails.back(), copy->pending});
     }
   }
-  // The mark would tell a load that any other copy in the files has been dropped.
-  if (!missing_files_.Matter()) items.emplace_back(std::move(closed));
+  if (missing_files_.Matter()) closed.copies += item::Closed::kBesideAMissingFile;
+  items.emplace_back(std::move(closed));
   stream_.AddAll(items);
   closed_at_ = stream_.position();
 }
