@@ -1,16 +1,15 @@
 # A lossy machine was seated as a log member again and again
 
 - Row: none
-- State: partly fixed
+- State: open
 - Found by: an independent model tester
-- Cost: after a second cut within a minute, a mended machine stays cut off for 10 to 80 s. Writes are on two machines meanwhile, and the status says so. A new coordinator may count afresh
+- Cost: none
 
 One of three machines lost 30% of its packets. Whenever its links seemed whole for a moment it was seated in every tablet, and all writes stalled until they were found broken again. Log members had brought this in.
 
-Waiting 10 s after every cut, as parting does, would put writes on two machines after each clean mend. So a first cut still ends at once. Only a relapse keeps the link cut for a time, which doubles (`watch/cut_links`).
-The seat, the choice of servers and the status all read that one verdict.
+Waiting 10 s after every cut, as parting does, would put writes on two machines after each clean mend. So we tried keeping only a link that relapses cut, for 10 to 80 s (83aefc9f).
 
-The tester's script watches 20 s. The figures after the fix, and 0.2.0's at 15%, are single runs on a busy machine; two more runs at 15% gave no verdict.
+The tester's script watches 20 s. The figures after the fix, and 0.2.0's at 15%, are single runs on a shared machine; two more runs at 15% gave no verdict.
 
 | loss | before | after | 0.2.0 |
 |---|---|---|---|
@@ -19,4 +18,5 @@ The tester's script watches 20 s. The figures after the fix, and 0.2.0's at 15%,
 
 So at 15% writes still stall often, as in 0.2.0. We did not trace that. A limping member keeps its seat where copies would otherwise share a machine, which may explain it.
 
-`Machines.OneWhoseLinksKeepBreakingIsTriedEverMoreRarely` failed before, with 121 epochs for 60 cuts.
+**We undid that.** An independent model tester of the fix mended four short cuts, and 6 s later all tablets still acknowledged writes on two machines, whose crash lost 200 of 200. A stall is the lesser harm.
+Left to try: holding back only a machine whose seat has stalled writes. `tests/open/scripts/lossy_third_machine_stalls_all_writes.py` shows the bug.

@@ -90,7 +90,7 @@ class ThirdMachines {
   // Two broken links to one machine stand for all: trying each would stop the writes each time.
   bool IsCutOff(ServerId id, const Tablet& tablet) const {
     return std::ranges::any_of(tablet.members, [&](NodeId member) {
-      return context_.detector.IsCutOff(id, member.server) ||
+      return context_.detector.IsBroken(id, member.server) ||
              broken_.count({id, context_.Server(member.server).host}) > 1;
     });
   }

@@ -198,21 +198,6 @@ TEST_F(Machines, AServerWithOnlyLogsToTakeIsVouchedForByItsPeers) {
   EXPECT_EQ(StatusOf("s5").info.state, ServerState::kUp);
 }
 
-TEST_F(Machines, OneWhoseLinksKeepBreakingIsTriedEverMoreRarely) {
-  FormOn("aabbc");
-  for (int blip = 0; blip < 60; ++blip) {
-    for (const std::string peer : {"s1", "s2", "s3", "s4"}) Cut(peer, "s5");
-    Run(700ms);
-    MendCuts();
-    Run(500ms);
-  }
-  for (const Tablet& tablet : map().tablets()) ASSERT_LE(static_cast<uint32_t>(tablet.epoch), 12);
-  EXPECT_THAT(StatusOf("s5").cut_off_from, Not(IsEmpty()));
-  ASSERT_TRUE(RunUntil([&] { return admin().Status().obstacles.empty(); }, 1min));
-  EXPECT_FALSE(WritesOnTwoOfThreeWithin(15s));
-  EXPECT_TRUE(Healthy());
-}
-
 TEST_F(Machines, AnUnheardServersRoomDoesNotExcuseWritesOnTwo) {
   FormOn("aaabbbccc");
   server("s7").heard = false;

@@ -322,7 +322,6 @@ void FailureDetector::ReviewLinks(const ClusterMap& map, SilentLinks links) {
     broken_.insert(link);
     broken_at_[link.first] = broken_at_[link.second] = now;
   }
-  cut_links_.Review(broken_, now);
 }
 
 void FailureDetector::ReviewSpeeds() {
@@ -386,6 +385,14 @@ bool FailureDetector::AnyBroken(const Nodes& nodes) const {
     }
   }
   return false;
+}
+
+std::vector<ServerId> FailureDetector::CutOffFrom(ServerId id) const {
+  std::vector<ServerId> ends;
+  for (const auto& [one, other] : broken_) {
+    if (one == id || other == id) ends.push_back(one == id ? other : one);
+  }
+  return ends;
 }
 
 size_t FailureDetector::CountBroken(ServerId id) const {

@@ -9,7 +9,6 @@
 #include "base/time.h"
 #include "coordinator/event_log.h"
 #include "coordinator/watch/addresses.h"
-#include "coordinator/watch/cut_links.h"
 #include "coordinator/watch/link_quality.h"
 #include "coordinator/watch/reports.h"
 #include "coordinator/watch/verdict.h"
@@ -48,15 +47,14 @@ class FailureDetector {
   bool IsUnreachable(ServerId id) const { return addresses_.IsUnreachable(id); }
   const Addresses& addresses() const { return addresses_; }
   // It has, or lately had, a broken link, so it may well have others that nobody has tried.
-  bool IsShaky(ServerId id) const { return broken_at_.contains(id) || cut_links_.AnyEndsAt(id); }
+  bool IsShaky(ServerId id) const { return broken_at_.contains(id); }
 
   bool IsBroken(ServerId a, ServerId b) const { return broken_.contains(std::minmax(a, b)); }
   bool AnyBroken(const Nodes& nodes) const;
   bool IsAnyBroken() const { return !broken_.empty(); }
   size_t CountBroken(ServerId id) const;
-  // By a link that is broken, or keeps breaking.
-  bool IsCutOff(ServerId a, ServerId b) const { return cut_links_.Has(a, b); }
-  std::vector<ServerId> CutOffFrom(ServerId id) const { return cut_links_.OtherEnds(id); }
+  // The other ends of its broken links.
+  std::vector<ServerId> CutOffFrom(ServerId id) const;
 
  private:
   using Link = std::pair<ServerId, ServerId>;
@@ -119,7 +117,6 @@ class FailureDetector {
 
   Network network_;
   std::set<Link> broken_;
-  CutLinks cut_links_;
   std::map<ServerId, Instant> broken_at_;
   std::set<ServerId> answering_slowly_;
   std::set<ServerId> limping_;

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Three machines of two servers; one loses 15% of the packets to and from the others. Every tablet's writes stall for much of the time.
+"""Three machines of two servers; one loses 30% of the packets to and from the others. Every tablet's writes stall for much of the time.
 CONTROL=1 loses all of those packets."""
 # Takes: 35 s
 # Needs: TUN
@@ -32,7 +32,7 @@ with ThreeMachines(coordinators=1, etcds=1) as site:
     site.gimbal("balancer", "off")
     site.proxy()
     fill(4000)
-    loss = 1 if CONTROL else 0.15
+    loss = 1 if CONTROL else 0.3
     for other in "s1", "s2":
         site.path(other, "s3", loss=loss)
         site.path("s3", other, loss=loss)
