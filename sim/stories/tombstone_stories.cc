@@ -171,6 +171,26 @@ void AMoveInWavesKeepsItsRoom(Story& s) {
   ExpectWithinBudgets(s);
 }
 
+void QueuedWavesGiveUpTheRoomOfDeletedKeys(Story& s) {
+  const auto key = [](int i) {
+    return KeyIn(Story::kSlot + i % Story::kSlots.Size(), std::to_string(i));
+  };
+  for (int i = 0; i < 400; ++i)
+    s.See(s.console.Send({"SET", key(i), std::string(4000, 'v')}), "+OK");
+  s.traffic.Hush();
+  s.RunFor(3s);
+  const ServerNumber target = s.Outsider();
+  const auto stalled = s.Lose<SlotPull>();
+  s.Move({.slots = Story::kSlots, .to = NameOf(target), .waves = 4});
+  s.RunFor(500ms);
+  const size_t before = s.cluster.server(target).pool().Queued();
+  Expect(before > 0, "no room is kept");
+  for (int i = 0; i < 400; ++i) s.See(s.console.Send({"DEL", key(i)}), ":1");
+  s.RunFor(3s);
+  Expect(s.cluster.TabletOf(Story::kSlots.last).IsQueued(), "the last wave has begun");
+  Expect(s.cluster.server(target).pool().Queued() < before / 3, "the room is still kept");
+}
+
 // The data is newer than the coordinator's figures, so only a donor's answer can reserve its room.
 void FillersWithNoCompleteMemberReserveAtOnce(Story& s) {
   for (int i = 0; i < 20; ++i) {
@@ -221,6 +241,8 @@ std::vector<Script> TombstoneStories() {
           {"a-waiting-filler-needs-no-witness-of-a-crash",
            DeletionsLeaveAWaitingFillerWithinItsMemory<Strike::kCrashWithoutAWitness>, small},
           {"a-move-in-waves-keeps-its-room", AMoveInWavesKeepsItsRoom, small},
+          {"queued-waves-give-up-the-room-of-deleted-keys", QueuedWavesGiveUpTheRoomOfDeletedKeys,
+           small},
           {"fillers-with-no-complete-member-reserve-at-once",
            FillersWithNoCompleteMemberReserveAtOnce, small},
           {"tombstones-that-must-stay-have-a-bound", DeleteBesideAPausedMember<false>, kLarge}};
