@@ -104,7 +104,8 @@ void ARecoveryDoesNotPassOverAGap(Story& s) {
   s.AcceptLoss();
 }
 
-// No disk has the epoch that the newcomer has joined. Its own has had the time for one sync.
+// No disk has the epoch that the newcomer has joined. Its own hangs that long after its admission.
+template <int kMilliseconds>
 void ANewServersDiskIsNotMissed(Story& s) {
   s.See("SET k old", "+OK");
   const ServerNumber newcomer = s.Outsider();
@@ -117,7 +118,7 @@ void ANewServersDiskIsNotMissed(Story& s) {
   s.cluster.StartServer(newcomer);
   ServerProcess& server = s.cluster.server(newcomer);
   s.Await("its admission", [&] { return server.loop(0).shard().map().IsLive(server.info().id); });
-  s.RunFor(35ms);
+  s.RunFor(kMilliseconds * 1ms);
   SetHealth(s.cluster.disk(newcomer), FakeFolder::Health::kHung);
   s.MoveTo(newcomer);
   CutPower(s);
@@ -137,7 +138,8 @@ std::vector<Script> RefusalStories() {
       {"members-that-have-just-crashed-are-not-called-available",
        MembersThatHaveJustCrashedAreNotCalledAvailable},
       {"a-recovery-does-not-pass-over-a-gap", ARecoveryDoesNotPassOverAGap},
-      {"a-new-servers-disk-is-not-missed", ANewServersDiskIsNotMissed}};
+      {"a-new-servers-disk-is-not-missed", ANewServersDiskIsNotMissed<35>},
+      {"a-new-server-has-synced-when-it-is-admitted", ANewServersDiskIsNotMissed<0>}};
   for (Script& script : scripts) script.shape.disks = true;
   return scripts;
 }

@@ -130,6 +130,7 @@ void Saver::OnStarted(Copy& copy) {
 }
 
 void Saver::OnApplied(const Copy& copy, const Entry& entry) {
+  catch_up_room_.OnWrite(entry.records.size());
   if (!Follows(copy)) return;
   const StreamPosition before = stream_.position();
   stream_.Add(item::Applied{NameOf(copy), entry.version, entry.records});
@@ -305,15 +306,24 @@ void Saver::ForgetReplacedImages() {
   stream_.SetRoomToCatchUp(keeps_everything_ ? RoomForARound() : 0);
 }
 
-// The server's other shards write to the same disk. A quarter more is for the writes meanwhile.
+// The server's other shards write to the same disk.
 size_t Saver::RoomForARound() const {
   const size_t committed = context_.pool.Committed();
   const size_t of_server = committed - std::min(committed, context_.pool.Overhead());
   const size_t bytes = std::max(HeldBytes(), of_server);
-  return bytes + bytes / 4;
+  return static_cast<size_t>(static_cast<double>(bytes) * catch_up_room_.TimesTheData(HeldBytes()));
+}
+
+void Saver::OnBlocksSynced() {
+  if (IsBehindOnDisk()) {
+    catch_up_room_.OnRoundBegun(context_.clock.Now());
+  } else {
+    catch_up_room_ = {};
+  }
 }
 
 void Saver::OnBlocksLost() {
+  catch_up_room_.OnFailure(context_.clock.Now());
   keeps_everything_ = !Planted("disk.removes_files_after_a_failure");
   std::ranges::fill(complete_from_, kNever);
   ForgetReplacedImages();

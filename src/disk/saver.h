@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "disk/bases.h"
+#include "disk/catch_up_room.h"
 #include "disk/history.h"
 #include "disk/stream_writer.h"
 #include "tablet/log/replicas.h"
@@ -60,6 +61,7 @@ class Saver final : public CopyWatcher {
 
   // Blocks were lost, and with them perhaps the ends of sweeps that were counted on.
   void OnBlocksLost();
+  void OnBlocksSynced();
 
   // Some copy is missing writes on disk, and has to be swept again.
   bool IsCatchingUp() const;
@@ -151,6 +153,7 @@ class Saver final : public CopyWatcher {
   StreamPosition needed_from_ = 0;
   // From a loss of blocks until every copy has been swept again.
   bool keeps_everything_ = false;
+  CatchUpRoom catch_up_room_;
   // Where the latest sweep of a copy that was behind ended.
   StreamPosition caught_up_at_ = 0;
 

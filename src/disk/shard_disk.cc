@@ -94,6 +94,18 @@ std::vector<Holding> ListHoldings(const SlotTable& slots) {
   return holdings;
 }
 
+// One whose name is taken must leave no files, which would bar it from starting under the right
+// one.
+bool MayGetCopies(const ServerInfo& self, const ClusterMap& map) {
+  const auto has_its_name = [&](const auto& entry) {
+    const auto& [id, other] = entry;
+    return other.name == self.name && map.IsLive(id) &&
+           (other.host != self.host || other.port != self.port);
+  };
+  return !map.tablets().empty() &&
+         (map.IsLive(self.id) || std::ranges::none_of(map.servers(), has_its_name));
+}
+
 }  // namespace
 
 ShardDisk::ShardDisk(Context& context, Tablets& tablets, const std::string& server,
@@ -128,10 +140,9 @@ ShardDisk::ShardDisk(Context& context, Tablets& tablets, const Setup& setup, Loa
   stream_.KeepAllFiles(missing_files_.MayMatter());
 }
 
-void ShardDisk::OnMapChanged() {
+void ShardDisk::OnMapChanged(const ServerInfo& self) {
   const ClusterMap& map = context_.map;
-  // The same map may give this server copies, and a recovery would then miss its files.
-  if (stream_.position() == 0 && IsWriting()) stream_.SyncNow();
+  if (stream_.position() == 0 && IsWriting() && MayGetCopies(self, map)) stream_.SyncAFirstBlock();
   if (!awaits_map_ || !load_status_.ok() || map.tablets().empty()) return;
   if (map.cluster() != status_.cluster && !Planted("disk.donates_foreign_files")) {
     DisownLoadedCopies();
@@ -185,6 +196,7 @@ void ShardDisk::PollStream(Instant now) {
     ++failures_while_closing_;
   } else if (stream_.done() > done) {
     progressed_at_ = now;
+    if (!stream_.IsFailing()) saver_.OnBlocksSynced();
   }
 }
 
@@ -292,6 +304,7 @@ DiskStatus ShardDisk::Status() {
   }
   status_.trouble = Trouble();
   status_.state = IsClosed() ? DiskState::kClosed : DiskState::kOpen;
+  status_.is_blank = stream_.done() == 0 && status_.trouble.empty();
   status_.bytes = saver_.StreamBytes();
   DiskStatus status = status_;
   // It is no trouble, which would refuse a shutdown: the disk works, and a stop waits for it.

@@ -34,7 +34,7 @@ class ShardDisk {
   // Until the map shows that the loaded copies belong to this cluster and are not from its future,
   // the shard must take no part in the protocol, and the folder is left as it is.
   bool AwaitsMap() const { return awaits_map_; }
-  void OnMapChanged();
+  void OnMapChanged(const ServerInfo& self);
   // An error if the server must not start: RESOURCE_EXHAUSTED if the folder holds more than it has
   // memory for. Then nothing has been loaded, and the shard awaits a map for ever.
   const absl::Status& load_status() const { return load_status_; }

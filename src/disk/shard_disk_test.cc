@@ -2,7 +2,6 @@
 
 #include "disk/shard_disk.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -83,7 +82,7 @@ TEST(ShardDisk, AShardCatchesUpInWhatAnotherHasLeftOfTheRoomForBoth) {
 }
 
 // See journal/bugs/bug-room-made-bit-by-bit-was-eaten.md.
-TEST(ShardDisk, KnownIssueCatchesUpThoughHeavyWritesTakeEachBitOfRoom) {
+TEST(ShardDisk, CatchesUpThoughHeavyWritesTakeEachBitOfRoom) {
   constexpr size_t kKeys = 400;
   MemoryPool pool(64 * kMiB, MemoryPool::Backing::kHeap);
   MemoryFolder folder;
@@ -99,7 +98,33 @@ TEST(ShardDisk, KnownIssueCatchesUpThoughHeavyWritesTakeEachBitOfRoom) {
     }
   }
   shard.Idle(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shard.disk.Status().trouble, ""), "");
+  EXPECT_EQ(shard.disk.Status().trouble, "");
+}
+
+TEST(ShardDisk, WaitsForMoreRoomAfterAFailedRoundOnlyWhileTheWritesGoOn) {
+  constexpr size_t kKeys = 400;
+  MemoryPool pool(64 * kMiB, MemoryPool::Backing::kHeap);
+  MemoryFolder folder;
+  SavingShard shard(pool, folder, /*slots=*/8);
+  const auto write_heavily = [&] {
+    for (int turn = 0; turn < 700; ++turn) {
+      shard.Write(0, kKeys / 4, kValueBytes);
+      shard.Idle(2ms);
+    }
+  };
+  shard.Write(0, kKeys, kValueBytes);
+  shard.Idle(300ms);
+  const size_t data_bytes = folder.capacity = BytesIn(folder);
+  write_heavily();
+  folder.capacity += 3 * data_bytes / 2;
+  write_heavily();
+  const size_t taken = BytesIn(folder);
+  ASSERT_GT(taken, 2 * data_bytes);
+  folder.capacity = taken + 3 * data_bytes / 2;
+  write_heavily();
+  EXPECT_EQ(BytesIn(folder), taken);
+  shard.Idle(4s);
+  EXPECT_EQ(shard.disk.Status().trouble, "");
 }
 
 TEST(ShardDisk, FilesThatOutgrowWhatIsAllowedForRaiseAnAlarm) {

@@ -55,11 +55,6 @@ void StreamWriter::Flush() {
     if (payload_.empty()) BeginBlock();
     EncodeItem(std::move(*committed), payload_);
   }
-  // A first block tells a recovery that the disk has had no copy, and has not been emptied.
-  if (position() == 0 && run_ != 0 && context_.map.IsLive(context_.self.server) &&
-      !context_.map.tablets().empty()) {
-    BeginBlock();
-  }
   if (payload_.empty()) return;
   const StreamPosition end = position();
   payload_ = queue_.Push({next_, keeps_files_ ? 0 : needed_from_, std::move(payload_),
@@ -79,6 +74,11 @@ void StreamWriter::Flush() {
 void StreamWriter::SyncNow() {
   Flush();
   queue_.Hurry();
+}
+
+void StreamWriter::SyncAFirstBlock() {
+  BeginBlock();
+  SyncNow();
 }
 
 void StreamWriter::AddTogether(const Item& first, const Item& second) {

@@ -74,6 +74,8 @@ class StreamWriter {
   void Flush();
   // The same, and has the scribe sync it without waiting for more.
   void SyncNow();
+  // It tells a recovery that the disk has had no copy, and has not been emptied.
+  void SyncAFirstBlock();
   const CommitPoints& commit_points() const { return commit_points_; }
 
   // Learns how the scribe is doing. Returns true if blocks that were handed over have been lost.

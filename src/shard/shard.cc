@@ -155,7 +155,7 @@ void Shard::On(NodeId from, const MapUpdate& update) {
   }
   if (IsToldToRestart()) AskToLeave(/*to_restart=*/true);
   const bool took_part = TakesPart();
-  if (disk_ != nullptr) disk_->OnMapChanged();
+  if (disk_ != nullptr) disk_->OnMapChanged(options_.server);
   if (!TakesPart()) return;
   tablets_.OnMapChanged(took_part ? update.tablets : map().tablets());
   reporter_.OnMapChanged(update.tablets);

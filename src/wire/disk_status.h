@@ -53,8 +53,11 @@ struct DiskStatus {
   // most this.
   WallMs failed_after = 0;
 
+  // It has no block yet and no alarm, so a recovery would take it for one that has been emptied.
+  bool is_blank = false;
+
   GIMBAL_FIELDS(state, bytes, trouble, complaints, cluster, map_version, saved_at, records_loaded,
-                heir_of, holdings, failed_after)
+                heir_of, holdings, failed_after, is_blank)
 };
 
 // Whether the disk was written under a map that is neither this one nor an ancestor of it, so that

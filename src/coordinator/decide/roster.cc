@@ -54,6 +54,11 @@ bool MayEndALoss(const Context& context, const Reports::Server& server) {
   return false;
 }
 
+bool HasABlankDisk(const Reports::Server& server) {
+  return std::ranges::any_of(
+      server.shards, [](const Reports::Shard& shard) { return shard.report.disk.is_blank; });
+}
+
 // One that was told to stop is waited for in its own way.
 bool IsMissing(const Context& context, ServerId id) {
   return context.map().IsLive(id) && context.Server(id).state != ServerState::kStopping &&
@@ -252,7 +257,7 @@ void Roster::AdmitTheHeard() {
     }
     const ServerInfo* holder = context_.FindByName(server.info.name);
     if (holder == nullptr || holder->state == ServerState::kDown) {
-      Admit(server.info);
+      if (context_.map().tablets().empty() || !HasABlankDisk(server)) Admit(server.info);
     } else if (context_.reports.HeardAt(holder->id) <= server.steady_since + kUnheard) {
       continue;  // It may be the holder's next incarnation.
     } else if (server.map_version < context_.draft.version() &&
