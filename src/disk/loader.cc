@@ -183,9 +183,6 @@ Loaded Loader::Run() {
   if (failed_after_ != 0 && std::ranges::any_of(loaded_.copies, is_outlived) &&
       !Planted("disk.forgets_that_it_was_failing")) {
     loaded_.failed_after = failed_after_;
-    loaded_.complaints.emplace(
-        loaded_.complaints.begin(),
-        "the disk was failing when the server last served, and lacks its last writes");
   }
   const auto is_behind = [](const auto& copy) { return copy->saved.run == 0; };
   if (loaded_.has_hole && std::ranges::any_of(loaded_.copies, is_behind)) {

@@ -307,6 +307,10 @@ DiskStatus ShardDisk::Status() {
   status_.is_blank = stream_.done() == 0 && status_.trouble.empty();
   status_.bytes = saver_.StreamBytes();
   DiskStatus status = status_;
+  if (status.failed_after != 0 && loaded > 0) {
+    status.complaints.emplace_back(
+        "the disk was failing when the server last served, and lacks its last writes");
+  }
   // It is no trouble, which would refuse a shutdown: the disk works, and a stop waits for it.
   if (saver_.LongestWaitForASweep() >= kDiskLagAlarm) {
     status.complaints.emplace_back("the disk has yet to save some copies that were pulled");
