@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import random
+import resource
 import shutil
 import signal
 import tempfile
@@ -89,6 +90,20 @@ def test_a_blank_backup_with_too_little_memory_does_not_hold_up_the_other(new_cl
     with running(cluster, "recover", *cluster.admin_flags):
         cluster.wait_for(lambda status: tablet_at(status, SLOT)["state"] != "unavailable"
                          and tablet_at(status, SLOT)["filling"] == [blank.name], "two copies")
+
+
+def test_recover_ends_if_a_third_copy_stands_still_on_failing_disks(new_cluster):
+    cluster, records = with_large_slot(new_cluster, 3000, servers=3)
+    blank = cluster[members(cluster.tablet(SLOT))[2]]
+    cut_power(cluster.servers)
+    cluster.wipe(blank.name)
+    blank.command[blank.command.index("--memory") + 1] = "64M"
+    restore_power(cluster, cluster.servers)
+    wait_until(lambda: cluster.gimbal("recover", "--dry-run").returncode == 0, "the survey")
+    for server in cluster.servers:
+        resource.prlimit(server.pid, resource.RLIMIT_FSIZE, (1, resource.RLIM_INFINITY))
+    wait_until(lambda: "all their disks are failing" in cluster.gimbal("recover").stderr, "the end")
+    assert read(cluster, [key_in(SLOT, 7)]) == [records[key_in(SLOT, 7)]]
 
 
 class Rewriters:

@@ -13,3 +13,5 @@ To lift the cap, as a SIGTERM at a donor does, would override the operator's own
 By reading, `gimbal recover` also waits for a capped move that it has resumed, and a rebalance for what goes on of a capped move that a fault has overtaken.
 
 **Fixed** by [one kind of operation](../one-kind-of-operation.md): no cap, pause or other tablet holds back a tablet that a drain or a departure waits for. The test is now in `tests/test_waves.py`.
+
+**The suspicion about `gimbal recover` (J58) is refuted.** In `a-recovery-does-not-wait-for-a-capped-move` the power fails in a move whose cap would take 200 s. The tablet had three complete copies within 5 s of the recovery, in 10 of 10 seeds.

@@ -20,3 +20,5 @@ Sweeping ahead of the entries would keep the files short, but the disk would the
 
 The growth is no longer silent. A shard raises an alarm once its stream is over four times its share of `--memory`, or of its data if that is more, plus 32 MiB.
 `FilesThatOutgrowWhatIsAllowedForRaiseAnAlarm` tests that. The files still grow.
+
+Ending the run when the files pass their bound was considered too, and not built. The round would then have more of the disk, but until it ends the disk is stale. All three members have the same writes, so they would be stale together, and a power cut would lose data where today only space is lost.

@@ -23,3 +23,9 @@ the dropping of its old copy while it worked. It is now excused only as a slow o
 lack the room for a second copy, `gimbal recover` does not return until a disk is mended or that server is stopped. The slots serve meanwhile.
 `story/full-disks-keep-what-a-recovery-has-not-saved` fails without this (`recover.excuses_every_failing_disk`).
 The tester's script, whose disks stay full until the second cut, now reports that wait as a hang. Made to go on after 12 s, it lost none of its 18,000 keys.
+
+## The command's wait (J48)
+
+With room for a second copy there is no wait: on three real servers with failing disks, one of them emptied, the command returned in 1.1 s. Without that room members stay filling, as the two stories above now check, and as they must.
+So the command now exits with 1 and says why, once such repairs are all that is left and have stood still for 10 s. It still waits for disks that are only slow, or hang.
+`test_recover_ends_if_a_third_copy_stands_still_on_failing_disks` tests that, with a member that has no room for even one copy. It was not run without the fix.

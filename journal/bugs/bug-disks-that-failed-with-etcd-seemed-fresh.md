@@ -25,3 +25,7 @@ Every disk, and etcd, then holds the same bytes in both, so a recovery does the 
 
 Waiting would bring none of those writes back, since no disk has them. The time as of which each slot is called whole is true in both histories.
 Expected failure: `tests/open/scripts/recover_takes_disks_of_any_age_if_nobody_watched.py`.
+
+## An alarm that never ended
+
+The first fix's alarm, that the disk had been failing, stayed after the recovery until the server was restarted. Seed 43 of `swarm-of-disasters` waited for it in vain. It now ends when the loaded copies are gone.

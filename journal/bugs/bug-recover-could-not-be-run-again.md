@@ -13,3 +13,6 @@ During a recovery, as many slots may now lack a loaded copy as one live member h
 is also lost in mid-recovery, the count can hide a slot that no other disk had, and the command goes on with what is left of it.
 
 `story/an-interrupted-recovery-is-run-again` fails with `recover.cannot_resume` planted. `swarm-of-recoveries` interrupts recoveries with faults and moves, and demands that the command never refuses.
+
+**The suspected remainder (J14) is refuted.** Since [the redesign](../a-recovery-is-one-decision.md) no count is used: every recovery surveys each slot's copies afresh.
+In `a-repeated-recovery-misses-a-disk-that-was-lost-in-the-first` the only disk with the last write is lost before anyone has pulled it. The second `gimbal recover` refused in 10 of 10 seeds.

@@ -86,9 +86,60 @@ void TroubledDisksKeepWhatARecoveryHasNotSaved(Story& s) {
     while (copy != nullptr && !copy->loaded) copy = copy->older.get();
     Expect(copy != nullptr, "a member has dropped its loaded copy, and none has saved a new one");
   }
+  Expect(!s.tablet().filling.empty(), "a member has found room for the slot twice");
   SetHealthOfEveryDisk(s, FakeFolder::Health::kSound);
   s.AwaitSettled();
   s.See("STRLEN 1", ":20000");
+}
+
+// Only the owner's disk has the last write, and it is lost before any other has pulled that.
+void ARepeatedRecoveryMissesADiskThatWasLostInTheFirst(Story& s) {
+  const Nodes members = s.tablet().members;
+  s.See("SET k old", "+OK");
+  LetTheDisksCatchUp(s);
+  SetHealthOfMembersDisks(s, FakeFolder::Health::kHung);
+  SetHealth(s.cluster.disk(NumberOf(members.front())), FakeFolder::Health::kSound);
+  s.See("SET k new", "+OK");
+  s.RunFor(7s);
+  CutPower(s);
+  {
+    const auto chunks = s.Lose<SlotChunk>();
+    s.faults.EndAll();
+    s.RunFor(2 * kRecoveryBound);
+    s.Recover();
+    s.RunFor(2s);
+    Expect(chunks.hits() > 0, "nobody has tried to pull");
+    CutPower(s);
+  }
+  s.cluster.disk(NumberOf(members.front())) = Disk(1);
+  s.faults.EndAll();
+  s.RunFor(2 * kRecoveryBound);
+  const absl::Status second = TryToRecover(s);
+  Expect(second.message().find("only old") != std::string::npos, "it said {}", second.ToString());
+  s.AcceptLoss();
+  s.AwaitSettled();
+  s.See("GET k", "old");
+}
+
+void ARecoveryDoesNotWaitForACappedMove(Story& s) {
+  const std::string value(20'000, 'v');
+  for (size_t i = 0; i < 100; ++i) {
+    s.See(s.console.Send({"SET", KeyIn(Story::kSlot, std::to_string(i)), value}), "+OK");
+  }
+  LetTheDisksCatchUp(s);
+  s.OrderMove({.slots = Story::kSlots, .to = NameOf(s.Outsider()), .rate_max = 10'000});
+  s.RunFor(3s);
+  Expect(!s.tablet().filling.empty(), "the move is not under way");
+  CutPower(s);
+  s.faults.EndAll();
+  s.RunFor(2 * kRecoveryBound);
+  s.Recover();
+  const auto has_three_copies = [&] {
+    return s.cluster.IsRunning(s.tablet().Owner()) && s.tablet().started &&
+           s.cluster.map().CountCompleteCopies(s.tablet()) >= kCopies;
+  };
+  Expect(s.RunUntil(has_three_copies, 5s), "the recovery keeps to the move's cap");
+  s.See("STRLEN 99", ":20000");
 }
 
 // The disks stop within a second of each other, under writes.
@@ -344,6 +395,9 @@ std::vector<Script> CutStories() {
        TroubledDisksKeepWhatARecoveryHasNotSaved<FakeFolder::Health::kHung>, kTightWithDisks},
       {"full-disks-keep-what-a-recovery-has-not-saved",
        TroubledDisksKeepWhatARecoveryHasNotSaved<FakeFolder::Health::kFailing>, kTightWithDisks},
+      {"a-repeated-recovery-misses-a-disk-that-was-lost-in-the-first",
+       ARepeatedRecoveryMissesADiskThatWasLostInTheFirst, kDisks},
+      {"a-recovery-does-not-wait-for-a-capped-move", ARecoveryDoesNotWaitForACappedMove, kDisks},
       {"a-recovery-from-sound-disks-sends-little", ARecoveryFromSoundDisksSendsLittle, kDisks}};
 }
 

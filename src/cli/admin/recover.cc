@@ -1,11 +1,16 @@
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
+#include <chrono>
+#include <optional>
 #include <string>
+#include <utility>
 
 #include "cli/admin/admin_command.h"
 #include "cli/admin/recovery_report.h"
 #include "cli/display.h"
 #include "cli/subcommand.h"
+#include "wire/disk_status.h"
 
 namespace gimbal::recover_command {
 namespace {
@@ -14,10 +19,37 @@ struct Flags : AdminFlags {
   bool dry_run = false;
 };
 
+// A member keeps the copy that it loaded until some disk has saved the next, so one without room
+// for both waits for that.
+bool HasOnlyFailingDisks(const Json& tablet, const Json& servers) {
+  const auto is_failure = [](const Json& alarm) {
+    return absl::StrContains(alarm.get<std::string>(), std::string(kDiskIsFailing));
+  };
+  return std::ranges::all_of(servers, [&](const Json& server) {
+    const bool is_member = tablet["owner"] == server["name"] ||
+                           std::ranges::count(tablet["backups"], server["name"]) > 0;
+    return !is_member || std::ranges::any_of(server["disk"]["alarms"], is_failure);
+  });
+}
+
+// How far those repairs have got, if they are all that is left.
+std::optional<double> ProgressOnFailingDisks(const Json& status) {
+  double progress = 0;
+  for (const Json& tablet : status["tablets"]) {
+    if (tablet["state"] != NameOf(TabletState::kRepairing)) continue;
+    if (!HasOnlyFailingDisks(tablet, status["servers"])) return std::nullopt;
+    progress += 1 + tablet["progress"].get<double>();
+  }
+  return progress > 0 ? std::optional(progress) : std::nullopt;
+}
+
 absl::Status AwaitThreeCopies(AdminClient& client) {
   SayIfInterrupted("The recovery goes on; see `gimbal status`.");
   ProgressLine progress;
   bool lost_again = false;
+  bool is_stuck = false;
+  std::optional<double> last_progress;
+  auto progressed_at = std::chrono::steady_clock::now();
   const auto status = Follow(client, "/v1/status", [&](const Json& now) {
     const Json& tablets = now["tablets"];
     const auto count = [&](TabletState state) {
@@ -28,11 +60,20 @@ absl::Status AwaitThreeCopies(AdminClient& client) {
     progress.Show(static_cast<double>(done) / static_cast<double>(tablets.size()),
                   fmt::format("{} of {} tablets have three copies", done, tablets.size()));
     lost_again = count(TabletState::kUnavailable) > 0;
+    const std::optional<double> got_to = ProgressOnFailingDisks(now);
+    if (std::exchange(last_progress, got_to) != got_to)
+      progressed_at = std::chrono::steady_clock::now();
+    is_stuck = got_to && std::chrono::steady_clock::now() - progressed_at > 10s;
     // The third machine may never come back, so it does not wait to be healthy.
-    return CountLackingCopies(now) == 0 || lost_again;
+    return CountLackingCopies(now) == 0 || lost_again || is_stuck;
   });
   if (lost_again)
     return absl::AbortedError("some slots are unavailable again; see `gimbal status`");
+  if (is_stuck) {
+    return absl::AbortedError(
+        "the slots serve again, but some get no third copy, and all their disks are failing. The "
+        "recovery goes on; see `gimbal status`");
+  }
   return status.status();
 }
 
