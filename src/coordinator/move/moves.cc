@@ -135,6 +135,20 @@ std::optional<ServerId> DrainedBy(const Context& context, const Leg& leg) {
   return std::nullopt;
 }
 
+// The target keeps writes out of the room that it expects a queued wave to need.
+std::vector<Tablet> ShrunkWaves(const Context& context, const Operation& operation) {
+  constexpr uint64_t kBytesWorthAMap = uint64_t{64} * 1024;
+  std::vector<Tablet> shrunk;
+  for (const Tablet* tablet : context.operations->TabletsOf(operation)) {
+    if (!tablet->IsQueued() || !tablet->started) continue;
+    const uint64_t bytes = context.load.Of(tablet->slots).memory_bytes;
+    if (bytes + std::max(bytes / 8, kBytesWorthAMap) < tablet->bytes_expected) {
+      shrunk.emplace_back(*tablet).bytes_expected = bytes;
+    }
+  }
+  return shrunk;
+}
+
 }  // namespace
 
 Tablet Dequeued(Tablet tablet) {
@@ -209,6 +223,9 @@ void Moves::Advance(Operation& operation) {
   DropUnreachableTargets(operation);
   KeepOnCourse(operation);
   Write(operation, {BeginWaves(context_, operation, held_), Urgency::kOrdinary});
+  if (std::vector<Tablet> shrunk = ShrunkWaves(context_, operation); !shrunk.empty()) {
+    operations_.Write({std::move(shrunk), Urgency::kOrdinary});
+  }
 }
 
 void Moves::DropUnreachableTargets(Operation& operation) {
