@@ -11,10 +11,9 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | H8 | [Donors hold the memory that their own fills wait for](bug-donors-hold-what-their-fills-need.md) | partly fixed | a server that is 97% full may give up its last room for writes to a copy that releases a donor. |
 | H9 | [Cancelling a move of a large slot to three new servers is overtaken for lack of memory](bug-a-large-slot-does-not-come-back-from-new-backups.md) | partly fixed | with a disk and no room for a second copy, a shard merges up to 16 MiB of changes in one turn. A slot that does not fit is asked of every donor before it is put off. Neither was measured. |
 | H9 | [Catching up a large slot filled the server for good](bug-catching-up-a-large-slot-fills-the-server.md) | partly fixed | with a disk, a slot that is caught up in place is on two disks until it has been saved again; while its records move, the server cannot be a donor of its older keys |
-| H16 | [A server refused to start on the files of its clean stop](bug-a-clean-stop-did-not-load-again.md) | partly fixed | a shard rewrites its files when the server's files might no longer load, and a stop waits for that, at up to 200 MB/s for each shard |
 | H17 | [Deletions take a filler that has no room past its memory](bug-tombstones-outgrow-a-waiting-filler.md) | partly fixed | a move keeps more memory reserved while its keys are deleted. A full server may pull a 32nd of its budget beyond its limit, to finish a copy that is mostly tombstones. |
 | H20 | [A hot slot made the files grow on a disk that was under twice as fast as its writes](bug-a-hot-slot-makes-files-grow-on-a-slow-disk.md) | partly fixed | none; the disk has less to write |
-| H25 | [A server that nobody could dial was given slots](bug-an-unreachable-server-was-given-slots.md) | partly fixed | coordinators now dial each server once; where a firewall keeps them from under a third of the servers, those get no new tablets and own none; `gimbal init` waits for the dials, which behind a firewall take 1.5 s for every 32 servers; a sound server that has no tablets yet gets none while another's wrong `--host` leads to it, and `gimbal init` counts neither |
+| H25 | [A server that nobody could dial was given slots](bug-an-unreachable-server-was-given-slots.md) | partly fixed | coordinators now dial each server once; where a firewall keeps them from under a third of the servers, those get no new tablets and own none; `gimbal init` waits for the dials, which behind a firewall take 1.5 s for every 32 servers; each dial is a peer's handshake, with TLS if that is on |
 | H26 | [An emptied etcd ended all failover, though the coordinator still had the map](bug-an-emptied-etcd-ended-failover.md) | partly fixed | format 4 adds one byte to a report; a coordinator keeps the notes of its last term in memory |
 | P1 | [p99 in a move can exceed 1.5 times its steady value](bug-p99-rises-in-a-move.md) | partly fixed | under load a move of 546 MB to a server of two shards runs at 26 to 51 MB/s, where it ran at 134 to 487; drains and the balancer have the same ceiling, and were not measured |
 | P5 | [A server whose link is nearly silent answers after more than 2 s](bug-answers-are-late-on-a-slow-link.md) | partly fixed | once most of a shard's peers have been silent for 1.4 s, it holds a new request for only 100 ms, so its clients see more refusals in a long outage |
@@ -23,39 +22,63 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | P9 | [Legal requests made a sound link look broken](bug-legal-requests-made-a-link-look-broken.md) | partly fixed | none |
 | P26 | [An overloaded server refuses pipelined requests after more than 2 s](bug-an-overloaded-server-answers-late.md) | partly fixed | while requests are timing out, a turn can take 200 µs longer; a request that has waited in its socket, as in a pause of the server, is held that much less, down to 100 ms; otherwise unmeasured |
 | P27 | [A server that no fault has hit is now and then declared down](bug-a-sound-server-is-declared-down.md) | partly fixed | a server of which only some shards are stuck is replaced after 0.7 s, not 0.3 s |
-|  | [A backup redirected reads of keys that had just expired](bug-a-backup-redirected-reads-of-expired-keys.md) | partly fixed | format 4 has two more messages, `ExpiryWanted` and `ExpiryRefused`; such a read is held for a round trip or two, and for 500 ms if the owner does not answer |
 |  | [A blip of two machines changes the layout](bug-a-blip-of-two-machines-changes-the-layout.md) | open | none |
+|  | [A broken link put new writes on two machines, with every server shown as up](bug-a-broken-link-put-new-writes-on-two-machines.md) | open | none |
 |  | [A client that lacked CPU time took its own backlog for the servers' silence](bug-a-busy-client-took-its-backlog-for-silence.md) | partly fixed | one poll can take longer; not measured |
 |  | [The proxy refused a busy connection's fresh writes as too old](bug-a-busy-connections-fresh-writes-were-too-old.md) | partly fixed | a connection that sends its own `ONCE` writes, and has been ahead of the proxy for a second, may take about 1 MiB more of the clients' memory; the effect on speed is unmeasured |
 |  | [One busy writer stopped expiry in its tablet](bug-a-busy-writer-stopped-expiry.md) | partly fixed | on a server that is over about 60% full, expiry can take more CPU time, and up to 16 steps of a saturated shard's turn; the effect on p99 is unmeasured |
 |  | [A capped move filled its empty target with tombstones](bug-a-capped-move-filled-its-target-with-tombstones.md) | partly fixed | a move exceeds its `--max-rate` while its tombstones are filling a server that has less than an eighth of its memory left for writes, or, if they are in the slot that is being pulled, less than the move still has to bring. |
-|  | [After a recovery, a DEL of 32,000 hashes is refused](bug-a-del-of-many-hashes-is-refused-after-a-recovery.md) | open | none yet |
+|  | [The proxy and the C++ client can miss that a server stood still](bug-a-client-can-miss-that-its-server-stood-still.md) | open | none |
+|  | [A proxy wrote to a cluster that was made from copies of its own cluster's disks](bug-a-client-followed-a-copy-of-its-cluster.md) | partly fixed | after a rebuild of the map, clients come back through a seed, after at least 1 s, and a `gimbal backup` that spans it fails. A coordinator of format 3 forgets what the new tag is made of (docs/upgrades.md). One more command on each new connection, which a server refuses until it has heard of the client's term |
 |  | [A disk that was given up came back, and tore a slot without a name](bug-a-disk-that-was-given-up-tore-a-slot.md) | partly fixed | after a recovery that was cut short, more slots are named that may be whole. A second recovery pulls again what the first had not finished. Each copy takes 8 more bytes. No field or note is added. None of this was measured. |
-|  | [A failed WATCH aborts a later transaction on its connection](bug-a-failed-watch-aborts-a-later-transaction.md) | partly fixed | a transaction that watches one slot and writes another, and so always gets `CROSSSLOT`, runs without a watch if its `WATCH` has got an error |
+|  | [A full server refuses HEXPIRE](bug-a-full-server-refused-hexpire.md) | partly fixed | none measured |
+|  | [A killed restore or import keeps its memory](bug-a-killed-load-keeps-its-memory.md) | open | none |
+|  | [A killed tool's writes land later](bug-a-killed-tools-writes-land-later.md) | open | none |
 |  | [A limp near the limit is found late on a crowded machine](bug-a-limp-near-the-limit-is-found-late.md) | open | none |
-|  | [The longest MGET is refused when its keys have just expired](bug-a-long-mget-of-expired-keys-is-refused.md) | open | none |
-|  | [A machine that was lost in a restart was waited for](bug-a-machine-lost-in-a-restart-was-waited-for.md) | partly fixed | a restarting server whose last report is lost has its data copied until it begins to load |
+|  | [A lossy machine was seated as a log member again and again](bug-a-lossy-machine-was-seated-again-and-again.md) | open | none |
+|  | [Half of the servers or more go on serving after `accept-loss` has given them up](bug-a-majority-that-is-given-up-serves-on.md) | open | none |
+|  | [A move in waves lost the room that it was promised](bug-a-move-in-waves-lost-its-room.md) | partly fixed | a paused move keeps writes out of the room for its remaining waves |
 |  | [A move between throttled servers on a very slow link can eject sound members](bug-a-move-on-a-very-slow-link-ejects-members.md) | open | none |
 |  | [A move without faults shows some requests other errors than `MOVED`](bug-a-move-shows-sweeps-other-errors-than-moved.md) | partly fixed | none |
-|  | [`gimbal recover` missed a new server's disk](bug-a-new-servers-disk-was-missed.md) | partly fixed | one more sync when a server first joins |
-|  | [A pipeline went on behind a refused command, which the library then repeated](bug-a-pipeline-went-on-behind-a-refusal.md) | partly fixed | after `TRYAGAIN`, a connection's other commands in that slot may be refused for 0.3 s more; the work for each request was not measured |
+|  | [A power cut behind three disk alarms loses more than a second](bug-a-power-cut-behind-three-alarms-loses-more.md) | open; no fix is possible within the promises | none |
 |  | [A proxy whose seeds are all gone does not find a cluster whose map was rebuilt](bug-a-proxy-without-a-seed-misses-a-rebuilt-map.md) | open | none |
-|  | [A restarted server freed its copy before there was another](bug-a-restarted-server-freed-the-third-copy.md) | partly fixed | such a tablet goes to another server; where none has room, the restart ends 10 s later |
-|  | [A rolling upgrade under WAITAOF lost writes](bug-a-rolling-upgrade-under-waitaof-lost-writes.md) | partly fixed | clients do without `WAITAOF` during the upgrade |
+|  | [A repair that cannot fit makes no third copies at all](bug-a-repair-that-cannot-fit-makes-no-copies.md) | open | none |
+|  | [A restarted server has no room for its changes](bug-a-restarted-server-has-no-room-for-its-changes.md) | open | none yet |
+|  | [A restore after a loss cannot know what was lost](bug-a-restore-after-a-loss-cannot-know-what-was-lost.md) | open | none |
+|  | [A restore of etcd is noticed only in the next term](bug-a-restore-of-etcd-is-noticed-only-in-the-next-term.md) | open | none yet |
 |  | [After a second power cut, the decider of a recovery needed a slot twice](bug-a-second-recovery-needed-a-slot-twice.md) | partly fixed | a decider that has no room for a slot twice folds up to 64 MiB in one step, and briefly holds a few times that beyond its `--memory`; unmeasured |
+|  | [One server of a cloned cluster stopped all failover](bug-a-server-of-a-copy-stopped-all-failover.md) | partly fixed | a note in etcd for an hour after such a server was last heard |
 |  | [A slot can run out of epochs](bug-a-slot-runs-out-of-epochs.md) | partly fixed | a slot can no longer be moved, merged, drained or taken off a limping server in its last 4,096 epochs |
 |  | [A leap of 4 s ended keys early](bug-a-small-leap-ended-keys-early.md) | partly fixed | after a thread has stalled for 0.2 s, requests that need the time wait for one or two round trips to its peers |
-|  | [A stalled server waits for the time of a machine that it never asks](bug-a-stalled-server-waits-for-a-drained-machine.md) | open | none yet |
-|  | [An import made its source evict keys](bug-an-import-made-its-source-evict-keys.md) | partly fixed | one more command for each string, and two for each collection (not timed); a source that allows neither is read a key at a time; an import from a source that evicts for other reasons fails too |
-|  | [An import went past a failed command](bug-an-import-went-past-a-failed-command.md) | partly fixed | a deletion that follows other keys' writes [waits for them](bug-an-import-waited-at-every-removal.md) |
-|  | [Disks that failed together with etcd seemed fresh](bug-disks-that-failed-with-etcd-seemed-fresh.md) | partly fixed | `--auto-recover` waits for an operator if all of a tablet's disks were failing |
+|  | [A sound minority stops serving if the coordinators are down too](bug-a-sound-minority-stops-without-a-coordinator.md) | open | none |
+|  | [A scan was answered by another server than was dialled](bug-a-sweep-was-answered-by-the-wrong-server.md) | partly fixed | a sweep's request under a name that is not the server's own goes through the list of servers; not measured |
+|  | [A write outlived its deadline at a frozen machine](bug-a-write-outlived-its-deadline-at-a-frozen-machine.md) | partly fixed | a false alarm brings the deadlines already given nearer by its length; one more load for each write with a deadline, not measured |
+|  | [An import missed writes to its source, and a file that was cut](bug-an-import-missed-later-writes-and-a-cut-file.md) | partly fixed | a rehearsal while writers run exits with 1 |
+|  | [An import went past a failed command](bug-an-import-went-past-a-failed-command.md) | partly fixed | a deletion that follows other keys' writes [waits for them](bug-an-import-waited-at-every-removal.md); see also the table |
+|  | [A replaced owner gives a stale read after all its clocks stood still](bug-an-owner-whose-clocks-all-stood-still-reads-stale.md) | open | none |
+|  | [A `ONCE` without `@born` runs again after its 60 s](bug-an-undated-once-runs-again-after-a-minute.md) | open | none |
+|  | [`gimbal check` passed an outage of 4.5 s of a narrow tablet](bug-check-missed-an-outage-of-held-requests.md) | partly fixed | probes begin about a second sooner |
+|  | [Disks that failed together with etcd seemed fresh](bug-disks-that-failed-with-etcd-seemed-fresh.md) | partly fixed | a recovery takes `gimbal accept-loss` if all of a tablet's disks were failing, however briefly. Such a disk keeps all its files for as long as its server has loaded copies |
+|  | [GLIDE reorders a batch after a crash](bug-glide-reorders-a-batch-after-a-crash.md) | open | none |
 |  | [HMGET indexed a whole hash, which the meter undercharged](bug-hmget-indexed-a-whole-hash.md) | partly fixed | a transaction may hold about half as many `HMGET`s or `HSET`s of many names on a very large hash; any single one still fits |
+|  | [HRANDFIELD walked a hash that had an expired field](bug-hrandfield-walked-a-hash-with-an-expired-field.md) | partly fixed | none measured |
+|  | [ioredis and redis-py split a pipeline in a move](bug-libraries-split-a-pipeline-in-a-move.md) | open | none |
+|  | [Two libraries' scans miss a primary that leaves](bug-library-scans-miss-a-primary-that-leaves.md) | partly fixed | their scans fail whenever a primary comes or goes, also where no key would have been missed |
+|  | [Keys are deleted early if half of the clocks are wrong](bug-most-clocks-being-wrong-ends-keys.md) | open | none |
 |  | [The notes of expired fields filled a recovered cluster](bug-notes-of-expired-fields-filled-a-cluster.md) | partly fixed | in a slot that was once recovered, up to four more lookups for each hash that is deleted or is written again in one transaction, and for each key that is flushed; an expiry there rewrites one or two records of up to 768 bytes; not measured |
+|  | [Keys outlive their expiry if only two machines are heard, and one clock is wrong](bug-of-two-clocks-the-wrong-one-is-unknown.md) | open | none |
 |  | [Parting copies can fill a machine's last server, and so stop all writes](bug-parting-fills-a-machines-last-server.md) | partly fixed | On three machines or more, a server that is 97% full passes copies to a neighbour on its machine, even with the balancer off, and whatever filled it. If no other copy can go, that moves ownership, or a tablet that an operator has just placed. |
+|  | [Random choices never settled in a move](bug-random-choices-never-settled-in-a-move.md) | partly fixed | a script that has waited for eight pulls may see a TIME from up to 1.5 s earlier |
 |  | [Recoveries and rebalancing crawl on starved cores](bug-recoveries-and-rebalancing-crawl-on-starved-cores.md) | partly fixed | between throttled servers a move now builds a queue on a slow link, which a tester saw peak at 86 to 316 ms on links of 8 to 16 Mbit/s, against 8 to 214 before; the effect on requests is unmeasured. In a recovery, a tablet whose decider has not finished gets its other copies after the other repairs; that is unmeasured too |
-|  | [Room that was made bit by bit on a full disk went to the server's own files](bug-room-made-bit-by-bit-was-eaten.md) | partly fixed | availability. After a failed write a disk stays stale until it has free space for 1.25 times the memory that the server's data takes, though somewhat less might have done |
+|  | [redis-py's asyncio client counts twice in a move](bug-redis-py-asyncio-counts-twice-in-a-move.md) | open | none |
+|  | [redis-py 4.3 scans and flushes past a primary](bug-redis-py-sweeps-past-a-primary.md) | open | none |
+|  | [ruby-redis's pipelines count twice in a move](bug-ruby-redis-repeats-a-pipeline-in-a-move.md) | open | none |
 |  | [On saturated cores the check sees outages of over 2 s with no fault near](bug-saturated-cores-give-outages-of-over-2-s.md) | open | none |
+|  | [Separate restores hide newer data](bug-separate-restores-hide-newer-data.md) | open | none |
+|  | [Stand-ins filled their servers with tombstones](bug-stand-ins-filled-with-tombstones.md) | partly fixed | such a tablet is copied, and the server that was away does not get that seat back |
 |  | [The proxy sends one key's writes singly](bug-the-proxy-sends-one-keys-writes-singly.md) | open | none |
+|  | [The way back to 0.1.0 loses later writes](bug-the-way-back-to-0-1-0-loses-later-writes.md) | open | none |
+|  | [An etcd that was restored beside a cut-off one gave a slot two owners](bug-two-etcds-gave-a-slot-two-owners.md) | partly fixed | two more calls to etcd in a takeover, not measured. After a restore, nothing is failed over while three servers or more are unheard |
 |  | [Two faults during a move cost over 2 s](bug-two-faults-in-a-move-cost-over-2-s.md) | open | none |
 |  | [Upgrading before mending spread a wrong copy](bug-upgrading-before-mending-spread-a-wrong-copy.md) | partly fixed | writers stop for the search before the upgrade |
 | L1 | [Copies came to share a machine while the cluster said that it was healthy](bug-copies-shared-a-machine-in-a-healthy-cluster.md) | fixed | While copies share a machine no server is ready, so a rolling restart waits; parting copies data with the balancer off too, and may take a server's room to serve; a tablet with an unheard member or a full target may stay unsettled rather than share a machine; a new note in etcd, `forced-drains`. |
@@ -126,6 +149,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | H13 | [The cleaner stalled the survivors of a crash](bug-the-cleaner-stalled-the-survivors-of-a-crash.md) | fixed | on a nearly full server, very large writes in every turn may outrun the cleaner and get `OOM` for a moment; not measured |
 | H14 | [Keys in the order of a scan stalled all three copies](bug-keys-in-scan-order-stalled-all-copies.md) | fixed | a slot with crowded keys searches a tree for each lookup, and merges bulk data more slowly; not measured |
 | H15 | [Expired keys kept a server full](bug-expired-keys-kept-a-server-full.md) | fixed | every 3 s, a slot with any expired record has the descriptors of all its segments read in the background; not measured |
+| H16 | [A server refused to start on the files of its clean stop](bug-a-clean-stop-did-not-load-again.md) | fixed | a shard rewrites its files when the server's files might no longer load, and a stop waits for that, at up to 200 MB/s for each shard |
 | H18 | [The descriptors of segments were neither counted nor freed](bug-descriptors-of-segments-were-never-freed.md) | fixed | a slot with very many tiny segments has its records copied once more in the background; not measured |
 | H19 | [Writes that had been given up filled the proxy's memory](bug-abandoned-writes-filled-the-proxys-memory.md) | fixed | none |
 | H20 | [Files grew without bound during a move](bug-files-grew-without-bound-during-a-move.md) | fixed | a filling shard sweeps faster than 25 MB/s if it logs faster; a shard whose stream is over three times its data sweeps up to 1 MiB in each turn, even when it is busy; the effect on latency is not measured |
@@ -157,7 +181,9 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | P24 | [A name that did not resolve stalled failovers and commands](bug-a-silent-name-stalled-http-calls.md) | fixed | a name that has moved costs one more failed call |
 | P25 | [A capped move holds up a rebalance and a drain](bug-a-capped-move-holds-up-a-rebalance-and-a-drain.md) | fixed | one more request to the coordinator for each round of a rebalance |
 | P25 | [Capped moves starved a drain](bug-capped-moves-starved-a-drain.md) | fixed | a shard may take part in two of the balancer's copies beside any number of capped moves; the effect on latency is unmeasured |
+|  | [A backup chased expiring fields and keys](bug-a-backup-chased-expiring-fields.md) | fixed | none measured |
 |  | [In a recovery a backup frees its copy although the other backup has none](bug-a-backup-freed-its-copy-while-the-other-had-none.md) | fixed | two backups without room, whose disks are too old for just the changes, both wait |
+|  | [A backup redirected reads of keys that had just expired](bug-a-backup-redirected-reads-of-expired-keys.md) | fixed | format 4 has two more messages, `ExpiryWanted` and `ExpiryRefused`; such a read is held for a round trip or two, and for 500 ms if the owner does not answer |
 |  | [A backup with a closed standard error was corrupt](bug-a-backup-with-closed-stderr-was-corrupt.md) | fixed | none |
 |  | [After several power cuts, a backup's loaded copies blocked its own fill](bug-a-backups-loaded-copies-blocked-its-fill.md) | fixed | a backup that lacks memory in a recovery frees its loaded copies of a whole tablet at once, and not slot by slot |
 |  | [A new member with a blank disk makes a recovery refuse](bug-a-blank-new-member-makes-recover-refuse.md) | fixed | a server that has joined has one small file, even if it never had a copy |
@@ -167,41 +193,57 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A cancel silently left waves at the target](bug-a-cancel-left-arrived-waves.md) | fixed | A cancel may be told to try again for the few milliseconds in which a wave arrives, which the command does by itself. |
 |  | [A cancel put copies on two machines](bug-a-cancel-put-copies-on-two-machines.md) | fixed | none |
 |  | [A cancel waited for a later move](bug-a-cancel-waited-for-a-later-move.md) | fixed | none |
+|  | [A cancelled drain stayed paused, and hung the next](bug-a-cancelled-drain-stayed-paused.md) | fixed | none |
 |  | [A cancelled drain sent only one step back](bug-a-cancelled-drain-went-on.md) | fixed | none |
 |  | [A cancelled move put two copies on one machine](bug-a-cancelled-move-put-two-copies-on-one-machine.md) | fixed | none |
 |  | [A capped move keeps a server that was told to stop](bug-a-capped-move-keeps-a-leaver.md) | fixed | none |
-|  | [A proxy wrote to a cluster that was made from copies of its own cluster's disks](bug-a-client-followed-a-copy-of-its-cluster.md) | fixed | after a rebuild of the map, clients come back through a seed, after at least 1 s, and a `gimbal backup` that spans it fails. A coordinator of format 3 forgets what the new tag is made of (docs/upgrades.md) |
 |  | [A client that was polled seldom never connected to a name](bug-a-client-that-polled-seldom-never-connected.md) | fixed | none |
 |  | [A comment at the top of a file became the token](bug-a-comment-became-the-token.md) | fixed | a cluster whose peer secret was such a comment needs a shutdown to change it |
 |  | [A user with key patterns could run `SLOWLOG LEN`](bug-a-confined-user-ran-slowlog-len.md) | fixed | none |
 |  | [A coordinator that slowed down by degrees kept its place](bug-a-coordinator-that-slowed-by-degrees-kept-its-place.md) | fixed | an etcd that slows down by degrees costs two or three takeovers, as a sudden slowdown does; when etcd was slow for every coordinator, a tester saw 5 to 8 claims before the elections settled |
+|  | [A copy that got no data waited for ever](bug-a-copy-that-got-no-data-waited-for-ever.md) | fixed | a field in each report. If the fault is the donors', or one record takes over 10 s to arrive, a sound filler is replaced and loses what it had copied; not measured |
 |  | [A copy that had not begun kept its room, while writes got `OOM`](bug-a-copy-that-had-not-begun-kept-its-room.md) | fixed | that third copy can come later |
 |  | [A SLOTCOUNT behind many pending writes was not woken](bug-a-count-behind-many-writes-was-not-woken.md) | fixed | none |
 |  | [A crowd of FLUSHALLs made each wait for all the others](bug-a-crowd-of-flushes-had-no-bound.md) | fixed | a `FLUSHALL` that arrives during another's sweep waits for that one to end |
+|  | [The largest ONCE request broke the proxy's shared connection](bug-a-date-made-a-request-too-large.md) | fixed | a request within 14 bytes of 8 MiB, for each undated name in it, is refused by the proxy though a server takes it |
 |  | [While no new epoch could start, a dead owner's last acknowledged writes were on no disk](bug-a-dead-owners-last-writes-are-on-no-disk.md) | fixed | entries that are pending at a seal, an install, a sweep or a stall are written more than once, and those of a seal or an install are copied during the handover's pause; not measured. No format's number changed. |
 |  | [One user's deeply nested reply broke the proxy for all](bug-a-deep-reply-broke-the-proxy-for-all.md) | fixed | none |
+|  | [After a recovery, a DEL of 32,000 hashes was refused](bug-a-del-of-many-hashes-is-refused-after-a-recovery.md) | fixed | a DEL of over about 900 hashes leaves the others' notes, of 24 bytes each, until they expire |
+|  | [A deleted collection kept its memory beside a busy backup](bug-a-deleted-collection-kept-its-memory.md) | fixed | not measured |
 |  | [A deletion that was acknowledged in a recovery seemed to be lost](bug-a-deletion-in-a-recovery-seemed-lost.md) | refuted | none |
 |  | [A drain never ended beside repairs](bug-a-drain-never-ended-beside-repairs.md) | fixed | a drain's one copy can share a shard with repairs; not measured |
+|  | [A drained server was filled again after a shutdown](bug-a-drained-server-was-filled-again.md) | fixed | a server that is drained, killed and started again needs `gimbal drain --cancel` before it takes data |
 |  | [A dry run against a coordinator of 0.1.0 really accepted the loss](bug-a-dry-run-against-0-1-0-accepted-the-loss.md) | fixed | an admin command makes one more call before its first question, and none but `shutdown` works with a coordinator of 0.1.0 |
+|  | [A failed WATCH aborts a later transaction on its connection](bug-a-failed-watch-aborts-a-later-transaction.md) | fixed | a `WATCH` no longer says that its slot is in trouble; the next read does |
 |  | [One fast clock made "whole as of" too late](bug-a-fast-clock-dated-a-loss.md) | fixed | none |
 |  | [A crash or a SIGTERM in a copy-first move put two copies on one machine](bug-a-fault-in-a-move-put-two-copies-on-one-machine.md) | fixed | what the move had copied to the member that is passed over is copied again, to another machine; unmeasured |
 |  | [A fill that never heard its size took the room to serve](bug-a-fill-never-heard-its-size.md) | fixed | none |
+|  | [CLUSTER SHARDS called a filling replica online](bug-a-filling-replica-was-called-online.md) | fixed | a client that heeds `health` does not read from that replica until it has its copies |
 |  | [A firewall in front of one server hung a rolling restart](bug-a-firewall-hung-a-rolling-restart.md) | fixed | none |
 |  | [A FLUSHALL through the proxy never ended, and outlived its client](bug-a-flush-through-the-proxy-never-ended.md) | fixed | a client that closes its sending half gets `UNCERTAIN` if the flush takes over one more timeout |
+|  | [A client that was forked during a look-up never reached a server](bug-a-fork-during-a-lookup-hung-the-child.md) | fixed | `fork()` waits for look-ups that are running: with a silent name server, for the resolver's timeout |
 |  | [A forked child went on with its parent's FLUSHALL](bug-a-forked-child-went-on-with-a-flush.md) | fixed | none |
 |  | [A parent was told that a write was not applied, though its child had applied it](bug-a-forked-parent-was-told-not-applied.md) | fixed | a write that is unfinished at a `fork()` and then fails is `kUncertain` in the parent too |
 |  | [A proxy that was frozen with its clock applied a write twice](bug-a-frozen-proxy-applied-a-write-twice.md) | fixed | that of [the floor](../a-floor-under-forgotten-outcomes.md) |
+|  | [A server did not load its own files with the memory that it had](bug-a-full-server-did-not-load-its-own-files.md) | fixed | a load that does not fit at first is repeated, one shard at a time and in up to 64 passes; so a `--memory` that really is too small is refused later. Neither time was measured |
+|  | [A full server refused HDEL in a hash that 0.1.0 stored](bug-a-full-server-refused-hdel-of-an-old-hash.md) | fixed | while a member has under 4 MiB of room, each such HDEL rewrites the whole hash |
+|  | [After a recovery, a full server refused reads of hashes](bug-a-full-server-refused-reads-after-a-recovery.md) | fixed | each hash that a recovery brought back can take a full server 24 bytes further |
 |  | [A third machine that was over 90% full did not get all its copies back after a restart](bug-a-full-third-machine-never-gets-all-its-copies-back.md) | fixed | availability: parting copies may fill the third machine's servers to 98.8%, and writes then soon get `OOM` |
 |  | [A huge hash in the source stalled an import](bug-a-huge-hash-stalled-an-import.md) | fixed | a reply of over 4 MiB may be noticed late, by the time that it takes to parse |
+|  | [A hung disk made a full cluster refuse overwrites](bug-a-hung-disk-stopped-overwrites.md) | fixed | not measured |
 |  | [A large hash dropped writes after the clocks were put right](bug-a-large-hash-remembered-a-wrong-time.md) | fixed | the first such write erases the fields that expired too soon; if they are more than a request may erase, it gets an error until they are purged |
 |  | [A donor whose disk came back could exit with a stream that did not end as closed](bug-a-late-pull-spoiled-a-closed-stream.md) | fixed | none |
 |  | [A stopping server left though a draining one could take its copies](bug-a-leaver-did-not-count-a-draining-server.md) | fixed | the map has one more field for a server, in format 7 |
+|  | [A server never exited after SIGTERM, though there was room](bug-a-leaver-never-found-the-room.md) | fixed | a SIGTERM may take the others' room to serve, as a repair does, so in a cluster that only just fits writes can get `OOM` where the server used to stay; not measured |
 |  | [A leaver whose disk had failed kept the last copy to itself](bug-a-leaver-with-a-failed-disk-gave-nothing.md) | fixed | none |
 |  | [`accept-loss` gave up a server that was loading](bug-a-loading-server-was-given-up.md) | fixed | a recovery waits for every load, and for 3 s after a loading server was stopped |
+|  | [The longest MGET was refused when its keys had just expired](bug-a-long-mget-of-expired-keys-is-refused.md) | fixed | such a request can hold its shard for an estimated 38 ms at once, and not 30 |
 |  | [`accept-loss` dropped a slot's older keys while a live server was catching it up](bug-a-loss-skipped-a-slot-that-was-being-caught-up.md) | fixed | the decider of a loss asks again, without a pause, until that server has moved its records |
+|  | [One server's packet loss made the coordinators depose each other](bug-a-lossy-server-made-coordinators-trade-places.md) | fixed | for up to 30 s after a server's second silence, no standby takes over for its sake; a note is rewritten each second while a stand-in waits |
 |  | [One lost priority pull doubled the wait for the next donor too](bug-a-lost-pull-slowed-the-next-donor.md) | fixed | a slow link takes one more timeout before the wait grows |
+|  | [A machine that was lost in a restart was waited for](bug-a-machine-lost-in-a-restart-was-waited-for.md) | fixed | a restarting server whose last report is lost has its data copied until it begins to load; so has one that stopped under a coordinator of 0.2.0, if every coordinator is then started anew, until it is back |
 |  | [A minority counted itself as half of the servers](bug-a-minority-counted-itself-as-half.md) | fixed | with no coordinator, and half of the listed servers down already, one more failure stops the rest |
-|  | [With one file missing, a server deleted the others](bug-a-missing-file-cost-the-others.md) | fixed | such a folder is not shortened until its slots are repaired or recovered, and with a hole in it a clean stop counts as a crash until then |
+|  | [With one file missing, a server deleted the others](bug-a-missing-file-cost-the-others.md) | fixed | such a folder is not shortened until its slots are repaired or recovered |
 |  | [A user's line without a password took its next word for it](bug-a-missing-password-became-the-next-word.md) | fixed | a password may no longer begin with `~` |
 |  | [A move across a link that was known to be broken paused its slots](bug-a-move-across-a-known-cut-paused.md) | fixed | none |
 |  | [A move to a backup's neighbour could not be given again](bug-a-move-could-not-be-given-again.md) | fixed | none |
@@ -210,7 +252,11 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A move could be confirmed before its record was in etcd](bug-a-move-was-confirmed-before-its-record-was-written.md) | fixed | A decision with more notes than one transaction takes is confirmed a transaction or more later. |
 |  | [A move said `done` though its target did not own the range](bug-a-move-was-done-without-its-slots.md) | fixed | none |
 |  | [A new copy could be loaded with a commit point and no epoch](bug-a-new-copy-was-saved-without-an-epoch.md) | fixed | none |
+|  | [`gimbal recover` missed a new server's disk](bug-a-new-servers-disk-was-missed.md) | fixed | a server with an empty folder joins one sync and one report later, or 1.5 s later if its disk hangs |
 |  | [A new server with a wrong address kept its copies if the coordinator changed](bug-a-newcomer-keeps-its-copies-after-a-takeover.md) | fixed | one more note in etcd, `newcomers`, which a coordinator of format 3 ignores |
+|  | [A pipeline went on behind a refused command, which the library then repeated](bug-a-pipeline-went-on-behind-a-refusal.md) | fixed | after `TRYAGAIN`, a connection's other commands in that slot may be refused for 0.3 s more, and with ioredis its caller sees that; the work for each request was not measured |
+|  | [A purge of fields stopped the expiry of other slots](bug-a-purge-stopped-the-round-of-expiry.md) | fixed | none measured |
+|  | [A purge of fields took all of its tablet's log](bug-a-purge-took-all-of-the-log.md) | fixed | upkeep has at most 1 MiB in a log, where it could have 2 MiB |
 |  | [A raised `max-rate` left a user locked out](bug-a-raised-max-rate-left-a-user-locked-out.md) | fixed | none |
 |  | [A rebuilt map took the shortest log, and lost a write that had been shown](bug-a-rebuilt-map-took-the-shortest-log.md) | fixed | a write that got no answer takes effect more often after etcd is lost |
 |  | [A recovery dropped one branch of forked logs](bug-a-recovery-dropped-a-branch-of-forked-logs.md) | fixed | a span has one more field, in format 7. With servers of format 6, which lack it, `gimbal recover` can take logs for forked that are not, and ask for `gimbal accept-loss` |
@@ -218,6 +264,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A recovery left slots on one disk for seconds](bug-a-recovery-left-slots-on-one-disk.md) | fixed | `gimbal recover` returns only when all three copies are saved, and members that lack the room for two copies wait for each other's disks. Slots serve as early as before. It was not measured at scale |
 |  | [A recovery on slow disks left a slot on no disk at all](bug-a-recovery-on-slow-disks-left-a-slot-on-none.md) | fixed | while no member's disk has saved a tablet, `gimbal recover` waits, and members that lack the room for a second copy do not begin theirs. If the decider's disk hangs for good, that lasts until its server is stopped. Slots serve as early as before |
 |  | [After an upgrade, a refused cancel named a move that could not be cancelled](bug-a-refused-cancel-named-a-move-that-could-not-be-cancelled.md) | fixed | none |
+|  | [A new server that was refused locked 0.1.0 out of its files](bug-a-refused-server-locked-the-old-program-out.md) | fixed | in the upgrade from 0.1.0, a server that is stopped between its first report and its first map comes back as after a crash |
 |  | [A relayed read gave an older value than the read before it](bug-a-relayed-read-passed-a-read-of-a-pending-entry.md) | fixed | such a read waits for its connection's earlier requests |
 |  | [A relayed `EXEC` was run unchecked](bug-a-relayed-transaction-was-not-checked.md) | fixed | a relayed transaction is parsed once more; not measured |
 |  | [A server may refuse writes for a repair that cannot end](bug-a-repair-takes-the-room-to-serve.md) | fixed | a flag in the map. While the servers are too small for three copies of everything, some tablets that could have had their third copy do not get it. |
@@ -229,18 +276,23 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A replaced owner that was full answered `OOM` to the repeat of an applied write](bug-a-replaced-owner-refused-a-repeat.md) | fixed | a full owner that cannot reach a backup holds writes and says `TRYAGAIN`, where it said `OOM` at once |
 |  | [After a reset, a pipeline's later writes were applied without the earlier ones](bug-a-reset-dropped-the-start-of-a-pipeline.md) | fixed | none |
 |  | [A restart seated stand-ins on two machines](bug-a-restart-seated-stand-ins-on-two-machines.md) | fixed | The neighbour of a server that is away holds all of the new writes to its tablets. |
+|  | [A rolling restart waited for an unrelated capped move](bug-a-restart-waited-for-a-capped-move.md) | fixed | none |
 |  | [A new server with a wrong address kept its copies if it was restarted](bug-a-restarted-newcomer-kept-its-copies.md) | fixed | none |
+|  | [A restarted server freed its copy before there was another](bug-a-restarted-server-freed-the-third-copy.md) | fixed | if even the changes do not fit beside the old copy, and no other server has room, the tablet does not settle until there is room |
 |  | [A plain restore kept a key whose saved record had expired](bug-a-restore-kept-a-key-whose-saved-record-had-expired.md) | fixed | one more lookup for each expired record. A plain restore now deletes a key that was written after the backup, if the backup's record of it has expired; `--keep-newer` keeps it |
 |  | [The restore of a salvage lost a renamed collection](bug-a-restore-lost-a-renamed-collection.md) | fixed | a small record in a backup for each large collection |
 |  | [A restore went on after a recovery had taken its writes back](bug-a-restore-outlasted-a-recovery.md) | fixed | two more requests for each tablet that a tool writes to |
 |  | [A restore of several files read an old backup again for each slot](bug-a-restore-reread-an-old-backup.md) | fixed | 24 bytes of memory for each slot of each frame |
+|  | [With `--etcd-user`, the restore of etcd ended all failover](bug-a-restored-etcd-never-answered-an-old-token.md) | fixed | a login after every eight calls in a row that fail |
 |  | [A full member that returned asked for the room to hold each slot twice](bug-a-returning-member-asked-for-twice-the-room.md) | fixed | none |
 |  | [A server that returned revived the name of a torn slot](bug-a-returning-server-revived-a-name.md) | fixed | after a power cut, `gimbal status` shows the earlier names only once the recovery has begun. A name can end early if all of the slot's members crash in turn and the coordinator is replaced too. |
+|  | [A rolling upgrade under WAITAOF lost writes](bug-a-rolling-upgrade-under-waitaof-lost-writes.md) | fixed | none measured |
 |  | [A salvage could hide a better backup](bug-a-salvage-can-hide-a-better-backup.md) | fixed | a restore of several files holds one slot of each in memory, and is not striped within a slot |
 |  | [A salvage dropped the end of a list](bug-a-salvage-dropped-the-end-of-a-list.md) | fixed | jobs whose pops were all lost come back, as other lost deletions do |
 |  | [A salvage lacked a slot's first writes](bug-a-salvage-lacked-a-slots-first-writes.md) | fixed | none |
 |  | [A scan of the cluster became slow](bug-a-scan-of-the-cluster-became-slow.md) | fixed | none |
 |  | [A script that had written answered "not applied"](bug-a-scripts-error-said-not-applied.md) | fixed | such an error has one more word than in Redis |
+|  | [A script's own error became the reply to later commands](bug-a-scripts-own-error-answered-later-commands.md) | fixed | none |
 |  | [A sealed log made `gimbal recover` refuse sound disks](bug-a-sealed-log-made-recover-refuse-sound-disks.md) | fixed | load reports have the ends of sealed logs; not measured |
 |  | [A second shutdown reports a loss that did not happen](bug-a-second-shutdown-reports-a-false-loss.md) | fixed | a shutdown ends one write to etcd later |
 |  | [A second start on an empty folder passed for the disk](bug-a-second-start-passed-for-a-disk.md) | fixed | `--auto-recover` waits for an operator if a member had saved nothing yet of a tablet that it had just been given |
@@ -252,13 +304,18 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A shutdown during a recovery succeeded, and the restart needed an operator](bug-a-shutdown-in-a-recovery-needed-an-operator.md) | fixed | such a shutdown is now refused without `--force` |
 |  | [A shutdown went ahead while a move's donors were out of reach](bug-a-shutdown-missed-donors-out-of-reach.md) | fixed | an unforced shutdown is also refused while three holders of a tablet are down and no member is complete, even if a live donor has all of it |
 |  | [A capped move kept copies on two machines](bug-a-slow-move-kept-copies-on-two-machines.md) | fixed | Such tablets move at full speed, whatever `--max-rate` or a pause says. |
+|  | [A small server takes over 1.1 times its memory](bug-a-small-server-passes-its-memory.md) | refuted | none |
 |  | [After a stale answer from the name server, a sound server stayed unreachable](bug-a-stale-name-blamed-a-sound-server.md) | fixed | while two servers' dials lead to one place, the coordinator looks up both names, about twice a second |
 |  | [After a stall, one wrong clock of three set deadlines](bug-a-stall-let-a-wrong-clock-set-deadlines.md) | fixed | if a live third machine is unheard after a start or a stall, and the other two clocks differ by over 10 ms, requests that need the time wait for up to 5 s |
+|  | [A stalled server waits for the time of a machine that it never asks](bug-a-stalled-server-waits-for-a-drained-machine.md) | fixed | none |
+|  | [A stalled source made an import end keys early](bug-a-stalled-source-made-an-import-end-keys-early.md) | fixed | one more round trip for each 200 keys, and more beyond a distance of 100 ms; not measured |
 |  | [After 5 s without a write, `WATCH` through the proxy failed for good](bug-a-stamp-was-held-to-an-old-deadline.md) | fixed | a `WATCH` or `Stamp()` on a connection that has been quiet for 25 s takes one more round trip, as a write does |
 |  | [A client that streamed requests and read its replies steadily was closed](bug-a-steady-reader-of-a-long-stream-was-closed.md) | fixed | a pipeline of over 32 MiB that is sent whole can wait a second longer |
 |  | [Each step that made room for a repair first waited for 5 s](bug-a-step-that-made-room-waited-for-its-grant.md) | fixed | such a step takes its server's room for writes sooner |
+|  | [A clean stop beside an old hole counted as a crash](bug-a-stop-beside-an-old-hole-counted-as-a-crash.md) | fixed | none measured |
 |  | [A stop or a crash in a move put copies on two machines](bug-a-stop-in-a-move-put-copies-on-two-machines.md) | fixed | What the target had copied is copied again, to a server on another machine. |
 |  | [A stopping proxy dropped the replies to writes that stood behind large reads](bug-a-stopping-proxy-dropped-replies-behind-large-reads.md) | fixed | requests that are unfinished one timeout after SIGTERM get an error, though their time was excused |
+|  | [A stopping proxy left a DBSIZE unanswered](bug-a-stopping-proxy-left-dbsize-unanswered.md) | fixed | none |
 |  | [The story of making room for a repair missed its mark on seed 22](bug-a-story-missed-its-mark.md) | fixed | none |
 |  | [A peer without the secret kept an upgraded cluster from serving](bug-a-stranger-blocked-the-upgrade.md) | fixed | one more read of etcd while an older cluster is awaited |
 |  | [The swarm of full clusters overwrote its own ballast](bug-a-swarm-overwrote-its-own-ballast.md) | fixed | none |
@@ -268,6 +325,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A tag cut a collection short in an older restore](bug-a-tag-cut-a-collection-short-in-an-older-restore.md) | fixed | 0.2.0 reads a new backup of mostly large collections at fewer places at once, so it may restore it more slowly; not measured |
 |  | [A test of freed pages ran ahead of the pager](bug-a-test-of-freed-pages-ran-ahead-of-the-pager.md) | fixed | none |
 |  | [A callback that threw gave later requests the wrong replies](bug-a-throwing-callback-shifted-the-replies.md) | fixed | of several exceptions in one `Poll()`, only the first is seen |
+|  | [A request that timed out showed another request's error](bug-a-time-out-showed-anothers-error.md) | fixed | none |
 |  | [A transaction ended its own watch](bug-a-transaction-ended-its-own-watch.md) | fixed | none |
 |  | [A real loss answered `TRYAGAIN` after a server with nothing useful came back](bug-a-useless-holder-hid-a-loss.md) | fixed | one priority pull for each lost slot and live holder, whenever a holder returns |
 |  | [A void copy made three good ones void, which lost their slot](bug-a-void-copy-made-three-good-ones-void.md) | fixed | none |
@@ -275,6 +333,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A watched EXEC was told to try again, and was then sent without its watches](bug-a-watched-exec-was-told-to-try-again.md) | fixed | such an `EXEC` gets nil and no reason, so the client learns of the trouble only from its next `WATCH` |
 |  | [A worn epoch was not renewed during a move](bug-a-worn-epoch-waited-for-a-move.md) | fixed | none |
 |  | [A wrong clock and a broken link ended a lock early](bug-a-wrong-clock-gained-from-a-broken-link.md) | fixed | while only an old or slow reading agrees with a server, its keys can live longer by their difference; taking the time has a few more steps, not measured |
+|  | [Abandoned reads shut others out of the proxy](bug-abandoned-reads-shut-others-out-of-the-proxy.md) | fixed | requests that share such a connection are sent again after 50 ms; a write without a name among them is `UNCERTAIN` |
 |  | [In a move, a read of very many absent keys never ended on a slow server](bug-absent-keys-aged-out-during-a-read.md) | fixed | absent keys stay in their cache until it is full, or 3 s after the last was added |
 |  | [After a power cut, accept-loss called every slot lost](bug-accept-loss-called-saved-slots-lost.md) | fixed | the status has one more field for each tablet, and the command's result two |
 |  | [accept-loss dropped its list of lost slots when a reply was lost](bug-accept-loss-dropped-its-list-with-a-lost-reply.md) | fixed | none |
@@ -287,15 +346,18 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [An empty setting in quotes was taken](bug-an-empty-setting-was-taken.md) | fixed | a settings file with such a line no longer starts a program |
 |  | [An epoch that never served hid a write from a recovery](bug-an-epoch-that-never-served-hid-a-write.md) | fixed | none |
 |  | [An expired field made a stale hash newer than its backup](bug-an-expired-field-made-a-stale-hash-newer.md) | fixed | in a slot that was once recovered, one more lookup for each write of a hash, not measured; [a hidden note](bug-notes-of-expired-fields-filled-a-cluster.md) for each surviving hash whose field expires |
+|  | [In a move, an HDEL found one neighbouring page in each run](bug-an-hdel-found-one-neighbour-in-each-run.md) | fixed | after eight pulls, a request pulls up to a branch of pages that it may not need |
 |  | [An heir that was stopped on a full disk, before it had a map, spoilt its clean stop](bug-an-heir-on-a-full-disk-spoilt-its-clean-stop.md) | fixed | such a server stays until its disk works or a second signal comes |
 |  | [A server that came back from a clean stop undid an accepted loss](bug-an-heir-undid-an-accepted-loss.md) | fixed | none |
 |  | [A client that rested left its healthy cluster for a seed's](bug-an-idle-client-left-a-healthy-cluster.md) | fixed | a client that polls seldom takes five polls to follow a seed to a rebuilt cluster |
 |  | [An import missed a node that its seed had not heard of](bug-an-import-believed-a-stale-seed.md) | fixed | none |
+|  | [An import made its source evict keys](bug-an-import-made-its-source-evict-keys.md) | fixed | one more command for each string, and two for each collection (not timed); a source that allows neither is read a key at a time; an import from a source that evicts for other reasons fails too |
 |  | [An import missed keys of a slot that left and came back](bug-an-import-missed-a-slot-that-came-back.md) | fixed | none |
 |  | [An import of `SADD`s stopped at a failover](bug-an-import-of-sadds-stopped-at-a-failover.md) | fixed | the outcomes of more commands count against the tool's share of memory |
 |  | [An import from the target's own proxy undid writes](bug-an-import-read-the-targets-own-proxy.md) | fixed | no proxy can be a source; a server of that cluster can |
 |  | [An import shuffled the fields of small hashes](bug-an-import-shuffled-small-hashes.md) | fixed | none |
 |  | [An import took the time of a seed that had not joined](bug-an-import-took-the-time-of-a-lone-seed.md) | fixed | one more round trip for an import |
+|  | [An import trusted a replica that lagged](bug-an-import-trusted-a-replica-that-lagged.md) | fixed | an import from a replica must reach its primary too, with the same login; it no longer waits for a ping |
 |  | [An import trusted a replica whose link was silent](bug-an-import-trusted-a-silent-replica.md) | fixed | an import from the replica of an idle primary waits up to 10 s before it begins |
 |  | [An import waited at every removal](bug-an-import-waited-at-every-removal.md) | fixed | writes of other slots among the next 1,024 commands may run before a removal |
 |  | [The outcomes of an imported file fill the cluster](bug-an-imports-outcomes-fill-the-cluster.md) | fixed | once its outcomes have taken their share, an import or a restore stops with an error if a failover leaves a write's outcome unknown; it asks each shard for `INFO` once a second |
@@ -305,25 +367,32 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [Servers that were cut off during `accept-loss` gave stale reads](bug-an-island-that-formed-during-an-order-gave-stale-reads.md) | fixed | such an order waits for their leases too |
 |  | [A ONCE that was born an hour ago ran](bug-an-old-name-still-ran.md) | fixed | a caller whose clock is over 75 s behind gets `UNCERTAIN` in every slot, with a time that it may use |
 |  | [An old salvage kept a backup out](bug-an-old-salvage-kept-a-backup-out.md) | fixed | after a further recovery, or with a salvage of 0.2.0, keys that were deleted before the cut come back from the backup |
+|  | [A standby of 0.2.0 never parted a tablet with a fourth member](bug-an-old-standby-never-parted-a-fourth-member.md) | fixed | a tablet with a log member is stored twice in etcd, and such an update copies the map once; not measured |
 |  | [An owner read behind its backup](bug-an-owner-read-behind-its-backup.md) | fixed | none |
+|  | [A log member that only the coordinator could not hear was declared down](bug-an-unheard-log-member-was-declared-down.md) | fixed | none |
+|  | [A third machine that the coordinator could not hear got no writes](bug-an-unheard-third-machine-got-no-writes.md) | fixed | a server that the coordinator cannot hear or dial may be seated, so its next fault holds those tablets up; not measured |
 |  | [With `--allow-clusterdown`, `gimbal check` called keys durable that it could not read](bug-check-called-unread-keys-durable.md) | fixed | none |
 |  | [`gimbal check` wrote to a temporary file whose name could be guessed](bug-check-followed-a-link-in-tmp.md) | fixed | none |
-|  | [`gimbal check` passed an outage of 4.5 s of a narrow tablet](bug-check-missed-an-outage-of-held-requests.md) | fixed | none |
+|  | [`gimbal check` reported false losses for a prefix with a tag](bug-check-reported-false-losses-for-a-prefix-with-a-tag.md) | fixed | such a prefix is refused |
 |  | [`CLIENT LIST` and `CLIENT KILL` failed with thousands of connections](bug-client-list-failed-on-a-busy-server.md) | fixed | none |
 |  | [The commits of many tablets were applied in one turn](bug-commits-were-applied-with-no-budget.md) | fixed | after 2 MiB of commits, a shard's other tablets wait for the next turn |
 |  | [etcd's history was no longer compacted after etcd had been emptied](bug-compaction-stopped-after-etcd-was-emptied.md) | fixed | none |
 |  | [Comparing copies as documented deleted keys](bug-comparing-copies-deleted-keys.md) | fixed | keys that only a backup has cannot be listed |
 |  | [Costly requests starved a proxy's shared connection](bug-costly-requests-starved-a-shared-connection.md) | fixed | after a large read of a multiplexed connection, the next costly request can wait for as long as the last one ran |
 |  | [DBSIZE lacked a key that had been read](bug-dbsize-lacked-a-key-that-was-read.md) | fixed | while clients read from the backups, `DBSIZE` waits a round trip for each tablet with writes in flight, and for the replacement of a silent member; not measured |
+|  | [The copies' digests differed straight after a `SLOTLOAD`](bug-digests-differed-straight-after-a-write.md) | refuted | none |
 |  | [A move's donors kept acknowledged writes off their disks](bug-donors-kept-their-last-writes-off-their-disks.md) | fixed | an earlier member looks once at each slot of a tablet that it has left, which was not measured |
 |  | [`gimbal drain` said that a server held nothing while etcd had no map](bug-drain-said-that-a-loaded-server-held-nothing.md) | fixed | none |
 |  | [Servers that held mostly `ONCE` outcomes did not start after a clean stop](bug-erased-outcomes-were-loaded-from-images.md) | fixed | a load looks at each record of an image once more, which was not measured. A server whose wall clock is ahead both when it stops and when it starts now forgets outcomes early from images too, beyond a 32nd of its memory for each shard. |
 |  | [`EVALSHA` escaped a user's key patterns](bug-evalsha-escaped-a-users-patterns.md) | fixed | none |
 |  | [EXEC ran after a WATCH that got CROSSSLOT](bug-exec-ran-after-a-watch-across-slots.md) | fixed | a program that goes on after such an error must send `UNWATCH`, or its next `EXEC` in one of those slots gets `EXECABORT` |
+|  | [Expiries kept a loss from being accepted](bug-expiries-kept-a-loss-from-being-accepted.md) | fixed | expired keys of a lost slot keep their memory until it is recovered or given up |
+|  | [Fillers asked each other for the size, and reserved 750 ms late](bug-fillers-asked-each-other-for-the-size.md) | fixed | not measured |
 |  | [Fillers threw acknowledged writes away while two members were only paused](bug-fillers-threw-acknowledged-writes-away.md) | fixed | [the bug that the shedding had mended](bug-tombstones-outgrow-a-waiting-filler.md) is back |
 |  | [`gimbal flush --yes=false` emptied the cluster](bug-flush-took-a-no-for-a-yes.md) | fixed | `--name=` with no value is refused by every command |
 |  | [`FLUSHALL` at a server ignored `GIMBAL DEADLINE`](bug-flushall-ignored-its-deadline.md) | fixed | none |
 |  | [Full machines kept copies that shared a machine for good](bug-full-machines-never-swapped-their-copies.md) | fixed | Parting now takes servers' room to serve in more cases, so writes may get `OOM` during it. In a cluster filled to `OOM` it goes in small pieces, and can take about a minute at the simulator's sizes. It was not measured at larger ones. |
+|  | [GLIDE's scan never ended while any slots moved](bug-glides-scan-never-ended.md) | fixed | none |
 |  | [If half of the servers stayed away after a power cut, no command got the cluster going](bug-half-of-the-servers-could-not-be-given-up.md) | fixed | none |
 |  | [Finding the disks that have a tablet took time in proportion to all the tablets](bug-holders-were-found-in-quadratic-time.md) | fixed | none |
 |  | [Idle backups never forgot their `ONCE` outcomes](bug-idle-backups-kept-outcomes-for-good.md) | fixed | none |
@@ -335,7 +404,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [ioredis in cluster mode leaves its watch behind when the slot moves](bug-ioredis-leaves-its-watch-behind-in-a-move.md) | fixed | a server refuses `WATCH` from ioredis and GLIDE, unless the connection has sent `CLIENT CAPA KEEPS-WATCH` |
 |  | [Large reads waited at a server that was cut off](bug-large-reads-waited-at-a-server-that-was-cut-off.md) | fixed | none |
 |  | [A trickle of late answers hid a broken link](bug-late-answers-hid-a-broken-link.md) | fixed | a link whose round trip exceeds 400 ms stays silent once it has been called so |
-|  | [Late reports admitted a dead server under another name, and `gimbal recover` waited for it](bug-late-reports-admitted-a-dead-server.md) | fixed | a second process with one name is admitted or refused up to one report later |
+|  | [Late reports admitted a dead server under another name, and `gimbal recover` waited for it](bug-late-reports-admitted-a-dead-server.md) | fixed | a second process with one name is admitted or refused only once it reports the latest map |
 |  | [Servers that were full of loaded copies seemed to have no room, and repairs never ended](bug-loaded-copies-looked-like-no-room.md) | fixed | a server with loaded copies lists their sizes in its reports |
 |  | [The local etcd needed no certificate at its port for peers](bug-local-etcd-was-open-at-its-peer-port.md) | fixed | an older folder with several members of etcd starts them once more, at its first `up` |
 |  | [`gimbal local` followed a link that others could replace](bug-local-followed-a-link-that-others-could-replace.md) | fixed | none |
@@ -348,6 +417,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A `ONCE` outcome answered any request with its name](bug-once-names-crossed-key-patterns.md) | fixed | a write under its caller's own name stores a second record, of 50 bytes, for as long as its outcome, and takes a SHA-256. The library's names are up to 19 bytes longer on the wire. Times were not measured |
 |  | [One slow read of etcd made a standby refuse requests](bug-one-slow-read-made-a-standby-refuse.md) | fixed | a standby that has lost etcd names its last known holder for up to 2 s |
 |  | [One unheard server got three others declared down](bug-one-unheard-server-got-three-declared-down.md) | fixed | none |
+|  | [A second server with overlapping ports made a loading one abort](bug-overlapping-ports-aborted-a-loading-server.md) | fixed | none |
 |  | [A connection's own large replies timed out the rest of its pipeline](bug-own-large-replies-timed-a-pipeline-out.md) | fixed | a request behind its own connection's replies of over 4 KiB may be answered later than `--timeout-ms` after it was read, as the documents already said |
 |  | [phpredis fell a reply behind after a move](bug-phpredis-fell-a-reply-behind-after-a-move.md) | fixed | one `DISCARD` without `MULTI` succeeds after an `EXEC` that got an error from its slot, where Redis would refuse it |
 |  | [Quick reads kept a coordinator from waiting for slow writes](bug-quick-reads-hid-slow-writes.md) | fixed | after two takeovers within 8 s, and then while beats are over 333 ms apart, a standby waits longer for a coordinator that has crashed: up to 4 s, and 500 ms again after at most 24 prompt beats |
@@ -361,8 +431,10 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A relayed read escaped `max-cost-ms`](bug-relayed-reads-ignored-max-cost.md) | fixed | one more field in a relayed read, in format 7 |
 |  | [Files that somebody had removed counted as saved](bug-removed-files-counted-as-saved.md) | fixed | up to nine `stat` calls for each sync, on the disk's thread; not measured |
 |  | [`gimbal restart` gave up on a server that stalled](bug-restart-gave-up-on-a-server-that-stalled.md) | fixed | after `gimbal maintenance --end`, the command still waits out the server's time |
+|  | [Coordinators that restarted daily never compacted a shared etcd](bug-restarted-coordinators-never-compacted-a-shared-etcd.md) | fixed | one more key, and a read and a write for every 1,000 revisions of a shared etcd |
 |  | [A restore after a loss kept values that were older than the backup](bug-restore-kept-values-older-than-the-backup.md) | fixed | `SLOTLOAD` has a third mode, which servers of format 3 refuse with a syntax error |
 |  | [A restore kept an old value that an expired record had replaced](bug-restore-kept-what-an-expired-record-had-replaced.md) | fixed | none |
+|  | [Room that was made bit by bit on a full disk went to the server's own files](bug-room-made-bit-by-bit-was-eaten.md) | fixed | availability. After a failed write a disk stays stale until it has free space for 1.25 times the memory that the server's data takes, though somewhat less might have done. After failed rounds under heavy writes that is up to 3.75 times |
 |  | [Scans from new client addresses keep failing while the cluster is scanned](bug-scans-from-new-addresses-keep-failing.md) | fixed | none |
 |  | [Some scripts gave other results than in Redis](bug-scripts-gave-other-results-than-redis.md) | fixed | each step of `pairs` looks for a metatable; not measured |
 |  | [Settings kept invisible characters](bug-settings-kept-invisible-characters.md) | fixed | such a line no longer starts a program |
@@ -370,6 +442,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [`gimbal shutdown` exited with 0 while the only copies were out of reach](bug-shutdown-said-ok-with-the-only-copies-out-of-reach.md) | fixed | a cluster with unavailable slots stops only with `--force` |
 |  | [Skipping a gap could read an empty queue](bug-skipping-a-gap-could-read-an-empty-queue.md) | fixed | none |
 |  | [`SLOTLOAD` stored a hash that had a field twice](bug-slotload-stored-a-hash-with-a-field-twice.md) | fixed | a restore or an import reads the fields of each hash once more, which was not measured |
+|  | [Small hashes never freed their expired fields](bug-small-hashes-never-freed-expired-fields.md) | fixed | each member passes over such a hash once more when it stores it; not measured |
 |  | [The bodies of some HTTP requests were run as commands](bug-some-http-requests-were-run-as-commands.md) | fixed | none |
 |  | [`SCAN`, `DBSIZE` and an `EXEC` that only reads ignored `--read-deadline-ms`](bug-some-reads-ignored-the-read-deadline.md) | fixed | with that flag, these commands get `TRYAGAIN` sooner |
 |  | [Sound disks passed for old ones after a merge](bug-sound-disks-passed-for-old-after-a-merge.md) | fixed | with disks, a merged tablet whose parts were several epochs apart shows as moving for 2 s. It serves meanwhile, but the balancer leaves it alone. For those 2 s, disks are judged by the lowest epoch of its parts. A move or repair that overtakes such a merge, or whose members have changed three times, ends no sooner than 2 s after its last change, and its donors keep their copies that long. |
@@ -383,13 +456,17 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [`gimbal recover` never ended when a backup had the best disk and no room for a slot twice](bug-the-backup-with-the-best-disk-filled-up-in-a-recovery.md) | fixed | none |
 |  | [The balancer handed the same slots back and forth at a light load](bug-the-balancer-swung-at-a-light-load.md) | fixed | at a light load, slots may stay uneven where evening them would give a shard 150 requests a second |
 |  | [The check from outside tried only two survivors of an accepted loss](bug-the-check-tried-only-two-survivors.md) | fixed | none to Gimbal; the check may judge a key once more for each old value that was read after the loss |
+|  | [The C++ client said "not applied" of a script that wrote](bug-the-client-called-a-script-that-wrote-refused.md) | fixed | a program that tests for `kRefused` to see a script's own error must test for `kScriptError` |
 |  | [The client's clock stopped while its machine was suspended](bug-the-clients-clock-stopped-in-a-suspension.md) | fixed | none |
+|  | [The example of CLUSTERSCAN never ended](bug-the-clusterscan-example-never-ended.md) | fixed | none |
 |  | [The membership lease outlived a standstill](bug-the-lease-outlived-a-standstill.md) | fixed | after a standstill of seconds, writes wait for a renewal too |
 |  | [The library emptied the cluster for FLUSHDB 3](bug-the-library-flushed-despite-a-syntax-error.md) | fixed | none |
 |  | [The library and the proxy waited on a dead connection to a server that was back](bug-the-library-sat-out-tcps-backoff.md) | fixed | a connection that loses everything for about 1.5 s is dropped, so a write on it that has no name ends as uncertain even if the link would have come back within its timeout |
+|  | [The proxy changed the types of some replies](bug-the-proxy-changed-the-types-of-replies.md) | fixed | `Reply` in the C++ client is 8 bytes larger; not measured |
 |  | [The proxy closed its only client amid a pipeline of pops](bug-the-proxy-closed-a-pipeline-of-pops.md) | fixed | a connection has at most eight large or costly writes under way, and those put off then go one at a time; `Call()` and `Execute()` have one more optional argument |
 |  | [The proxy held some reads to the deadline of writes](bug-the-proxy-held-reads-to-the-deadline-of-writes.md) | fixed | none |
 |  | [CLIENT KILL ID at the proxy closed another client](bug-the-proxy-killed-the-wrong-client.md) | fixed | none |
+|  | [The proxy ran a pipeline past a refused ONCE](bug-the-proxy-ran-a-pipeline-past-a-refused-once.md) | fixed | after a `FLUSHALL` has got `TRYAGAIN`, so may all its connection's commands for 0.3 s |
 |  | [The proxy believed whatever had a dead server's address](bug-the-proxy-trusted-whatever-had-a-dead-servers-address.md) | fixed | a server that puts off `GIMBAL CLUSTER` is dialled again |
 |  | [The proxy's WAITAOF missed the first of two flushes](bug-the-proxys-waitaof-missed-an-earlier-flush.md) | fixed | `WAITAOF` after a flush asks about every tablet; a flush briefly lists all 16,384 slots; neither is measured |
 |  | [The proxy's WAITAOF vouched for a write that committed later](bug-the-proxys-waitaof-vouched-for-a-pending-write.md) | fixed | for 75 s after an `UNCERTAIN` write, each `WAITAOF` of that connection asks about its tablet again |
@@ -399,6 +476,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [Three tests had races of their own](bug-three-tests-had-races.md) | fixed | none |
 |  | [`TRANSACT`, and any `MULTI` through the proxy, escaped `max-rate`](bug-transact-escaped-max-rate.md) | fixed | none |
 |  | [TSan saw a race in a process's first two HTTP requests](bug-tsan-saw-a-race-in-the-first-http-requests.md) | fixed | none |
+|  | [Two rules of the check from outside always failed](bug-two-outside-rules-always-failed.md) | fixed | none to the program |
 |  | [Two members that reached neither the coordinator nor each other were not replaced](bug-two-unheard-members-that-are-apart-are-not-replaced.md) | fixed | pings and reports each have one more list, in format 4, which is empty unless somebody is silent. One of the two servers is declared down, and so loses its other tablets too |
 |  | [WAIT had the proxy's read deadline](bug-wait-had-the-read-deadline.md) | fixed | none |
 |  | [WAITAOF counted a provisional copy](bug-waitaof-counted-a-provisional-copy.md) | fixed | one more sync for a `WAITAOF` just after a member has joined; not measured |
