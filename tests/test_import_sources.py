@@ -235,6 +235,20 @@ def test_only_a_write_to_the_source_meanwhile_is_a_failure(new_cluster, new_redi
     assert outcome("SET", "k", 3) == (1, True)
 
 
+def test_an_expiry_that_reaches_a_replica_is_no_write(new_cluster, new_redis):
+    cluster = new_cluster(servers=3, disks=False)
+    with lagging_replica(new_redis) as (address, primary, _):
+
+        def expire():
+            wait_until(lambda: primary.call("EXISTS", "brief") == 0, "the key to expire")
+
+        primary.pipeline([("SET", "k", 1), ("SET", "brief", 1, "PX", 3000)])
+        result = import_around(cluster, address, expire)
+        assert result.returncode == 0, result.stderr
+        result = import_around(cluster, address, lambda: primary.call("DEL", "k"))
+        assert result.returncode == 1 and "was written to meanwhile" in result.stderr
+
+
 def test_the_targets_own_proxy_is_refused(new_cluster):
     cluster = new_cluster(servers=3, disks=False)
     result = transfer(cluster, "import", "--redis", cluster.add_proxy().address)

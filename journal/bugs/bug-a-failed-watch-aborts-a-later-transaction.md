@@ -1,7 +1,7 @@
 # A failed WATCH aborts a later transaction on its connection
 
 - Row: none
-- State: fixed
+- State: partly fixed
 - Found by: an independent tester
 - Cost: a `WATCH` no longer says that its slot is in trouble; the next read does
 
@@ -14,9 +14,14 @@ The first fix noted the slot of the failed `WATCH`, and ran an unwatched transac
 
 ## The fix
 
-They need not be told apart if the client knows that it has a watch. A `WATCH` that would get `TRYAGAIN` or `CLUSTERDOWN` now gets `OK`, and counts as one whose key has changed. Its client then ends it, with an `EXEC` that gets nil or with `UNWATCH`.
+They need not be told apart if the client knows that it has a watch. A `WATCH` that would get `TRYAGAIN` now gets `OK`, and counts as one whose key has changed. Its client then ends it, with an `EXEC` that gets nil or with `UNWATCH`.
 Nil was already the answer to a watched `EXEC` that cannot run. `EndFailedWatch` does this for the server and the proxy.
 
 Only a request that is itself wrong still gets an error. The next `EXEC` in its slot then gets `EXECABORT`, which says why.
 
 The tests are `test_a_failed_watch_aborts_no_later_transaction` and `AWatchThatTimesOutStopsOnlyItsOwnTransaction`.
+
+## What is left
+
+Taking a `WATCH` in a lost slot [made clients spin](bug-a-watch-hid-a-lost-slot.md), so it gets `CLUSTERDOWN`, and the bug remains there. `watch_in_a_lost_slot_aborts_a_later_transaction.py` shows it.
+Left to try: take that `WATCH` too, and give its `EXEC` an `EXECABORT` that names the loss. The checker would have to learn that reply.

@@ -35,7 +35,7 @@ namespace gimbal {
 struct Command;
 
 // A connection's first request after its greeting, which tells something of its library.
-enum class Opening : uint8_t { kNoneYet, kReadyCheck, kMap, kLowerCase, kOther };
+enum class Opening : uint8_t { kNoneYet, kReadyCheck, kMap, kOther };
 
 // What a connection has asked for.
 struct ClientState {

@@ -3,8 +3,6 @@
 import re
 import sys
 
-import pytest
-
 from harness import SLOTS, load
 from known.steps import PATIENT
 
@@ -14,12 +12,11 @@ from .test_tools import output_of
 TOTAL = 5000
 
 
-@pytest.mark.parametrize("name, driver", [("node-redis", "driver.mjs"), ("ruby", "driver.rb")])
-def test_a_scan_fails_if_a_primary_leaves_meanwhile(request, new_cluster, name, driver):
+def test_a_scan_fails_if_a_primary_leaves_meanwhile(request, new_cluster):
     request.getfixturevalue("node_modules")
     cluster = new_cluster(disks=False, **PATIENT)
     load(cluster.client(), (0, SLOTS - 1), TOTAL)
-    library = NodeLibrary(name, cluster["s1"].port, "primaries", driver)
+    library = NodeLibrary("node-redis", cluster["s1"].port, "primaries", "driver.mjs")
     request.addfinalizer(library.close)
 
     def scan(*change):
@@ -38,6 +35,19 @@ def test_a_scan_fails_if_a_primary_leaves_meanwhile(request, new_cluster, name, 
     assert scan("move", "16000", "--to", "s2") == TOTAL
     assert "scan again from 0" in str(scan("drain", "s5"))
     assert scan() == TOTAL
+
+
+def test_any_connection_continues_a_scan(new_cluster):
+    cluster = new_cluster(servers=3, disks=False, **PATIENT)
+    load(cluster.client(), (0, SLOTS - 1), TOTAL)
+    openings = ["ping", "PING", "info", "cluster slots", "CLIENT SETINFO LIB-NAME node-redis"]
+    links = [cluster.connect("s1") for _ in openings]
+    for link, opening in zip(links, openings):
+        link.call(*opening.split())
+    cursors = [link.call("SCAN", 0)[0] for link in links]
+    assert all(0 < int(cursor) < 2**53 for cursor in cursors[:-1]), "a double must hold them"
+    for link in links:
+        assert all(isinstance(link.call("SCAN", cursor), list) for cursor in cursors)
 
 
 def test_the_documented_clusterscan_lists_each_key_once(new_cluster):

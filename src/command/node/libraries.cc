@@ -1,6 +1,5 @@
 #include "command/node/libraries.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
 namespace gimbal {
@@ -16,14 +15,13 @@ void NoteOpening(const Command& command, Args args, ClientState& client) {
   } else if (name == "cluster|slots") {
     client.opening = Opening::kMap;
   } else {
-    client.opening = absl::ascii_islower(args[0][0]) ? Opening::kLowerCase : Opening::kOther;
+    client.opening = Opening::kOther;
   }
 }
 
 Library LibraryOf(const ClientState& client) {
   if (client.library_name.empty()) {
-    if (client.opening == Opening::kReadyCheck) return Library::kIoredis;
-    return client.opening == Opening::kLowerCase ? Library::kLikeRubyRedis : Library::kOther;
+    return client.opening == Opening::kReadyCheck ? Library::kIoredis : Library::kOther;
   }
   const auto is = [&](const char* name) {
     return absl::StartsWithIgnoreCase(client.library_name, name);

@@ -9,7 +9,7 @@
 
 namespace gimbal {
 
-enum class Library : uint8_t { kOther, kIoredis, kGlide, kRedisPy, kNodeRedis, kLikeRubyRedis };
+enum class Library : uint8_t { kOther, kIoredis, kGlide, kRedisPy, kNodeRedis };
 
 // For each of a connection's requests, until it has an `opening`.
 void NoteOpening(const Command& command, Args args, ClientState& client);

@@ -50,19 +50,18 @@ std::string NumericCursor(ScanPlace place, uint64_t stamp = 0) {
 // A stamp is a multiple of this.
 constexpr uint64_t kStampUnit = 2 * kEndOfScan;
 
-// node-redis and ruby-redis take a scan's next primary from their present map, so they never ask
-// one that has left it. ruby-redis may even send a cursor to another primary. So their cursors hold
-// only here, and while the primaries are the same. node-redis 4 has no such scan, and would round
-// the cursor.
+// A cursor with this stamp holds only here, and while the primaries are the same. Any connection
+// may bring it back.
 std::optional<uint64_t> StampOfCursors(const NodeCall& call) {
-  const Library library = LibraryOf(call.client);
-  const bool follows_the_map =
-      library == Library::kLikeRubyRedis ||
-      (library == Library::kNodeRedis && !call.client.library_version.starts_with("1.") &&
-       !call.client.library_version.starts_with("4."));
-  if (!follows_the_map || call.client.may_span_slots || call.node.Map().tablets().empty())
-    return std::nullopt;
+  if (call.client.may_span_slots || call.node.Map().tablets().empty()) return std::nullopt;
   return kStampUnit * call.sweeps.slots.At(call.client.port).primaries_hash;
+}
+
+// node-redis takes a scan's next primary from its present map, so it never asks one that has left
+// it. node-redis 4 has no such scan, and would round the cursor.
+bool GetsStampedCursors(const ClientState& client) {
+  return LibraryOf(client) == Library::kNodeRedis && !client.library_version.starts_with("1.") &&
+         !client.library_version.starts_with("4.");
 }
 
 // What one request has found so far.
@@ -347,8 +346,8 @@ void Scan(NodeCall& call) {
   std::optional<ScanPage> page = ParseScan(call.args.subspan(1), call.reply, stamp);
   if (!page || RefuseToStandIn(call)) return;
   const bool is_first = ParseInteger<uint64_t>(call.args[1]) == 0;
-  call.client.procedure =
-      std::make_unique<ScanAddress>(call, *std::move(page), is_first, stamp.value_or(0));
+  call.client.procedure = std::make_unique<ScanAddress>(
+      call, *std::move(page), is_first, GetsStampedCursors(call.client) ? stamp.value_or(0) : 0);
 }
 
 void GimbalScan(NodeCall& call) {

@@ -185,7 +185,12 @@ absl::StatusOr<bool> IsAWrite(std::string_view name, Link& link) {
   return command != nullptr && command->access == Access::kWrite;
 }
 
-absl::Status AddChanges(Link& link, SourceFacts& facts) {
+// A primary sends these to its replicas for keys and fields that expire.
+bool MayBeAnExpiry(std::string_view name) {
+  return name == "del" || name == "unlink" || name == "hdel";
+}
+
+absl::Status AddChanges(Link& link, bool is_replica, SourceFacts& facts) {
   auto reply = link.Call({"INFO", "stats"});
   if (!reply.ok()) return reply.status();
   if (IsError(*reply)) {
@@ -200,8 +205,9 @@ absl::Status AddChanges(Link& link, SourceFacts& facts) {
   std::istringstream lines{std::string((*reply)->text)};
   for (std::string line; std::getline(lines, line);) {
     if (!line.starts_with(kMark)) continue;
-    const absl::StatusOr<bool> writes =
-        IsAWrite(line.substr(kMark.size(), line.find(':') - kMark.size()), link);
+    const std::string name = line.substr(kMark.size(), line.find(':') - kMark.size());
+    if (is_replica && MayBeAnExpiry(name)) continue;
+    const absl::StatusOr<bool> writes = IsAWrite(name, link);
     if (!writes.ok()) return writes.status();
     if (*writes) facts.writes += FigureAfter(":calls=", line);
   }
@@ -256,10 +262,9 @@ absl::StatusOr<Replication> AskForReplication(Link& link) {
 }
 
 // A replica's primary may be a replica too.
-absl::StatusOr<uint64_t> AskForLatestOffset(Replication replica, const client::Login& login) {
+absl::StatusOr<Link> OpenTopPrimary(Replication replica, const client::Login& login) {
   constexpr int kChainMax = 16;
   for (int i = 0; i < kChainMax; ++i) {
-    if (!replica.primary) return replica.offset;
     absl::StatusOr<Link> link = Link::Open(*replica.primary, login);
     const absl::StatusOr<Replication> next = link.ok() ? AskForReplication(*link) : link.status();
     if (!next.ok()) return next.status();
@@ -267,16 +272,30 @@ absl::StatusOr<uint64_t> AskForLatestOffset(Replication replica, const client::L
       return absl::FailedPreconditionError(fmt::format(
           "the INFO of {} does not show the replica's history", replica.primary->ToString()));
     }
+    if (!next->primary) return link;
     replica = *next;
   }
   return absl::FailedPreconditionError("replicas follow each other in a circle");
 }
 
+// Only the primary tells a deletion from an expiry. Returns an offset past all that it has counted.
+absl::StatusOr<uint64_t> AddPrimarysChanges(const Replication& replica, const client::Login& login,
+                                            SourceFacts& facts) {
+  absl::StatusOr<Link> link = OpenTopPrimary(replica, login);
+  const absl::Status added =
+      link.ok() ? AddChanges(*link, /*is_replica=*/false, facts) : link.status();
+  const absl::StatusOr<Replication> primary = added.ok() ? AskForReplication(*link) : added;
+  if (!primary.ok()) return primary.status();
+  return primary->offset;
+}
+
 // Nothing at a replica shows how much is still on its way there.
-absl::Status AwaitItsPrimary(const Endpoint& at, Link& link, const client::Login& login) {
+absl::Status AwaitAndAddChanges(const Endpoint& at, Link& link, const client::Login& login,
+                                SourceFacts& facts) {
   const absl::StatusOr<Replication> first = AskForReplication(link);
-  if (!first.ok() || !first->primary) return first.status();
-  const absl::StatusOr<uint64_t> goal = AskForLatestOffset(*first, login);
+  if (!first.ok()) return first.status();
+  if (!first->primary) return AddChanges(link, /*is_replica=*/false, facts);
+  const absl::StatusOr<uint64_t> goal = AddPrimarysChanges(*first, login, facts);
   if (!goal.ok()) {
     return absl::FailedPreconditionError(
         fmt::format("{} is a replica, and its primary does not confirm that it has every write "
@@ -289,7 +308,7 @@ absl::Status AwaitItsPrimary(const Endpoint& at, Link& link, const client::Login
     const absl::StatusOr<Replication> now = AskForReplication(link);
     if (!now.ok()) return now.status();
     if (now->history != first->history) break;
-    if (now->offset >= *goal) return absl::OkStatus();
+    if (now->offset >= *goal) return AddChanges(link, /*is_replica=*/true, facts);
     if (now->offset > std::exchange(reached, now->offset)) grew_at = SystemClock().Now();
     std::this_thread::sleep_for(kReplicaPollGap);
   }
@@ -362,8 +381,7 @@ absl::StatusOr<SourceFacts> InspectSource(const SourceLayout& layout, const clie
   for (const auto& [at, node] : layout) {
     absl::StatusOr<Link> link = OpenSourceNode(at, node, login);
     absl::Status status = link.ok() ? CheckReplication(at, *link) : link.status();
-    if (status.ok()) status = AwaitItsPrimary(at, *link, login);
-    if (status.ok()) status = AddChanges(*link, facts);
+    if (status.ok()) status = AwaitAndAddChanges(at, *link, login, facts);
     // This may leave the link in another database.
     if (status.ok()) status = AddKeyspaceFacts(at, *link, facts);
     if (status.ok()) status = AddServerFacts(at, node, *link, facts);
