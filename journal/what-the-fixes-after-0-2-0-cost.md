@@ -12,4 +12,11 @@ Capacity is the highest rate with p99 within 3 ms and at most 0.1% of auctions o
 
 So no cost shows. We claim no gain: saturation rose from run to run for both, and nothing was made faster on purpose.
 
-This does not cover the fixes after a483cac0, a caller's own `ONCE`, `WAITAOF`, the proxy, a fourth member that takes only the log, the speed of a move or the time of a failover.
+The same runs were made again for the later fixes, which add what a request keeps between runs, the bound on tombstones and checks of a standstill. No answer was wrong, and the ranges overlap.
+
+| millions of keys a second | 389f8540 | 2e0e75ac |
+|---|---|---|
+| capacity | 1.83, 1.84, 2.19 | 1.93, 1.88, 1.93 |
+| saturation | 2.59, 2.97, 3.04 | 2.81, 2.80, 3.31 |
+
+This does not cover the fixes after 2e0e75ac, a caller's own `ONCE`, `WAITAOF`, the proxy, a fourth member that takes only the log, the speed of a move or the time of a failover.

@@ -31,6 +31,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [The proxy and the C++ client can miss that a server stood still](bug-a-client-can-miss-that-its-server-stood-still.md) | open | none |
 |  | [A proxy wrote to a cluster that was made from copies of its own cluster's disks](bug-a-client-followed-a-copy-of-its-cluster.md) | partly fixed | after a rebuild of the map, clients come back through a seed, after at least 1 s, and a `gimbal backup` that spans it fails. A coordinator of format 3 forgets what the new tag is made of (docs/upgrades.md). One more command on each new connection, which a server refuses until it has heard of the client's term |
 |  | [A disk that was given up came back, and tore a slot without a name](bug-a-disk-that-was-given-up-tore-a-slot.md) | partly fixed | after a recovery that was cut short, more slots are named that may be whole. A second recovery pulls again what the first had not finished. Each copy takes 8 more bytes. No field or note is added. None of this was measured. |
+|  | [A failed WATCH aborts a later transaction on its connection](bug-a-failed-watch-aborts-a-later-transaction.md) | partly fixed | a `WATCH` no longer says that its slot is in trouble; the next read does |
 |  | [A full server refuses HEXPIRE](bug-a-full-server-refused-hexpire.md) | partly fixed | none measured |
 |  | [A killed restore or import keeps its memory](bug-a-killed-load-keeps-its-memory.md) | open | none |
 |  | [A killed tool's writes land later](bug-a-killed-tools-writes-land-later.md) | open | none |
@@ -63,7 +64,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [HMGET indexed a whole hash, which the meter undercharged](bug-hmget-indexed-a-whole-hash.md) | partly fixed | a transaction may hold about half as many `HMGET`s or `HSET`s of many names on a very large hash; any single one still fits |
 |  | [HRANDFIELD walked a hash that had an expired field](bug-hrandfield-walked-a-hash-with-an-expired-field.md) | partly fixed | none measured |
 |  | [ioredis and redis-py split a pipeline in a move](bug-libraries-split-a-pipeline-in-a-move.md) | open | none |
-|  | [Two libraries' scans miss a primary that leaves](bug-library-scans-miss-a-primary-that-leaves.md) | partly fixed | their scans fail whenever a primary comes or goes, also where no key would have been missed |
+|  | [Two libraries' scans miss a primary that leaves](bug-library-scans-miss-a-primary-that-leaves.md) | partly fixed | node-redis's scans fail whenever a primary comes or goes, also where no key would have been missed |
 |  | [Keys are deleted early if half of the clocks are wrong](bug-most-clocks-being-wrong-ends-keys.md) | open | none |
 |  | [The notes of expired fields filled a recovered cluster](bug-notes-of-expired-fields-filled-a-cluster.md) | partly fixed | in a slot that was once recovered, up to four more lookups for each hash that is deleted or is written again in one transaction, and for each key that is flushed; an expiry there rewrites one or two records of up to 768 bytes; not measured |
 |  | [Keys outlive their expiry if only two machines are heard, and one clock is wrong](bug-of-two-clocks-the-wrong-one-is-unknown.md) | open | none |
@@ -205,6 +206,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A copy that had not begun kept its room, while writes got `OOM`](bug-a-copy-that-had-not-begun-kept-its-room.md) | fixed | that third copy can come later |
 |  | [A SLOTCOUNT behind many pending writes was not woken](bug-a-count-behind-many-writes-was-not-woken.md) | fixed | none |
 |  | [A crowd of FLUSHALLs made each wait for all the others](bug-a-crowd-of-flushes-had-no-bound.md) | fixed | a `FLUSHALL` that arrives during another's sweep waits for that one to end |
+|  | [A cursor was invalid on another connection](bug-a-cursor-was-invalid-on-another-connection.md) | fixed | ruby-redis's scans again miss a primary that leaves |
 |  | [The largest ONCE request broke the proxy's shared connection](bug-a-date-made-a-request-too-large.md) | fixed | a request within 14 bytes of 8 MiB, for each undated name in it, is refused by the proxy though a server takes it |
 |  | [While no new epoch could start, a dead owner's last acknowledged writes were on no disk](bug-a-dead-owners-last-writes-are-on-no-disk.md) | fixed | entries that are pending at a seal, an install, a sweep or a stall are written more than once, and those of a seal or an install are copied during the handover's pause; not measured. No format's number changed. |
 |  | [One user's deeply nested reply broke the proxy for all](bug-a-deep-reply-broke-the-proxy-for-all.md) | fixed | none |
@@ -214,7 +216,6 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A drain never ended beside repairs](bug-a-drain-never-ended-beside-repairs.md) | fixed | a drain's one copy can share a shard with repairs; not measured |
 |  | [A drained server was filled again after a shutdown](bug-a-drained-server-was-filled-again.md) | fixed | a server that is drained, killed and started again needs `gimbal drain --cancel` before it takes data |
 |  | [A dry run against a coordinator of 0.1.0 really accepted the loss](bug-a-dry-run-against-0-1-0-accepted-the-loss.md) | fixed | an admin command makes one more call before its first question, and none but `shutdown` works with a coordinator of 0.1.0 |
-|  | [A failed WATCH aborts a later transaction on its connection](bug-a-failed-watch-aborts-a-later-transaction.md) | fixed | a `WATCH` no longer says that its slot is in trouble; the next read does |
 |  | [One fast clock made "whole as of" too late](bug-a-fast-clock-dated-a-loss.md) | fixed | none |
 |  | [A crash or a SIGTERM in a copy-first move put two copies on one machine](bug-a-fault-in-a-move-put-two-copies-on-one-machine.md) | fixed | what the move had copied to the member that is passed over is copied again, to another machine; unmeasured |
 |  | [A fill that never heard its size took the room to serve](bug-a-fill-never-heard-its-size.md) | fixed | none |
@@ -329,6 +330,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A transaction ended its own watch](bug-a-transaction-ended-its-own-watch.md) | fixed | none |
 |  | [A real loss answered `TRYAGAIN` after a server with nothing useful came back](bug-a-useless-holder-hid-a-loss.md) | fixed | one priority pull for each lost slot and live holder, whenever a holder returns |
 |  | [A void copy made three good ones void, which lost their slot](bug-a-void-copy-made-three-good-ones-void.md) | fixed | none |
+|  | [A WATCH hid a lost slot](bug-a-watch-hid-a-lost-slot.md) | fixed | [an older bug](bug-a-failed-watch-aborts-a-later-transaction.md) is back, in lost slots only |
 |  | [EXEC ran though a field of the watched hash had expired](bug-a-watch-missed-an-expired-field.md) | fixed | a stamp of a hash whose fields have deadlines reads its first deadlines, and may log their expiry; not measured |
 |  | [A watched EXEC was told to try again, and was then sent without its watches](bug-a-watched-exec-was-told-to-try-again.md) | fixed | such an `EXEC` gets nil and no reason, so the client learns of the trouble only from its next `WATCH` |
 |  | [A worn epoch was not renewed during a move](bug-a-worn-epoch-waited-for-a-move.md) | fixed | none |
@@ -356,6 +358,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [An import of `SADD`s stopped at a failover](bug-an-import-of-sadds-stopped-at-a-failover.md) | fixed | the outcomes of more commands count against the tool's share of memory |
 |  | [An import from the target's own proxy undid writes](bug-an-import-read-the-targets-own-proxy.md) | fixed | no proxy can be a source; a server of that cluster can |
 |  | [An import shuffled the fields of small hashes](bug-an-import-shuffled-small-hashes.md) | fixed | none |
+|  | [An import from a replica took expiry for writes](bug-an-import-took-expiry-for-writes.md) | fixed | not measured |
 |  | [An import took the time of a seed that had not joined](bug-an-import-took-the-time-of-a-lone-seed.md) | fixed | one more round trip for an import |
 |  | [An import trusted a replica that lagged](bug-an-import-trusted-a-replica-that-lagged.md) | fixed | an import from a replica must reach its primary too, with the same login; it no longer waits for a ping |
 |  | [An import trusted a replica whose link was silent](bug-an-import-trusted-a-silent-replica.md) | fixed | an import from the replica of an idle primary waits up to 10 s before it begins |
