@@ -2,6 +2,19 @@
 
 Newest first, roughly. [promises.md](../docs/promises.md#latest-evidence) has the latest.
 
+**At `1de4d919`, [the check from outside](../docs/testing.md#the-check-from-outside) broke 12 of its 106 rows, and was stopped before its end.** A model tester who wrote none of the code ran it once, with seed 551622,
+beside a simulator campaign that took about half of the cores. Of 86 runs, 69 ended and 60 passed: 17.6 M operations, 179 moves and 366 faults. 25 rows were kept, 25 were kept in part, and 44 were not checked.
+
+| rows | run | what was seen |
+|---|---|---|
+| 1, 3, 4, 7, 8, 10, 16, 79, 89 | three donors are lost in a move, and the loss is accepted | 150 violations, among them 7 lost writes and 29 stale reads. The ten that were printed lie in slots that were given up. The rule did not read the salvage file. A new run of that seed fails it too, and passes [its replacement](judging-a-loss-from-outside.md). |
+| 53 | three SIGTERMs, without disks | An outage of 5.7 s. Not traced. |
+| 29, 32 | the largest map; a second crash | One `UNCERTAIN` at the proxy in each. |
+
+Five runs did not finish their last reads, and so have no verdict. Those of clocks, long pauses, sweeps, merges, the witness, the upgrade and the spot checks did not run. None ran `gimbal restart` or `gimbal maintenance`.
+
+An author then ran nine scenarios with the same seed and nothing beside them, and all passed: seven that had been left out (steps of clocks, long pauses, sweeps and the witness), and those of rows 32 and 53. That does not explain those two failures.
+
 **At `b6f044bf`, 80 of 82 runs of [the check from outside](../docs/testing.md#the-check-from-outside) passed. Only an accepted loss gave answers that its judge refused.** Someone who wrote none of the code ran it once,
 with seed 942034: 23 M operations, 211 moves and 441 faults. The 61 original scenarios all passed, and the longest outage was 1.56 s. Of its 106 rows, 55 were kept, **nine were broken**, and 25 were not checked.
 The other 17 were kept in part, since five scenarios were left out: `upgrade`, two of merges and two of clock rates. None runs `gimbal restart` or `gimbal maintenance`.

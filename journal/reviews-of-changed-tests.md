@@ -20,3 +20,5 @@ A test may be replaced only by one as strict. A model that wrote none of these c
 | The stories of restarts, late reports, missing files and a new server's disk | Each gained a variant. | The originals are unchanged. |
 | The scripts for a failed import, J9 and libraries' scans | They show what is left of each bug. | Sound. The cases that they showed have tests. |
 | Other expected failures | Deleted, or made plain tests. | Each has a fix. J30, J34 and J49 have remainders, which are known issues again. J14, J41, J58, J70, J107 and parts of J43 and J46 were refuted. |
+
+6ab8e4f9 took ruby-redis out of `test_a_scan_fails_if_a_primary_leaves_meanwhile`, together with the fix that it tested. That case is an expected failure again. Nobody else has read that change.
