@@ -59,3 +59,7 @@ In one run we measured the shard's processor time between two chances to report.
 
 A report may be 100 ms old when such a command begins, and a server is down after 300 (F6). So a shard with under half of a core can be declared down.
 Reporting just before a costly request would allow down to about a third; that is untried. The test is unchanged.
+
+## A connection that is reset as it opens
+
+ruby-redis 4.8 passes `ECONNRESET` on unwrapped if a server dies just as it connects. The test's driver caught only the library's own errors, and ended. It now reports that as an error of the call, like any other in a crash.

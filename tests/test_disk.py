@@ -563,7 +563,10 @@ def test_the_way_back_when_etcd_has_lost_its_data(new_cluster, mishap):
                      "the servers")
     assert "run `gimbal recover`" in cluster.gimbal("status").stdout
     assert "has loaded data" in refusal("drain", "s1")
+    # Nearly every slot has a cut of its own. The coordinator does nothing else while it weighs them.
+    used = cluster["c1"].cpu_seconds()
     recover(cluster)
+    assert cluster["c1"].cpu_seconds() - used < 2
     assert values(cluster) == {"precious"}
     assert min(cluster.client().pipeline([("SETV", f"k{i}", 1) for i in range(KEYS)])) > issued
     cluster.assert_copies_identical()

@@ -19,7 +19,7 @@ $stdout.sync = true
 $stdin.each_line do |line|
   outcomes = JSON.parse(line).map do |name, *arguments|
     methods.fetch(name).call(*arguments)
-  rescue Redis::BaseError => e
+  rescue Redis::BaseError, SystemCallError => e
     { error: e.inspect }
   end
   puts JSON.generate(outcomes)

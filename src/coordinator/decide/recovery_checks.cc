@@ -1,6 +1,8 @@
 #include "coordinator/decide/recovery_checks.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "base/marks.h"
 #include "coordinator/decide/commit_notes.h"
@@ -65,42 +67,63 @@ bool BringsNothing(const Context& context, NodeId node) {
   });
 }
 
-// That a folder has files of the cluster proves little: a start on an empty one writes some.
-bool BringsNoCopy(const Context& context, const Tablet& tablet, NodeId node) {
-  if (BringsNothing(context, node)) return true;
-  if (Planted("recover.takes_any_files_for_the_disk")) return false;
-  const ServerId now = Successor(context, node);
-  const auto overlaps = [&](const Holding& held) { return held.slots.Overlaps(tablet.slots); };
-  const auto has_loaded = [&](const Reports::Shard& shard) {
-    return std::ranges::any_of(shard.report.disk.holdings, overlaps);
-  };
-  return std::ranges::none_of(context.reports.Find(now)->shards, has_loaded) &&
-         std::ranges::none_of(context.survey->SpansOf(tablet),
-                              [&](const HeldSpan& held) { return held.node.server == now; });
-}
-
-// Disks that end where the notes end pass for a power cut at that moment. But their servers may
-// have served on for hours, with etcd down.
-bool WereOutlivedByTheirServers(const Context& context, std::span<const HeldSpan> spans,
-                                const Cut& cut) {
-  bool any = false;
-  for (const auto& [node, span] : spans) {
-    if (span.installed != cut.installed || !Includes(cut.sources, node)) continue;
-    const Report* report = context.reports.Latest(node);
-    if (span.saved_at == 0 || report == nullptr || span.saved_at > report->disk.failed_after) {
-      return false;
+// What the survey says of those who hold a tablet. Every slot may have its own cut, and its own
+// span at every holder, so the spans are read once, and never for each cut.
+class Holders {
+ public:
+  Holders(const Context& context, const Tablet& tablet, std::span<const HeldSpan> spans)
+      : context_(context) {
+    for (const auto& [node, span] : spans) {
+      with_a_copy_.insert(node.server);
+      const Report* report = context.reports.Latest(node);
+      was_outlived_.try_emplace({node, span.installed}, true).first->second &=
+          span.saved_at != 0 && report != nullptr && span.saved_at <= report->disk.failed_after;
     }
-    any = true;
+    const auto overlaps = [&](const Holding& held) { return held.slots.Overlaps(tablet.slots); };
+    const auto has_loaded = [&](const Reports::Shard& shard) {
+      return std::ranges::any_of(shard.report.disk.holdings, overlaps);
+    };
+    for (const auto& [id, server] : context.reports.servers()) {
+      if (std::ranges::any_of(server.shards, has_loaded)) with_a_copy_.insert(id);
+    }
   }
-  return any;
-}
+  Holders(const Context& context, const Tablet& tablet)
+      : Holders(context, tablet, context.survey->SpansOf(tablet)) {}
+
+  // That a folder has files of the cluster proves little: a start on an empty one writes some.
+  bool BringsNoCopy(NodeId node) const {
+    if (BringsNothing(context_, node)) return true;
+    if (Planted("recover.takes_any_files_for_the_disk")) return false;
+    return !with_a_copy_.contains(Successor(context_, node));
+  }
+
+  // Disks that end where the notes end pass for a power cut at that moment. But their servers may
+  // have served on for hours, with etcd down.
+  bool WereOutlivedByTheirServers(const Cut& cut) const {
+    bool any = false;
+    for (const NodeId node : cut.sources) {
+      const auto found = was_outlived_.find({node, cut.installed});
+      if (found == was_outlived_.end()) continue;
+      if (!found->second) return false;
+      any = true;
+    }
+    return any;
+  }
+
+ private:
+  const Context& context_;
+  std::set<ServerId> with_a_copy_;
+  // All that the shard has of that epoch was saved before its disk failed.
+  std::map<std::pair<NodeId, Epoch>, bool> was_outlived_;
+};
 
 // An epoch after the cut may have served for hours while no coordinator took notes. The disks that
 // are here prove nothing, since they may have hung. Most proposals that a power cut leaves never
 // served, so one of those counts only if a member is away, or none has its files.
-bool MayLackAnEpoch(const Context& context, const Tablet& tablet, const Cut& cut) {
+bool MayLackAnEpoch(const Context& context, const Tablet& tablet, const Holders& holders,
+                    const Cut& cut) {
   const auto brings_nothing = [&](NodeId member) { return BringsNothing(context, member); };
-  const auto brings_no_copy = [&](NodeId member) { return BringsNoCopy(context, tablet, member); };
+  const auto brings_no_copy = [&](NodeId member) { return holders.BringsNoCopy(member); };
   return std::ranges::any_of(RecentEpochs(tablet), [&](const Membership& later) {
     if (later.epoch <= cut.installed || !later.slots.Overlaps(cut.slots) ||
         HasARunningMember(context, later)) {
@@ -118,7 +141,8 @@ bool MayLackAnEpoch(const Context& context, const Tablet& tablet, const Cut& cut
 }
 
 // Empty if the cut loses no more than the last moments.
-std::string_view WhyInsufficient(const Context& context, const Tablet& tablet, const Cut& cut) {
+std::string_view WhyInsufficient(const Context& context, const Tablet& tablet,
+                                 const Holders& holders, const Cut& cut) {
   if (!cut.has_copy) return "only old or partial copies of {}, or none";
   if (cut.is_behind && !Planted("recover.takes_stale_disks")) {
     Mark("coordinator.found_disks_behind");
@@ -130,11 +154,10 @@ std::string_view WhyInsufficient(const Context& context, const Tablet& tablet, c
   if ((cut.has_gap || !cut.fragments.empty()) && !Planted("recover.drops_fragments")) {
     return "only old or partial copies of {}: some writes are missing, and later ones are not";
   }
-  if (MayLackAnEpoch(context, tablet, cut) && !Planted("recover.forgets_an_epoch")) {
+  if (MayLackAnEpoch(context, tablet, holders, cut) && !Planted("recover.forgets_an_epoch")) {
     return "only old copies of {}, from before its last members, whose disks are not all here";
   }
-  if (cut.noted_at == 0 &&
-      WereOutlivedByTheirServers(context, context.survey->SpansOf(tablet), cut)) {
+  if (cut.noted_at == 0 && holders.WereOutlivedByTheirServers(cut)) {
     return "only old copies of {}: they were failing while their servers went on";
   }
   return "";
@@ -146,9 +169,10 @@ std::vector<Cut> MeasuredCutsOf(const Context& context, const Tablet& tablet) {
   const std::vector<HeldSpan> spans = context.survey->SpansOf(tablet);
   std::vector<Cut> cuts = ChooseCuts(tablet, spans);
   const std::vector<Membership> epochs = RecentEpochs(tablet);
+  const Holders holders(context, tablet, spans);
   for (Cut& cut : cuts) {
     context.commit_notes->Measure(cut);
-    if (!cut.is_behind && WereOutlivedByTheirServers(context, spans, cut)) cut.noted_at = 0;
+    if (!cut.is_behind && holders.WereOutlivedByTheirServers(cut)) cut.noted_at = 0;
     const auto is_lost = [&](const Membership& later) {
       return later.epoch > cut.installed && later.slots.Overlaps(cut.slots) &&
              (later.epoch <= LastStarted(tablet).epoch || !HasARunningMember(context, later));
@@ -161,8 +185,9 @@ std::vector<Cut> MeasuredCutsOf(const Context& context, const Tablet& tablet) {
 
 absl::Status CheckDisksSuffice(const Context& context, const Tablet& tablet,
                                std::span<const Cut> cuts) {
+  const Holders holders(context, tablet);
   for (const Cut& cut : cuts) {
-    const std::string_view why = WhyInsufficient(context, tablet, cut);
+    const std::string_view why = WhyInsufficient(context, tablet, holders, cut);
     if (why.empty()) continue;
     return Refusal(
         "the disks have {}. Bring better ones, or see what there is by `gimbal accept-loss 0-16383 "
@@ -188,9 +213,10 @@ absl::Status CheckNothingIsLeftToJudge(const Context& context, const Tablet& tab
                                        std::span<const Cut> cuts) {
   // Twice as far as the notes are behind while a coordinator takes them.
   constexpr WallMs kNotesLagMax = 10'000;
+  const Holders holders(context, tablet);
   for (const NodeId node : LastHolders(tablet, cuts)) {
     const bool lacks_files = Includes(LastStarted(tablet).members, node)
-                                 ? BringsNoCopy(context, tablet, node)
+                                 ? holders.BringsNoCopy(node)
                                  : BringsNothing(context, node);
     if (context.map().IsLive(node.server) || !lacks_files) continue;
     return Refusal("{} is back without its files. Bring them, or run `gimbal recover`",
