@@ -38,6 +38,22 @@ class Crowd : public Rig {
     EXPECT_TRUE(RunUntil([&] { return ServesWithout(names); }, limit));
   }
 
+  void CutApart(const Names& some, const Names& others) {
+    for (const std::string& one : some) {
+      for (const std::string& other : others) Cut(one, other);
+    }
+  }
+
+  bool NoTabletSpans(const Names& some, const Names& others) {
+    return std::ranges::all_of(map().tablets(), [&](const Tablet& tablet) {
+      const auto is_at = [&](const std::string& name) {
+        return std::ranges::count(tablet.members, server(name).info.id, &NodeId::server) > 0;
+      };
+      return tablet.started &&
+             !(std::ranges::any_of(some, is_at) && std::ranges::any_of(others, is_at));
+    });
+  }
+
   void ExpectWaitedFor(const Names& names, Duration duration) {
     const MapVersion version = map().version();
     SetRunning(names, false);
@@ -62,6 +78,37 @@ TEST_F(Crowd, AZoneIsOneFault) {
   Names lost = Range(1, 30, 3);
   lost.push_back("s2");
   ExpectReplacedWithin(lost, 800ms);
+}
+
+TEST_F(Crowd, ACutBetweenTwoZonesIsOneFault) {
+  zones_ = 3;
+  Form(9);
+  CutApart(Range(1, 9, 3), Range(2, 9, 3));
+  EXPECT_TRUE(RunUntil([&] { return NoTabletSpans(Range(1, 9, 3), Range(2, 9, 3)); }, 1s));
+}
+
+TEST_F(Crowd, EvenAmongManyAndBesideALostMachine) {
+  zones_ = 3;
+  Form(60);
+  server("s3").running = false;
+  CutApart(Range(1, 60, 3), Range(2, 60, 3));
+  const auto is_repaired = [&] {
+    return ServesWithout({"s3"}) && NoTabletSpans(Range(1, 60, 3), Range(2, 60, 3));
+  };
+  EXPECT_TRUE(RunUntil(is_repaired, 1300ms));
+}
+
+TEST_F(Crowd, SoIsACutBetweenTwoMachines) {
+  FormOnMachines(5, 3);
+  CutApart(Range(1, 3), Range(4, 6));
+  EXPECT_TRUE(RunUntil([&] { return NoTabletSpans(Range(1, 3), Range(4, 6)); }, 1s));
+}
+
+TEST_F(Crowd, SilentLinksAmongAllMachinesAreWaitedFor) {
+  FormOnMachines(3, 3);
+  CutApart(Range(1, 3), Range(4, 9));
+  CutApart(Range(4, 6), Range(7, 9));
+  ExpectWaitedFor({}, 4s);
 }
 
 TEST_F(Crowd, ThreeMachinesAreWaitedFor) {

@@ -231,7 +231,8 @@ size_t FailureDetector::CountLongSilences() {
 
 // Servers that have just been declared down count here too. One that has long been unheard counts
 // only if it has copies and no peer vouches for it.
-bool FailureDetector::IsSilenceConfined(const ClusterMap& map, const SilentServers& servers) const {
+bool FailureDetector::IsSilenceConfined(const ClusterMap& map, const SilentServers& servers,
+                                        const SilentLinks& links) const {
   std::vector<const ServerInfo*> silent;
   std::vector<const ServerInfo*> heard;
   for (const auto& [id, server] : map.servers()) {
@@ -247,7 +248,13 @@ bool FailureDetector::IsSilenceConfined(const ClusterMap& map, const SilentServe
       silent.push_back(&server);
     }
   }
-  return IsConfined(silent, heard);
+  std::vector<LinkEnds> unexplained;
+  for (const auto& [link, evidence] : links) {
+    const LinkEnds ends{map.FindServer(link.first), map.FindServer(link.second)};
+    if (ends.first == nullptr || ends.second == nullptr) return false;
+    if (!broken_.contains(link)) unexplained.push_back(ends);
+  }
+  return AreConfined(unexplained, silent, heard);
 }
 
 void FailureDetector::ReviewNetwork(const ClusterMap& map, const SilentServers& servers,
@@ -309,12 +316,14 @@ void FailureDetector::ReviewLinks(const ClusterMap& map, SilentLinks links) {
   const Instant now = clock_.Now();
   std::erase_if(broken_at_,
                 [&](const auto& entry) { return now - entry.second > kBrokenLinkCountsFor; });
+  const bool is_disrupted = network_.state == NetworkState::kCongested ||
+                            (network_.state == NetworkState::kDisrupted &&
+                             !IsSilenceConfined(map, silent_servers_, links));
   const std::set<Link> was_broken = std::exchange(broken_, {});
   const std::set<Link> was_in_disruption = std::exchange(links_in_disruption_, {});
   const std::set<ServerId> awaited = links.empty() ? std::set<ServerId>() : AwaitedByRepairs(map);
   for (auto& [link, evidence] : links) {
-    evidence.in_disruption =
-        network_.state >= NetworkState::kDisrupted || was_in_disruption.contains(link);
+    evidence.in_disruption = is_disrupted || was_in_disruption.contains(link);
     evidence.was_broken = was_broken.contains(link);
     evidence.delays_a_repair = awaited.contains(link.first) || awaited.contains(link.second);
     if (evidence.in_disruption) links_in_disruption_.insert(link);

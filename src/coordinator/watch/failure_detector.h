@@ -84,7 +84,8 @@ class FailureDetector {
   SilentLinks FindSilentLinks() const;
   size_t CountFaults(const SilentServers& servers, const SilentLinks& links) const;
   size_t CountLongSilences();
-  bool IsSilenceConfined(const ClusterMap& map, const SilentServers& servers) const;
+  bool IsSilenceConfined(const ClusterMap& map, const SilentServers& servers,
+                         const SilentLinks& links = {}) const;
   void ReviewNetwork(const ClusterMap& map, const SilentServers& servers, const SilentLinks& links);
   void ReviewServers(SilentServers servers);
   void ReviewLinks(const ClusterMap& map, SilentLinks links);

@@ -1,9 +1,13 @@
 #include "coordinator/watch/verdict.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
+#include <iterator>
 #include <set>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "coordinator/watch/reports.h"
 
@@ -63,6 +67,36 @@ size_t CountMachines(std::span<const ServerInfo* const> servers, std::string_vie
   return hosts.size();
 }
 
+// Links that two places explain may still be all that there are, as in a network that is full.
+bool JoinEveryTwoMachines(std::span<const LinkEnds> links, size_t machines) {
+  std::set<std::pair<std::string_view, std::string_view>> pairs;
+  for (const auto& [one, other] : links) {
+    if (one->host != other->host) pairs.emplace(std::minmax(one->host, other->host));
+  }
+  return machines > kFaultsMax && pairs.size() == machines * (machines - 1) / 2;
+}
+
+// Blames either end of the first link, with its machine or its zone, and goes on with the rest.
+bool CanBeBlamed(std::span<const LinkEnds> links, std::span<const ServerInfo* const> silent,
+                 std::span<const ServerInfo* const> heard, size_t faults_left) {
+  if (links.empty()) return IsConfined(silent, heard);
+  if (faults_left == 0) return false;
+  const auto blame = [&](std::string ServerInfo::*place, const ServerInfo* end) {
+    const auto is_there = [&](const ServerInfo* server) { return server->*place == end->*place; };
+    std::vector<LinkEnds> rest;
+    std::ranges::copy_if(links, std::back_inserter(rest), [&](const LinkEnds& link) {
+      return !is_there(link.first) && !is_there(link.second);
+    });
+    std::vector<const ServerInfo*> blamed(silent.begin(), silent.end());
+    std::vector<const ServerInfo*> sound;
+    for (const ServerInfo* server : heard) (is_there(server) ? blamed : sound).push_back(server);
+    return CanBeBlamed(rest, blamed, sound, faults_left - 1);
+  };
+  return std::ranges::any_of(std::array{links[0].first, links[0].second}, [&](const auto* end) {
+    return blame(&ServerInfo::host, end) || (!end->zone.empty() && blame(&ServerInfo::zone, end));
+  });
+}
+
 Duration LinkGrace(const Network& network) {
   const size_t beyond = network.servers - std::min(network.servers, kServersWithoutLinkGrace);
   const Duration for_size = std::min<Duration>(kLinkGracePerServer * beyond, kLinkGraceMax);
@@ -90,6 +124,12 @@ bool IsConfined(std::span<const ServerInfo* const> silent,
     return !zone.empty() && CountMachines(silent, zone) < kFaultsMax &&
            CountMachines(heard, zone) > 0;
   });
+}
+
+bool AreConfined(std::span<const LinkEnds> links, std::span<const ServerInfo* const> silent,
+                 std::span<const ServerInfo* const> heard) {
+  return !JoinEveryTwoMachines(links, CountMachines(heard)) &&
+         CanBeBlamed(links, silent, heard, kFaultsMax);
 }
 
 NetworkState JudgeNetwork(const NetworkEvidence& evidence) {

@@ -11,6 +11,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "base/time.h"
 #include "wire/cluster_map.h"
@@ -39,6 +40,10 @@ enum class NetworkState : uint8_t {
 // Whether two faults explain that those servers are silent while these are heard.
 bool IsConfined(std::span<const ServerInfo* const> silent,
                 std::span<const ServerInfo* const> heard);
+// Whether they explain that these links are silent too: a fault may cut a place off only partly.
+using LinkEnds = std::pair<const ServerInfo*, const ServerInfo*>;
+bool AreConfined(std::span<const LinkEnds> links, std::span<const ServerInfo* const> silent,
+                 std::span<const ServerInfo* const> heard);
 
 struct NetworkEvidence {
   // The servers that should be heard, and how many of them the coordinator hears.
@@ -104,6 +109,7 @@ struct LinkEvidence {
   // For how long both ends have reported through the complaint, and how long it had lasted before.
   Duration silent{};
   Duration silent_before{};
+  // At some time in this silence the network was congested, or disrupted and it was not confined.
   bool in_disruption = false;
   bool was_broken = false;
   // A tablet that does not serve is waiting for one of the ends.
