@@ -23,8 +23,8 @@ Of the three, only a refusal loses nothing.
 
 **Wrong guesses.**
 
-- We first counted a server as crashed only on its witness's word. But the test that showed the bug kills the witness too, as a container's end does, and it still read 1.245. The coordinator now also records that a server which is down has closed its connections for 2 s.
-  A network that resets a live server's connections for that long makes it count as one of the two crashes.
+- We first counted a server as crashed only on its witness's word. But the test that showed the bug kills the witness too, as a container's end does, and it still read 1.245. So we also counted a server that had closed its connections for 2 s.
+  That [lost writes](bugs/bug-reset-connections-passed-for-a-crash.md), and only the witness counts again.
 - The hard limit first applied only to members that said that they lack records. But tombstones count as arrived, so once half was deleted the filler was granted a reservation of nothing, said that it had room for all, and went to 1.8 times its budget.
   The limit now goes by the map, and such a grant no longer lets overwrites in for free.
 

@@ -35,3 +35,18 @@ The tests are `deletions-leave-a-waiting-filler-within-its-memory`, `a-waiting-f
 
 **What is left.** In every other case the tombstones are a part of the third copy, and stay. They stop at 32 MiB or a 32nd past the budget (`tombstones-that-must-stay-have-a-bound`), where the tablet refuses deletions too, and expires nothing.
 That breaks the promise that a stored key can always be deleted, as `known/an-overrun-filler-stops-no-deletion` shows. No design can keep all three promises there.
+
+## At the limit
+
+The limit refused every deletion, also of keys that the filler holds, which would have given it memory back. Those are now admitted (`an-overrun-filler-lets-its-own-keys-be-deleted`).
+A crash without a witness is [among the other cases again](bug-reset-connections-passed-for-a-crash.md).
+
+We looked for a way to admit the rest, and built none of these:
+
+| option | why not |
+|---|---|
+| No limit, as in 0.2.0 | The server aborts or is killed, and takes its complete copies of other tablets with it. |
+| Give the tombstones up at the limit, whoever is missing | Two crashes then lose acknowledged writes. |
+| Give them up with disks, after a witnessed death | `WAITAOF` has counted the dead server's disk and the filler's as one copy. |
+| Store a 128-bit digest in place of a long key | It would pass every test here, since their keys are long. A key of 30 bytes gains next to nothing, and 0.2.0 cannot read such records. |
+| Keep 8 bytes for each key beside the store | The limit would be several times further off. But the filler cannot name those keys to others, so it would need a new exchange that patches the missing member's copy, and a place on the disk. |

@@ -64,24 +64,24 @@ void WritesWaitForAMoveThatTheirTombstonesOutrun(Story& s) {
   s.Saw("owner.awaited_the_room_of_tombstones");
 }
 
-enum class Strike { kCrash, kCrashWithoutAWitness, kPause };
+enum class Strike { kCrash, kReset, kPause };
 
 // A member is struck. Clients fill the server that gets its seat before that learns the size.
 class FullFiller {
  public:
-  FullFiller(Story& s, Strike strike) : kept_(room::HideLackOfMemory(s)) {
+  FullFiller(Story& s, Strike strike, const std::function<void()>& once_seated = nullptr)
+      : kept_(room::HideLackOfMemory(s)) {
     auto stalled = s.Lose<SlotPull>();
     auto unmeasured = s.Lose<SizeReply>();
     const Tablet before = s.tablet();
     ServerProcess& victim = s.ServerOf(before.members[2]);
     if (strike == Strike::kCrash) s.faults.CrashBeforeAWitness(victim);
-    if (strike == Strike::kCrashWithoutAWitness) s.faults.Crash(victim);
+    if (strike == Strike::kReset) s.faults.Isolate(victim.host());
     if (strike == Strike::kPause) s.faults.Pause(victim);
     s.AwaitEpochAfter(before.epoch);
-    if (strike == Strike::kCrashWithoutAWitness) {
-      s.cluster.ActiveCoordinator()->HangUp(before.members[2]);
-    }
+    if (strike == Strike::kReset) s.cluster.ActiveCoordinator()->HangUp(before.members[2]);
     node = s.tablet().filling.front();
+    if (once_seated) once_seated();
     std::vector<Slot> slots;
     for (const Tablet& tablet : s.cluster.map().tablets()) {
       if (Includes(tablet.members, node) && tablet.IsSettled()) slots.push_back(tablet.slots.last);
@@ -102,12 +102,11 @@ class FullFiller {
 
 // A record that was pulled for a read outlives its key's tombstone, and another comes after its own
 // has gone.
-template <Strike kStrike>
 void DeletionsLeaveAWaitingFillerWithinItsMemory(Story& s) {
   constexpr int kKeys = 1400;
   const auto key = [](int i) { return LongKey(i, 2000); };
   for (int i = 0; i < kKeys; ++i) s.See(s.console.Send({"SET", key(i), "1"}), "+OK");
-  FullFiller filler(s, kStrike);
+  FullFiller filler(s, Strike::kCrash);
   const auto count = [&](int i) {
     return s.console.Send(Address::Of(filler.node), {"EXISTS", key(i), key(kKeys - 1 - i)},
                           /*read_only=*/true);
@@ -126,6 +125,25 @@ void DeletionsLeaveAWaitingFillerWithinItsMemory(Story& s) {
   s.Saw("fill.gave_up_its_tombstones");
   filler.ballast->Delete(1);
   s.Await("the repair", [&] { return s.tablet().IsSettled(); });
+}
+
+// The member that was cut off and the filler are all that two crashes leave.
+void ResetConnectionsProveNoCrash(Story& s) {
+  constexpr int kKeys = 1400;
+  const auto key = [](int i) { return LongKey(i, 2000); };
+  for (int i = 0; i < kKeys; ++i) s.See(s.console.Send({"SET", key(i), "1"}), "+OK");
+  const Nodes members = s.tablet().members;
+  FullFiller filler(s, Strike::kReset);
+  for (int i = 0; i < kKeys / 4; ++i) {
+    s.See(s.console.Send({"DEL", key(i)}), ":1");
+    s.RunFor(3ms);
+  }
+  s.faults.EndAll();
+  s.Crash(members[0]);
+  s.Crash(members[1]);
+  s.RunFor(2 * kRecoveryBound);
+  s.See(s.console.Send({"EXISTS", key(0), key(kKeys - 1)}), ":1");
+  filler.ballast->Delete(1);
 }
 
 // A member that is only paused may need the filler's tombstones.
@@ -147,6 +165,26 @@ void DeleteBesideAPausedMember(Story& s) {
   filler.ballast->Delete(1);
   s.RunFor(1s);
   for (; deleted < kKeys; ++deleted) s.See(s.console.Send({"DEL", key(deleted)}), ":1");
+}
+
+// The filler has these keys, so their deletion gives it memory back.
+void AnOverrunFillerLetsItsOwnKeysBeDeleted(Story& s) {
+  const auto key = [](int i) { return LongKey(i, 60'000); };
+  const auto own = [](int i) { return LongKey(i, 10); };
+  s.traffic.Hush();
+  for (int i = 0; i < 800; ++i) s.See(s.console.Send({"SET", key(i), "1"}), "+OK");
+  FullFiller filler(s, Strike::kPause, [&] {
+    for (int i = 0; i < 10; ++i) {
+      s.See(s.console.Send({"SET", own(i), std::string(200'000, 'v')}), "+OK");
+    }
+  });
+  int deleted = 0;
+  for (; s.Await(s.console.Send({"DEL", key(deleted)})) == ":1\r\n"; ++deleted) s.RunFor(1ms);
+  s.Saw("owner.spared_an_overrun_member");
+  for (int i = 0; i < 10; ++i) s.See(s.console.Send({"DEL", own(i)}), ":1");
+  s.RunFor(1s);
+  s.See(s.console.Send({"DEL", key(deleted)}), ":1");
+  filler.ballast->Delete(1);
 }
 
 // Clients fill the target while only the first wave has begun.
@@ -237,9 +275,10 @@ std::vector<Script> TombstoneStories() {
           {"writes-wait-for-a-move-that-their-tombstones-outrun",
            WritesWaitForAMoveThatTheirTombstonesOutrun, small},
           {"deletions-leave-a-waiting-filler-within-its-memory",
-           DeletionsLeaveAWaitingFillerWithinItsMemory<Strike::kCrash>, small},
-          {"a-waiting-filler-needs-no-witness-of-a-crash",
-           DeletionsLeaveAWaitingFillerWithinItsMemory<Strike::kCrashWithoutAWitness>, small},
+           DeletionsLeaveAWaitingFillerWithinItsMemory, small},
+          {"reset-connections-prove-no-crash", ResetConnectionsProveNoCrash, small},
+          {"an-overrun-filler-lets-its-own-keys-be-deleted", AnOverrunFillerLetsItsOwnKeysBeDeleted,
+           kLarge},
           {"a-move-in-waves-keeps-its-room", AMoveInWavesKeepsItsRoom, small},
           {"queued-waves-give-up-the-room-of-deleted-keys", QueuedWavesGiveUpTheRoomOfDeletedKeys,
            small},

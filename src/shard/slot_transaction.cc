@@ -450,12 +450,12 @@ Demand SlotTransaction::MemoryDemand() {
       added_records += OutcomeKey::IsOfAPrint(record.key) ? 0 : 1;
     }
   }
-  return {added_bytes - std::min(added_bytes, freed_bytes), added_records <= replaced_records};
+  return {.bytes = added_bytes - std::min(added_bytes, freed_bytes),
+          .deletes = added_records <= replaced_records,
+          .tombstone_bytes = written_bytes_ + writes_.size() * kRecordOverheadBytes};
 }
 
 size_t SlotTransaction::ReplacedBytes(Version after) {
-  // What deletions free is not in their demand to begin with.
-  if (!stored_) return 0;
   if (writes_.size() > 1) IndexWrites();
   size_t bytes = 0;
   for (size_t i = 0; i < writes_.size(); ++i) {

@@ -105,7 +105,7 @@ class SlotTransaction final : public Transaction {
   bool wrote() const { return !writes_.empty(); }
   // What the entry would ask of each member's memory.
   Demand MemoryDemand();
-  // Its `replaced`, at members that have only the records with later versions than that.
+  // The size of the records that it replaces, counting only those with later versions than that.
   size_t ReplacedBytes(Version after);
   Entry TakeEntry();
 

@@ -63,12 +63,8 @@ struct ServerInfo {
   bool drains_but_stays = false;
   // It was told to stop, and has closed its disk with everything saved.
   bool has_saved = false;
-  // It is down, and has closed its connections. That is recorded only for a filler that lacks
-  // memory, and is too weak a proof to end its leases.
-  bool has_hung_up = false;
   GIMBAL_FIELDS(id, name, host, zone, port, shards, memory_budget, state, may_free_loaded, version,
-                has_died, announced, has_tls, absence, expected_by, drains_but_stays, has_saved,
-                has_hung_up)
+                has_died, announced, has_tls, absence, expected_by, drains_but_stays, has_saved)
 
   bool Valid() const {
     return id != ServerId{} && shards > 0 && absence <= PlannedAbsence::kMaintenance;

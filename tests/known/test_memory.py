@@ -33,9 +33,10 @@ def move_slowly(cluster, slot, rate, *flags):
     return move["id"]
 
 
-def kill_and_await_failover(cluster, *names):
+def kill_and_await_failover(cluster, *names, witnessed=False):
     for name in names:
-        cluster[name].kill()
+        cluster[name].signal(signal.SIGKILL, spares_the_witness=witnessed)
+        cluster[name].wait()
     cluster.wait_for(lambda status: all(tablet["started"] and not {*names} & {*members(tablet)}
                                         for tablet in status["tablets"]), "the failover")
 
@@ -78,11 +79,14 @@ def fill_with_long_keys(client):
             return stored
 
 
-@pytest.mark.parametrize("last_digits", ["123456789", "0123"])
-def test_deletions_leave_a_waiting_filler_within_its_memory(new_cluster, last_digits):
+@pytest.mark.parametrize("last_digits, witnessed", [
+    ("123456789", False), ("0123", True),
+    pytest.param("0123", False,
+                 marks=known_issue("journal/bugs/bug-tombstones-outgrow-a-waiting-filler.md"))])
+def test_deletions_leave_a_waiting_filler_within_its_memory(new_cluster, last_digits, witnessed):
     cluster = new_cluster(memory="64M", disks=False, **PATIENT)
     keys = fill_with_long_keys(cluster.client())
-    kill_and_await_failover(cluster, "s4", "s5")
+    kill_and_await_failover(cluster, "s4", "s5", witnessed=witnessed)
     time.sleep(2)
     status = cluster.status()
     chosen = [key for number, key in enumerate(keys) if str(number % 10) in last_digits

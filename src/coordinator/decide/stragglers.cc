@@ -26,25 +26,6 @@ bool IsOnlyAnOperatorsConcern(const Context& context, const Tablet& tablet) {
          std::ranges::all_of(tablet.donors, is_up);
 }
 
-// A filler that is short of room need keep no tombstones for an absentee that has crashed.
-void RecordHangUps(const Context& context, const Tablet& tablet) {
-  const auto is_short_of_room = [&](NodeId filler) {
-    const Reports::Server* heard = context.reports.Find(filler.server);
-    return heard != nullptr &&
-           heard->memory_committed > context.Server(filler.server).memory_budget / 8 * 7;
-  };
-  if (tablet.absentees.empty() || std::ranges::none_of(tablet.filling, is_short_of_room)) return;
-  for (const NodeId absentee : tablet.absentees) {
-    ServerInfo server = context.Server(absentee.server);
-    if (server.state != ServerState::kDown || server.has_died || server.has_hung_up ||
-        !context.reports.HasHungUp(server.id, kStuckFor)) {
-      continue;
-    }
-    server.has_hung_up = true;
-    context.draft.PutServer(server);
-  }
-}
-
 }  // namespace
 
 std::vector<Straggler> Stragglers::Find() {
@@ -52,7 +33,6 @@ std::vector<Straggler> Stragglers::Find() {
   std::vector<Straggler> found;
   for (const Tablet& tablet : context_.draft.Unsettled()) {
     if (!context_.IsSound(tablet)) continue;
-    RecordHangUps(context_, tablet);
     if (const std::optional<NodeId> full = FindOutOfMemory(tablet)) {
       found.push_back({tablet, *full, Straggler::Cause::kOutOfMemory});
     } else if (const std::optional<NodeId> unheard = FindUnheard(tablet)) {

@@ -46,12 +46,13 @@ bool IsPressed(const MemoryPool& pool, const SlotTable& table, const Fill& fill)
 
 // A filler's span of the log is a copy of its writes only together with a donor's older ones. But a
 // member that has crashed has taken its copy with it, and is one of the two crashes that a write
-// must survive. One that is only silent may come back, and so may any from a disk.
+// must survive. Only its witness can prove that. One that is silent, or whose connections were
+// reset, may come back, and so may any from a disk.
 bool NeedsNoSpan(const Context& context, const SlotTable& table, const Tablet& tablet) {
   const ClusterMap& map = context.map;
   const auto has_crashed = [&](NodeId node) {
     const ServerInfo* server = map.FindServer(node.server);
-    return (server != nullptr && (server->has_died || server->has_hung_up) && !server->has_saved &&
+    return (server != nullptr && server->has_died && !server->has_saved &&
             server->absence == PlannedAbsence::kNone) ||
            Planted("fill.takes_the_silent_for_crashed");
   };

@@ -13,7 +13,7 @@ namespace gimbal {
 // - A fill that can end stops waiting, as a stand-in or for a rate cap, since a complete copy needs
 //   no tombstones. If they still outrun it, writes wait for it and are not refused.
 // - One that has no room to end gives them up, if the other copies are all that is promised.
-// - Otherwise the server says that it is overrun, and its owners order nothing more for it.
+// - Otherwise the server says that it is overrun, and its owners order nothing that adds to it.
 class TombstoneBound {
  public:
   TombstoneBound(Context& context, SlotTable& slots, Fills& fills)

@@ -19,6 +19,8 @@ struct Demand {
   bool deletes = false;
   // How much of `bytes` every member gets back, from the records that it replaces.
   size_t replaced = 0;
+  // Of an entry that stores no value: what it adds to a member that has none of its keys.
+  size_t tombstone_bytes = 0;
 };
 
 // An owner's account of its members' memory. Many owners write to one server, and none sees what

@@ -79,12 +79,19 @@ Admission::Verdict Owner::Admit(Demand demand, absl::FunctionRef<size_t(Version)
     return Admission::Verdict::kNoRoom;
   }
   admission_.OnRoom(0, context_.OwnRoom());
+  const bool only_deletes = demand.tombstone_bytes > 0;
   if (HasAnOverrunMember()) {
-    Mark("owner.spared_an_overrun_member");
-    return Admission::Verdict::kNoRoom;
+    // A reservation is no memory yet, so only the records that it has had by the log count.
+    const Version lacks = AnyLacksThrough();
+    const Version joined = lacks == Version{} ? StartOf(ref().epoch) : lacks;
+    if (!only_deletes || replaced_after(joined) < demand.tombstone_bytes) {
+      Mark("owner.spared_an_overrun_member");
+      return Admission::Verdict::kNoRoom;
+    }
   }
   const size_t uncommitted = log().bytes() + unacked_bytes_;
-  if (admission_.ExceedsAllowance(uncommitted + demand.bytes)) {
+  // What deletions free is not in their demand to begin with.
+  if (!only_deletes && admission_.ExceedsAllowance(uncommitted + demand.bytes)) {
     demand.replaced = replaced_after(
         Planted("admission.credits_what_a_filler_lacks") ? Version{} : AnyLacksThrough());
   }

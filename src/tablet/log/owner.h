@@ -30,7 +30,7 @@ class Owner final : public Replica {
   uint64_t LeastRoom() const { return admission_.LeastRoom().bytes; }
   // As the map says of this epoch. If so, only deletions are admitted.
   bool IsThirdMachineFull();
-  // Then nothing may be ordered, not even a deletion.
+  // Then nothing is admitted but deletions that add nothing to that member.
   bool HasAnOverrunMember();
   // Whether every member has memory for an entry. After kLater, OnChanged() says when to ask again.
   // `replaced_after` gives Demand::replaced, counting only records with later versions than that.
