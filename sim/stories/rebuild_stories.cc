@@ -42,6 +42,31 @@ void ALossIsAcceptedWithoutAMap(Story& s) {
   s.See("GET k", "kept");
 }
 
+// Epochs are counted for each tablet, so the disks that are left do not bound a lost slot's.
+void AMuchMovedSlotIsLostWithTheMap(Story& s) {
+  // So that the workload's slots keep a disk.
+  s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(s.Outsider()), .new_backups = true});
+  s.RunFor(10ms);
+  s.AwaitSettled();
+  const Nodes members = s.tablet().members;
+  for (size_t move = 1; s.tablet().epoch < Epoch{1100}; ++move) {
+    s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(NumberOf(members[move % 2]))});
+    s.AwaitSettled();
+  }
+  const int64_t version = IntegerIn(s.Do("SETV k lost"));
+  LetTheDisksCatchUp(s);
+  s.losses = Losses::kBeyondPromise;
+  CrashEveryServer(s);
+  EmptyEtcd(s);
+  for (const NodeId member : members) s.cluster.disk(NumberOf(member)) = Disk(1);
+  s.faults.EndAll();
+  s.RunFor(2 * kRecoveryBound);
+  Expect(s.TryRecovery({.accept_loss = true}).ok(), "the loss was not accepted");
+  s.Await("a map", [&] { return s.cluster.IsRunning(s.tablet().Owner()); });
+  s.AwaitSettled();
+  Expect(IntegerIn(s.Do("SETV k new")) > version, "a version fell");
+}
+
 // `gimbal recover` must be able to say whom it waits for.
 void AServerWithoutTheRebuiltMapIsNamed(Story& s) {
   LetTheDisksCatchUp(s);
@@ -239,6 +264,7 @@ std::vector<Script> RebuildStories() {
   std::vector<Script> scripts{
       {"the-map-is-rebuilt-from-the-disks", TheMapIsRebuiltFromTheDisks},
       {"a-loss-is-accepted-without-a-map", ALossIsAcceptedWithoutAMap},
+      {"a-much-moved-slot-is-lost-with-the-map", AMuchMovedSlotIsLostWithTheMap},
       {"a-server-without-the-rebuilt-map-is-named", AServerWithoutTheRebuiltMapIsNamed},
       {"a-rebuilt-map-keeps-pending-entries", ARebuiltMapKeepsPendingEntries},
       {"a-rebuilt-map-spreads-what-only-one-backup-has", ARebuiltMapSpreadsWhatOnlyOneBackupHas},

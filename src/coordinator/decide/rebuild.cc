@@ -18,6 +18,14 @@ namespace {
 constexpr uint32_t kEpochsSkipped = 1000;
 constexpr size_t kRebuiltTabletsPerServer = 4;
 
+// One that no slot has reached. Each tablet counts its own, so `newest_on_disks` is no measure for
+// a slot whose last disks are gone. Then a share of all that are left is given up.
+Epoch EpochBeyondTheLostMap(Epoch newest_on_disks, bool may_lack_disks) {
+  const auto newest = static_cast<uint32_t>(std::min(newest_on_disks, kEpochMax));
+  const uint32_t share = (static_cast<uint32_t>(kEpochMax) - newest) / 8;
+  return Epoch{newest + std::max(kEpochsSkipped, may_lack_disks ? share : 0)};
+}
+
 // Where the holders change, so that each copy can stay where it is; and often enough to share out.
 std::set<Slot> RebuiltTabletEnds(const Context& context, const std::vector<Holder>& holders) {
   std::set<Slot> ends;
@@ -92,7 +100,7 @@ absl::Status RebuildMap(const Context& context, const RecoveryRequest& request) 
         "etcd has no map, so the loss is known only once one is made from the disks. The command "
         "does that without --dry-run");
   }
-  const Epoch lost{static_cast<uint32_t>(all.front().holding.epoch) + kEpochsSkipped};
+  const Epoch lost = EpochBeyondTheLostMap(all.front().holding.epoch, request.accept_loss);
   if (lost >= kEpochMax) return Refusal("the epochs are used up");
 
   // Stands for the forgotten members, so that no owner takes the slots for new and empty.
