@@ -2,6 +2,7 @@
 
 import re
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -85,6 +86,18 @@ def test_every_command_has_an_example_made_of_real_flags():
         flags = {flag for example in examples for flag in re.findall(r"--[\w-]+", re.sub("'.*'", "", example))}
         known = "".join(page.partition("Example")[0] for key, page in pages.items() if key[:1] == command[:1])
         assert not command or all(flag in known for flag in flags), command
+
+
+def test_the_documents_name_only_real_commands_and_flags():
+    pages, root, named = dict(helps()), Path(__file__).parents[1], 0
+    for document in [root / "README.md", *root.glob("docs/*.md")]:
+        text = document.read_text().replace("\\\n", " ")
+        for command, rest in re.findall(r"(?:^|[` '])(?<!-n )gimbal ([a-z][a-z-]+)([^`'|#;\n]*)", text, re.M):
+            known = "".join(page for key, page in pages.items() if key[:1] == (command,))
+            unknown = set(re.findall(r"--[\w-]+", rest)) - set(re.findall(r"--[\w-]+", known))
+            assert known and not unknown, f"{document.name}: gimbal {command}{rest}"
+            named += 1
+    assert named > 100
 
 
 def test_a_command_ignores_the_environment_variables_of_the_others(tmp_path):

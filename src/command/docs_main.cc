@@ -46,7 +46,7 @@ Without `@born`, a repeat that arrives over 60 s after the first attempt may run
 the same in every repeat; with a later one, a repeat may be applied again.
 
 The command `ONCE` does the same for any other write, as in `ONCE 7 1@1800000000000 0 INCR visits`, and with `TRANSACT` for a whole
-transaction. The reply is stored for about 80 s on three servers, and counts against their memory. An owner that has
+transaction. The reply is stored for 75 s on three servers, and counts against their memory. An owner that has
 been paused or has received the slot lately keeps it for longer.
 
 ## Errors
