@@ -8,9 +8,10 @@ namespace gimbal {
 namespace {
 
 // An EXEC has used up its watches, so a client that did as these errors say would send it again
-// without them. Both mean that it was not applied. Told of a change, the client starts over.
+// without them. All mean that it was not applied. Told of a change, the client starts over.
 bool InvitesARepeatWithoutWatches(const Route& route, std::string_view reply) {
-  return route.watches && (HasCode(reply, "-TRYAGAIN") || HasCode(reply, "-CLUSTERDOWN"));
+  return route.watches && (HasCode(reply, "-TRYAGAIN") || HasCode(reply, "-CLUSTERDOWN") ||
+                           HasCode(reply, "-MOVED"));
 }
 
 // ioredis follows MOVED at once, but takes each other refused request to a node of its own

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import key_in
+from harness import key_in, wait_until
 
 from .test_libraries import NodeLibrary, node_modules  # noqa: F401
 
@@ -83,3 +83,11 @@ def test_a_dedicated_connection_may_say_that_it_keeps_its_watch(cluster, connect
     move(cluster)
     assert not swap_is_applied(library, "89")
     assert other.call("GET", KEY) == "30"
+
+
+def test_a_watched_exec_behind_a_redirected_command_is_nil(cluster):
+    owner = cluster.connect(cluster.tablet(10)["owner"])
+    assert owner.pipeline([("SET", KEY, 100), ("WATCH", KEY)]) == ["OK", "OK"]
+    move(cluster)
+    wait_until(lambda: str(owner.call("GET", KEY)).startswith("MOVED"), "the redirect")
+    assert owner.pipeline([("GET", KEY), ("MULTI",), ("SET", KEY, 99), ("EXEC",)])[-1] is None
