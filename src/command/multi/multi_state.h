@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -23,8 +24,9 @@ struct MultiState {
   // Those in which a WATCH failed. This many stand for all.
   static constexpr size_t kFailedSlotsMax = 64;
   std::vector<Slot> failed_slots;
-  // It would fail again, so EXEC gets an error: nil would have the client start over for ever.
-  bool watch_refused = false;
+  // Set if it would fail again at once. EXEC then gets this, since nil would have the client start
+  // over for ever.
+  std::string_view watch_error;
 
   // Of the keys watched and queued.
   std::optional<Slot> slot;
@@ -54,7 +56,7 @@ struct MultiState {
   }
   void NoteRefusedWatch(Slot of) {
     NoteFailedWatch(of);
-    watch_refused = true;
+    watch_error = "EXECABORT Transaction discarded because WATCH was refused.";
   }
   // Whether EXEC must behave as if a key had changed. No watch can guard a transaction of another
   // slot, so such a one comes from the connection's next user, as in a pool.
