@@ -65,6 +65,32 @@ TEST_F(ClustersTest, NoAnswerIsBelievedFromAnAddressThatDoesNotGiveTheTag) {
   }
 }
 
+TEST_F(ClientTest, ALoginThatAServerHasEndedIsMadeAgain) {
+  SetMembers({1});
+  Connect({.login = {.password = "secret"}, .timeout = 30s});
+  shards_[1].script = {"-NOAUTH Authentication required.\r\n"};
+  EXPECT_EQ(Get(), "1");
+  EXPECT_EQ(shards_[1].accepted, 2);
+}
+
+TEST_F(ClientTest, AWriteWhoseUserIsGoneIsRefusedAndNotInDoubt) {
+  SetMembers({1});
+  Connect({.login = {.password = "secret"}, .timeout = 30s});
+  EXPECT_EQ(Get(), "1");
+  shards_[1].login_reply = "-WRONGPASS\r\n";
+  shards_[1].usual = "-NOAUTH Authentication required.\r\n";
+  const Answer answer = Set();
+  EXPECT_EQ(answer.outcome, Outcome::kRefused);
+  EXPECT_EQ(answer.error, "WRONGPASS");
+}
+
+TEST_F(ClientTest, ASeedThatDoesNotAnswerIsNamed) {
+  shards_[0].paused = true;
+  client_.emplace(Options{.seeds = {shards_[0].address()}, .timeout = 100ms});
+  RunUntil([&] { return !client_->last_trouble().empty(); });
+  EXPECT_EQ(Await(client_->Get("k", Keep())).error, shards_[0].address() + " does not answer");
+}
+
 TEST_F(ClustersTest, TimeWithoutPollsIsNotTheClustersSilence) {
   Form(7, 10, {1});
   shards_[0].own_map = shards_[1].own_map;

@@ -103,6 +103,7 @@ class FakeShard {
   std::deque<std::string> script;
   std::string usual;
   std::string scan_reply;
+  std::string login_reply = "+OK\r\n";
   bool paused = false;
   int cluster = 0;
   // If not empty, it says this to GIMBAL CLUSTER and goes on, as some other program would.
@@ -179,6 +180,7 @@ class FakeShard {
     if (!scan_reply.empty() && name == "GIMBAL" && words.elements[1].text == "SCAN")
       return scan_reply;
     if (name == "CLUSTER" || name == "GIMBAL") return map;
+    if (name == "AUTH") return login_reply;
     if (name == "READONLY" || name == "CLIENT" || name == "PING") return "+OK\r\n";
     std::string& command = received.emplace_back();
     for (const RespValue& word : words.elements) {

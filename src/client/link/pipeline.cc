@@ -234,7 +234,10 @@ bool Pipeline::Deliver(std::string_view& input, Duration age) {
     }
     if (reply_.type == RespValue::Type::kError) {
       if (attempt.kind == Kind::kLogin) login_error_ = reply_.text;
-      if (!login_error_.empty() && HasCode(reply_.text, "NOAUTH")) reply_.text = login_error_;
+      if (!settings_.login.empty() && HasCode(reply_.text, "NOAUTH")) {
+        if (login_error_.empty()) return NoteEndOfLogin(awaited_[index]);
+        reply_.text = login_error_;
+      }
     }
     if (index >= overtaken_ && attempt.IsTimed() && !timed_sent) timed_sent = attempt.sent;
     OnAnswered(index, now);
@@ -242,6 +245,14 @@ bool Pipeline::Deliver(std::string_view& input, Duration age) {
   if (timed_sent) remote_.speed().NoteRoundTrip(std::max(now - age - *timed_sent, 0ns), now);
   if (takes_ != Takes::kLarge) remote_.speed().NoteWaitingSince(WaitingSince());
   return true;
+}
+
+// The server's users have been reloaded, and this one's line has changed. Only a new login can
+// tell whether it may go on.
+bool Pipeline::NoteEndOfLogin(Attempt& refused) {
+  refused.was_refused = true;
+  refusal_ = "it has ended the login";
+  return false;
 }
 
 // Only by closing the connection can a client call off replies that it no longer wants. A stock
@@ -354,7 +365,7 @@ void Pipeline::Fail() {
   for (const Attempt& attempt : std::exchange(awaited_, {})) {
     if (attempt.kind == Kind::kRead) remote_.speed().NoteReadEnded();
     if (attempt.request != nullptr && attempt.kind != Kind::kAnswered) {
-      attempt.request->owner.OnBroken(*attempt.request, remote_, sent);
+      attempt.request->owner.OnBroken(*attempt.request, remote_, sent && !attempt.was_refused);
     }
   }
 }

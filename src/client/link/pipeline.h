@@ -77,6 +77,8 @@ class Pipeline final : Stream::Listener, Environment::Flushable {
     uint64_t reads;
     // When it went to the socket; only for the last read of those that went together.
     std::optional<Instant> left;
+    // It is known not to have run, though its connection is given up.
+    bool was_refused = false;
 
     bool IsTimed() const { return kind == Kind::kRead || kind == Kind::kPing; }
   };
@@ -99,6 +101,8 @@ class Pipeline final : Stream::Listener, Environment::Flushable {
   bool MayRelease();
   bool Deliver(std::string_view& input, Duration age);
   bool MayBeBelieved(Kind kind);
+  // Returns false, to end the connection.
+  bool NoteEndOfLogin(Attempt& refused);
   bool IsWorthKeeping(const Attempt& answered, size_t reply_bytes, Instant now);
   // Takes the next reply off the input into `reply_`, with its request's place in `awaited_`.
   RespRead::Status ReadReply(std::string_view& input, size_t& index);

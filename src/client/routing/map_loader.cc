@@ -132,6 +132,11 @@ void MapLoader::OnAlarm(Request& request) {
   const Instant now = environment_.now();
   if (now >= request.deadline) return Finish(request, 0ns);
   request.progress.times_late += !request.awaited.empty();
+  // Whatever another seed has said is more telling.
+  if (!routes_.loaded() && troubles_.latest.empty() && !request.awaited.empty() &&
+      now - request.began >= kSilenceMax) {
+    troubles_.latest = request.awaited.front()->address() + " does not answer";
+  }
   Ask(request, now);
 }
 
