@@ -224,6 +224,23 @@ def test_a_late_key_is_a_tryagain_element_and_never_nil(new_cluster):
     wait_until(lambda: proxy.call("GET", late) == "v", "the key to be served again")
 
 
+def test_a_late_key_does_not_make_those_behind_it_late(new_cluster):
+    cluster = new_cluster(servers=6, disks=False)
+    stopped = [cluster[name] for name in members(cluster.tablet(0))]
+    cluster.admin("move", "1-1", "--to", cluster.outsiders(cluster.tablet(0))[0], "--new-backups")
+    process = cluster.add_proxy("--timeout-ms", 50_000)
+    proxy, keys = cluster.connect("p1"), [key_in(1, n) for n in range(10_000)]
+    assert proxy.call("MSET", *[word for key in keys for word in (key, key)]) == "OK"
+    pause_together(stopped)
+    proxy.socket.sendall(encode("MGET", key_in(0), *keys))
+    try:
+        wait_until(lambda: metric(process, "read_seconds_count") >= len(keys), "the other keys to be read", timeout=30)
+    finally:
+        for server in stopped:
+            server.resume()
+    assert proxy.read() == [None, *keys]
+
+
 @pytest.mark.parametrize("commands", [[("SCAN", 0)], [("DBSIZE",)], [("MULTI",), ("GET", "k"), ("EXEC",)]],
                          ids=["scan", "dbsize", "exec"])
 def test_the_read_deadline_covers_every_kind_of_read(new_cluster, commands):
@@ -395,6 +412,18 @@ def test_tls_and_users_on_both_sides(new_cluster):
     wait_until(lambda: "reloaded" in process.log(), "the reload")
     assert reader.call("MGET", "a", "b").code == "NOAUTH"
     assert writer.call("GET", "a") == "1"
+
+
+def test_a_change_to_its_own_login_does_not_reach_its_clients(new_cluster):
+    cluster = new_cluster(servers=3, kind=SecureCluster)
+    cluster.add_proxy("--timeout-ms", 30_000)
+    proxy, password = cluster.connect("p1"), cluster.secrets.values["password"]
+    assert proxy.pipeline([("AUTH", password), ("INCR", "n")]) == ["OK", 1]
+    cluster.secrets["users"].write_text(f"default read-write {password} max-rate=1000000\n")
+    for server in cluster.servers:
+        os.kill(server.pid, signal.SIGHUP)
+        wait_until(lambda: "reloaded" in server.log(), "the reload")
+    assert proxy.pipeline([("INCR", "n"), ("GET", "n"), ("DBSIZE",)]) == [2, "2", 1]
 
 
 def test_it_refuses_to_listen_beyond_loopback_without_credentials():

@@ -96,12 +96,16 @@ def test_input_does_not_age_while_its_client_takes_no_replies(cluster):
     assert [proxy.read() for _ in range(40)] == [value, "OK"] * 20
 
 
-def test_a_pipeline_does_not_age_behind_its_own_large_replies(cluster):
+@pytest.mark.parametrize("others", [0, 20])
+def test_a_pipeline_does_not_age_behind_its_own_large_replies(cluster, others):
     proxy, value, keys = connect_to_proxy(cluster, "--timeout-ms", 9000), "v" * 500_000, range(60)
     assert all(proxy.call("SET", key, value) == "OK" for key in keys)
     # The proxy learns that replies are large, and so asks for only a few at a time.
     assert proxy.call("GET", 0) == value
     replies = []
+    # Writes to one key go singly, so these connections always have a small request in flight.
+    for number in range(others):
+        cluster.connect("p1").socket.sendall(encode("INCR", f"n{number}") * 2000)
     # Two stalls stand in for a slow link. Each is well within the timeout, and together they are beyond it.
     # The nine reads that leave during the first are awaited, or one of them could be in flight through both.
     for request, count in [(b"".join(encode("GET", key) for key in keys), 9), (b"", len(keys) - 9)]:
@@ -202,3 +206,10 @@ def test_wait_does_not_have_the_read_deadline(cluster):
     for server in cluster.servers:
         server.resume()
     assert [proxy.read(), proxy.read()] == [1, 2]
+
+
+def test_wait_needs_no_server(cluster):
+    """At a server it would queue behind other clients' scans."""
+    proxy = connect_to_proxy(cluster, "--timeout-ms", 5000)
+    pause_together(cluster.servers)
+    assert proxy.call("WAIT", 1, 100) == 2

@@ -10,3 +10,8 @@ because only 4 MiB of replies may be on their way. The time spent on the connect
 
 A request now also gets the time that was excused between its parsing and its sending. A read with `--read-deadline-ms` does not.
 The test is `test_a_pipeline_does_not_age_behind_its_own_large_replies` in `tests/test_proxy_timing.py`.
+
+## Beside other clients
+
+An independent model tester of clients then saw half of 150 large `MGET`s fail beside ten connections that set 3-byte values. Each wait was divided equally among all sessions with a request in flight, so only an eleventh was excused.
+A wait is now divided by bytes, between the reply that ends it and the large replies that others got meanwhile. The same test runs beside 20 busy connections.

@@ -31,6 +31,7 @@ struct RelayedRequest {
     kLastPart,
     kWatch,  // Sent as STAMP.
     kExec,   // Sent as TRANSACT.
+    kWait,   // Not sent: a write that has been answered is on all its copies.
   };
 
   bool IsPart() const { return form == Form::kPart || form == Form::kLastPart; }

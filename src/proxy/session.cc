@@ -68,7 +68,7 @@ Session::~Session() {
 
 bool Session::HasRoom() const {
   const bool is_crowded = services_.cluster.unfinished() >= services_.requests_max / 2;
-  return requests_.size() < (is_crowded ? kRequestsMaxInACrowd : kRequestsMax) &&
+  return unanswered_ < (is_crowded ? kRequestsMaxInACrowd : kRequestsMax) &&
          bytes_ + link_->Unsent() < kBufferedBytesMax;
 }
 
@@ -180,8 +180,10 @@ Duration Session::RunLocally(const Command& command, Args args, Duration budget)
     Answer(local_reply_);
   } else {
     // A command that leaves a procedure has found its arguments good, and needs the data.
-    Admit(EnqueueAlone(command.name == "watch" ? Form::kWatch : Form::kPlain, args,
-                       client::KindOf(args[0]) == client::CommandKind::kFlush));
+    const Form form = command.name == "watch"  ? Form::kWatch
+                      : command.name == "wait" ? Form::kWait
+                                               : Form::kPlain;
+    Admit(EnqueueAlone(form, args, client::KindOf(args[0]) == client::CommandKind::kFlush));
   }
   return run.work;
 }
@@ -246,7 +248,8 @@ RelayedRequest& Session::EnqueueAlone(Form form, Args args, bool writes) {
 void Session::NoteThatItOnlyReads(RelayedRequest& request) const {
   request.too_old_at = request.repeat_by = Instant::max();
   const std::string_view name = request.args.args()[0];
-  if (request.form == Form::kWatch || IsWord(name, "wait") || IsWord(name, "waitaof")) return;
+  if (request.form == Form::kWatch || request.form == Form::kWait || IsWord(name, "waitaof"))
+    return;
   request.deadline -= DeadlineFor(request, now_) - now_;
   request.has_read_deadline = true;
   request.deadline += DeadlineFor(request, now_) - now_;
@@ -266,6 +269,7 @@ void Session::Answer(std::string_view reply) {
 
 RelayedRequest& Session::Enqueue(Form form, Args args, bool is_read) {
   RelayedRequest& request = requests_.emplace_back();
+  ++unanswered_;
   request.form = form;
   request.counted_as = route_.counted_as;
   request.key_at = route_.key_at;
@@ -331,12 +335,16 @@ void Session::Send(RelayedRequest& request) {
   request.deadline = std::min(request.deadline, services_.answer_by);
   const bool may_go = now_ < request.deadline && (request.bytes <= kSmallBytesMax ||
                                                   services_.orphaned_bytes < kOrphanedBytesMax);
-  if (may_go && Submit(request)) {
+  if (may_go && request.form == Form::kWait) {
+    const client::Reply backups{.type = client::Reply::Type::kInteger, .integer = kCopies - 1};
+    Finish(request, request.round, {.outcome = Outcome::kOk, .reply = &backups});
+  } else if (may_go && Submit(request)) {
     request.state = State::kSent;
     request.round = round_;
     if (in_flight_++ == 0) {
       ++services_.sessions_in_flight;
       waiting_since_ = now_;
+      large_bytes_before_ = services_.large_reply_bytes;
     }
   } else {
     const std::string_view why = now_ < request.deadline ? "too many requests are waiting" : "";
@@ -368,21 +376,14 @@ bool Session::Submit(RelayedRequest& request) {
 }
 
 void Session::OnResult(RelayedRequest& request, const client::Result& result) {
-  const auto waiting = static_cast<int64_t>(services_.sessions_in_flight);
   services_.sessions_in_flight -= --in_flight_ == 0;
+  const size_t reply_bytes = ReplyBytesOf(result);
+  now_ = services_.clock.Now();
+  AccountForWait(reply_bytes, request.is_sweep && result.outcome == Outcome::kOk);
   if (link_ == nullptr) return;
   reserved_replies_ -= std::exchange(request.has_reserved_reply, false);
   writes_.Add(result);
-  const size_t reply_bytes = ReplyBytesOf(result);
   expected_reply_bytes_ = std::max(reply_bytes, expected_reply_bytes_ / 2);
-  now_ = services_.clock.Now();
-  const Duration waited = now_ - std::exchange(waiting_since_, now_);
-  lost_to_others_ += waited * (waiting - 1) / waiting;
-  if (request.is_sweep && result.outcome == Outcome::kOk) {
-    excused_ += waited;
-  } else if (reply_bytes > kSmallBytesMax && !output_stuck_since_) {
-    excused_ += waited / waiting;
-  }
   const uint64_t sent_in_round = request.round;
   for (RelayedRequest* next = &request; next != nullptr;) {
     if (!HasRoomForReply(*next, result)) {
@@ -407,6 +408,7 @@ RelayedRequest* Session::Finish(RelayedRequest& request, uint64_t sent_in_round,
   if (request.hides_keys) HideForeignKeys(*client_.user, reply);
   client_.multi.exec_failed |= request.form == Form::kExec && reply.Written().starts_with('-');
   request.state = State::kAnswered;
+  --unanswered_;
 
   RelayedRequest* twin = nullptr;
   order_.Remove(request, [&](RelayedRequest& follower) {
@@ -443,30 +445,12 @@ void Session::Settle() {
       unblocked_.push_back(&requests_.front());
     }
   } while (!unblocked_.empty() && MaySend());
+  if (IsSpreading() && bytes_ >= kBufferedBytesMax) JoinLastElements();
 }
 
 void Session::Recount(RelayedRequest& request) {
   const size_t before = std::exchange(request.bytes, request.MemoryBytes());
   bytes_ += request.bytes - before;
-}
-
-void Session::Close() {
-  if (std::exchange(link_, nullptr) == nullptr) return;
-  services_.commands.clients().erase(client_.id);
-  // What the library holds stays counted, since it has its own copy.
-  for (RelayedRequest& request : requests_) {
-    if (request.state != State::kSent) bytes_ -= request.bytes;
-  }
-  services_.orphaned_bytes += bytes_;
-  // The callbacks that are still to come do not look at their requests.
-  std::deque<RelayedRequest>().swap(requests_);
-  unblocked_.clear();
-  split_.Clear();
-  if (std::exchange(costly_, nullptr) != nullptr) std::erase(services_.costly, this);
-  costly_args_.Clear();
-  order_ = {};
-  client_.multi.End();
-  ReleaseSpareMemory();
 }
 
 size_t Session::MemoryBytes() const {

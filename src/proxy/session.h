@@ -55,6 +55,8 @@ struct SessionServices {
   SharedFlush flush{cluster};
   // Those that have requests in the library.
   size_t sessions_in_flight = 0;
+  // Of all the large replies that have come.
+  uint64_t large_reply_bytes = 0;
   // Those that wait for RunCostlyCommand(), in order.
   std::deque<Session*> costly;
   // Once the proxy is stopping, no deadline is later than this, whatever time was excused. The
@@ -160,6 +162,7 @@ class Session {
   void NoteThatItOnlyReads(RelayedRequest& request) const;
   void BeginSpreading(const Command& command, Args args);
   void Spread();
+  void JoinLastElements();
   void Answer(std::string_view reply);
 
   RelayedRequest& Enqueue(Form form, Args args, bool is_read);
@@ -176,6 +179,7 @@ class Session {
   Duration TimeLeftForFlush(Instant too_old_at) const;
   Duration TimeLeftForDisks(Instant began) const;
   void OnResult(RelayedRequest& request, const client::Result& result);
+  void AccountForWait(size_t reply_bytes, bool is_sweep);
   bool HasRoomForLargeReply(const RelayedRequest& request) const;
   bool ReserveReply(RelayedRequest& request);
   bool HasRoomForReply(const RelayedRequest& request, const client::Result& result) const;
@@ -218,11 +222,14 @@ class Session {
   std::deque<RelayedRequest*> unblocked_;
   // The last of `requests_` must run alone.
   bool last_runs_alone_ = false;
+  size_t unanswered_ = 0;
   size_t in_flight_ = 0;
-  // Each wait for the cluster is divided equally among the sessions that were waiting. This adds up
-  // the others' parts, as far as `waiting_since_`.
+  // Each wait for the cluster is divided by bytes between the reply that ends it and the large ones
+  // that others got meanwhile. This adds up the others' parts, as far as `waiting_since_`.
   Duration lost_to_others_{};
   Instant waiting_since_;
+  // SessionServices::large_reply_bytes at that time.
+  uint64_t large_bytes_before_ = 0;
   // About the largest of its last few replies. At first it leaves room in flight for one auction.
   size_t expected_reply_bytes_ = size_t{64} * 1024;
   // The sum of the requests' `bytes`.

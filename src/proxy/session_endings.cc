@@ -1,4 +1,4 @@
-// How long a session's requests may go on that have no single timeout.
+// How a session ends, and how long its requests may go on that have no single timeout.
 
 #include <algorithm>
 #include <utility>
@@ -10,6 +10,25 @@ namespace gimbal::proxy {
 
 void Session::NoteEndOfInput() {
   if (!std::exchange(client_.input_ended, true)) input_ended_at_ = services_.clock.Now();
+}
+
+void Session::Close() {
+  if (std::exchange(link_, nullptr) == nullptr) return;
+  services_.commands.clients().erase(client_.id);
+  // What the library holds stays counted, since it has its own copy.
+  for (RelayedRequest& request : requests_) {
+    if (request.state != RelayedRequest::State::kSent) bytes_ -= request.bytes;
+  }
+  services_.orphaned_bytes += bytes_;
+  // The callbacks that are still to come do not look at their requests.
+  std::deque<RelayedRequest>().swap(requests_);
+  unblocked_.clear();
+  split_.Clear();
+  if (std::exchange(costly_, nullptr) != nullptr) std::erase(services_.costly, this);
+  costly_args_.Clear();
+  order_ = {};
+  client_.multi.End();
+  ReleaseSpareMemory();
 }
 
 // No request outlasts its connection or the proxy.

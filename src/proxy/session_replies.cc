@@ -1,4 +1,6 @@
-// How a session keeps the replies that it holds within a bound.
+// How a session keeps the replies that it holds within a bound, and whose time they take.
+
+#include <utility>
 
 #include "base/bytes.h"
 #include "proxy/relay.h"
@@ -15,6 +17,22 @@ constexpr size_t kRepliesBytesMax = 8 * kMiB;
 constexpr size_t kLargeReplyBytes = 1 * kMiB;
 
 }  // namespace
+
+void Session::AccountForWait(size_t reply_bytes, bool is_sweep) {
+  const bool is_large = reply_bytes > kSmallBytesMax;
+  const Duration waited = now_ - std::exchange(waiting_since_, now_);
+  const auto others = static_cast<double>(services_.large_reply_bytes - large_bytes_before_);
+  if (is_large) services_.large_reply_bytes += reply_bytes;
+  large_bytes_before_ = services_.large_reply_bytes;
+  const double share = others == 0 ? 0 : others / (others + static_cast<double>(reply_bytes));
+  const auto lost = std::chrono::duration_cast<Duration>(waited * share);
+  lost_to_others_ += lost;
+  if (is_sweep) {
+    excused_ += waited;
+  } else if (is_large && !output_stuck_since_) {
+    excused_ += waited - lost;
+  }
+}
 
 bool Session::HasRoomForLargeReply(const RelayedRequest& request) const {
   const size_t ahead =

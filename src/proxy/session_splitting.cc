@@ -1,5 +1,8 @@
 // The part of a session that relays a command whose keys span slots.
 
+#include <algorithm>
+#include <ranges>
+
 #include "proxy/request_kinds.h"
 #include "proxy/session.h"
 
@@ -27,6 +30,21 @@ void Session::Spread() {
     Admit(request);
   }
   if (!IsSpreading()) split_.Clear();
+}
+
+// Behind a late key, the places of the others would take far more room than their values.
+void Session::JoinLastElements() {
+  const auto may_join = [](const RelayedRequest& request) {
+    return request.form == Form::kElement && request.state == RelayedRequest::State::kAnswered;
+  };
+  const auto first = std::find_if_not(requests_.rbegin(), requests_.rend(), may_join).base();
+  if (requests_.end() - first < 2) return;
+  for (const RelayedRequest& request : std::ranges::subrange(first + 1, requests_.end())) {
+    first->reply += request.reply;
+    bytes_ -= request.bytes;
+  }
+  Recount(*first);
+  for (auto joined = requests_.end() - first - 1; joined > 0; --joined) requests_.pop_back();
 }
 
 void Session::PassOn(const RelayedRequest& request) {
