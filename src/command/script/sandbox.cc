@@ -16,6 +16,9 @@ namespace gimbal::script {
 namespace {
 
 constexpr size_t kIdleBytesMax = size_t{2} << 20;
+// Lua cannot collect from within an allocation. So the heap may pass its limit by this much, until
+// the next hook has taken the garbage out.
+constexpr size_t kGarbageBytesMax = 2 * kBlockBytesMax;
 constexpr size_t kErrorBytesMax = 1024;
 
 constexpr Duration kWorkPerRun = 500ns;
@@ -163,7 +166,8 @@ void* Sandbox::Allocate(void* self, void* block, size_t old_bytes, size_t new_by
 
 bool Sandbox::MayGrow(size_t old_bytes, size_t new_bytes) {
   if (environment_ == nullptr) return true;
-  if (new_bytes > kBlockBytesMax || heap_bytes_ + new_bytes - old_bytes > kHeapBytesMax) {
+  if (new_bytes > kBlockBytesMax ||
+      heap_bytes_ + new_bytes - old_bytes > kHeapBytesMax + kGarbageBytesMax) {
     out_of_memory_ = true;
     return false;
   }
@@ -200,7 +204,14 @@ void Sandbox::OnHook(lua_State* lua, lua_Debug* event) {
   sandbox.environment_->meter.Charge(event->event == LUA_HOOKCOUNT
                                          ? sandbox.instructions_per_hook_ * kWorkPerInstruction
                                          : kWorkPerCall);
+  if (sandbox.heap_bytes_ > kHeapBytesMax) sandbox.CollectGarbage();
   sandbox.CheckClock();
+}
+
+void Sandbox::CollectGarbage() {
+  lua_gc(lua_, LUA_GCCOLLECT, 0);
+  out_of_memory_ = heap_bytes_ > kHeapBytesMax;
+  if (out_of_memory_) throw OutOfMemory{};
 }
 
 void Sandbox::CheckClock() {

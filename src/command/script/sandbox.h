@@ -20,7 +20,7 @@
 
 namespace gimbal::script {
 
-// All that Lua may hold while a script runs, and its largest string or table.
+// All that a script may keep alive, and its largest string or table.
 inline constexpr size_t kHeapBytesMax = size_t{16} << 20;
 inline constexpr size_t kBlockBytesMax = size_t{3} << 20;
 
@@ -96,6 +96,8 @@ class Sandbox {
   bool MayGrow(size_t old_bytes, size_t new_bytes);
   void CountBlock(size_t bytes, int change);
   void SetHook();
+  // Ends the run if too much is left.
+  void CollectGarbage();
   // Charges the processor time if that is due.
   void CheckClock();
   void ChargeProcessorTime();

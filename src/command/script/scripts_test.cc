@@ -222,6 +222,16 @@ TEST_F(ScriptTest, ItCannotCatchTheEndOfItsMemory) {
   }
 }
 
+TEST_F(ScriptTest, ItsGarbageDoesNotCountAgainstItsMemory) {
+  const std::string megabyte(1'000'000, 'x');
+  const std::string source =
+      "local kept, bytes = {}, 0 for i = 1, ARGV[2] do kept[i] = -i .. ARGV[1] end "
+      "for i = 1, ARGV[3] do bytes = bytes + #(i .. ARGV[1]) end return 1";
+  EXPECT_EQ(Run({"eval", source, "1", "k", megabyte, "0", "40"}), ":1\r\n");
+  EXPECT_EQ(Run({"eval", source, "1", "k", megabyte, "12", "20"}), ":1\r\n");
+  EXPECT_THAT(Run({"eval", source, "1", "k", megabyte, "17", "0"}), HasSubstr("out of memory"));
+}
+
 TEST_F(ScriptTest, DeepNestingIsAnError) {
   for (const char* nesting :
        {"local function f() return 1 + f() end f()",
