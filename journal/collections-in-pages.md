@@ -72,7 +72,7 @@ needed no such rule, but a round trip more for each tree. The story also showed 
 
 - The hash of a name is not keyed, and names that collide in XXH3 are easy to make. A scan's step took all the names of one hash, so 18 such fields of 1 MB made
   `HSCAN` and every `gimbal backup` fail. A keyed hash would need a secret that outlives a rebuilt map and a rebuilt collection, or cursors and trees would
-  break. So the cursor instead counts how far it has got within one hash, and a step is bounded whatever the names are.
+  break. So the cursor instead counts how far it has got within one hash, and a step is bounded whatever the names are. It [begins that hash again](bugs/bug-a-scan-missed-one-of-many-names-with-one-hash.md) if the count no longer fits.
 - `SLOTLOAD` stored a plain hash unread, even if it repeated a name. Once in pages, its two trees disagreed, and the owner tried for ever to take out one expired field:
   about 35,000 log entries a second, during which the shard's expirer did nothing else. Such a record is now refused.
 - A command's own memory was bounded only by its time. A union kept every source decoded, and a range gathered its elements before it was charged for replying with them.

@@ -182,6 +182,23 @@ TEST_F(CollectionTest, NamesWhoseHashesCollideCanBeScannedAndDumped) {
   EXPECT_EQ(Say("hlen h"), "140");
 }
 
+TEST_F(CollectionTest, AScanMissesNoNameWhileOthersOfItsHashAreRemoved) {
+  for (const size_t removed_per_step : {1, 2, 3}) {
+    Say("del s");
+    Fill("sadd", "s", 100);
+    for (char i = 0; i < 100; ++i) Run({"sadd", "s", CollidingName(i)});
+    std::set<std::string> seen;
+    std::string cursor = "0";
+    do {
+      const Words step = Run({"sscan", "s", cursor, "count", "3"});
+      cursor = step[0];
+      seen.insert(step.begin() + 1, step.end());
+      for (size_t i = 1; i < step.size() && i <= removed_per_step; ++i) Run({"srem", "s", step[i]});
+    } while (cursor != "0");
+    EXPECT_EQ(seen.size(), 200) << removed_per_step;
+  }
+}
+
 TEST_F(CollectionTest, RandomMembersAreFair) {
   for (const size_t size : {10, 500}) {
     Fill("sadd", "s", size);
@@ -334,6 +351,48 @@ TEST_F(CollectionTest, AListTakesAnyNumberOfElementsInOnePlace) {
   }
   expected.push_back("last");
   EXPECT_EQ(Run({"lrange", "l", "0", "-1"}), expected);
+}
+
+TEST_F(CollectionTest, InsertingAtOnePlaceRewritesFewOtherElements) {
+  constexpr size_t kCount = 1000;
+  constexpr size_t kBytes = 1000;
+  for (const auto& [side, pivot] : {std::pair<std::string, std::string>{"after", "e0"},
+                                    {"after", "e50"},
+                                    {"before", "e50"},
+                                    {"before", "e99"}}) {
+    Say("del l");
+    Fill("rpush", "l", 100);
+    size_t total = 0;
+    size_t most = 0;
+    for (size_t i = 0; i < kCount; ++i) {
+      ASSERT_EQ(Run({"linsert", "l", side, pivot, fmt::format("{:{}}", i, kBytes)})[0],
+                std::to_string(101 + i));
+      total += node_.bytes_written;
+      most = std::max(most, node_.bytes_written);
+    }
+    EXPECT_LT(total, 5 * kCount * kBytes) << side << pivot;
+    EXPECT_LT(most, 50 * kBytes) << side << pivot;
+  }
+}
+
+TEST_F(CollectionTest, AListKeepsItsOrderWhereverElementsAreInserted) {
+  std::minstd_rand random(1);
+  for (const size_t pivots_per_100 : {1, 10, 100}) {
+    Say("del l");
+    Say("rpush l a b c");
+    Words expected{"a", "b", "c"};
+    std::string pivot = "b";
+    for (int i = 0; i < 1000; ++i) {
+      if (random() % 100 < pivots_per_100) pivot = expected[random() % expected.size()];
+      const bool after = random() % 2 == 0;
+      const std::string value = std::to_string(i);
+      expected.insert(std::ranges::find(expected, pivot) + (after ? 1 : 0), value);
+      ASSERT_EQ(Run({"linsert", "l", after ? "after" : "before", pivot, value})[0],
+                std::to_string(expected.size()));
+      if (random() % 4 == 0) pivot = value;
+    }
+    EXPECT_EQ(Run({"lrange", "l", "0", "-1"}), expected);
+  }
 }
 
 TEST_F(CollectionTest, AQueueAndADenseSketchWriteAFewPagesAtATime) {

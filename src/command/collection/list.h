@@ -22,7 +22,7 @@ bool IsListPosition(std::string_view name);
 
 // The values must last until Save().
 void Push(End end, std::span<const std::string_view> values, Collection& list);
-// `index` may be the list's size.
-void InsertAt(size_t index, std::string_view value, Collection& list);
+// Next to the element with the index `pivot`, on its side towards `end`.
+void InsertBeside(size_t pivot, End end, std::string_view value, Collection& list);
 
 }  // namespace gimbal::collection

@@ -1,9 +1,12 @@
 #include "command/collection/paged_elements.h"
 
 #include <algorithm>
+#include <bit>
 #include <limits>
 #include <utility>
 #include <vector>
+
+#include "crypto/secrets.h"
 
 namespace gimbal::collection {
 namespace {
@@ -33,6 +36,27 @@ void EraseFrom(Tree& tree, std::span<const Element> elements, WorkMeter& meter,
   if (!std::ranges::is_sorted(keys)) std::ranges::sort(keys);
   tree.EraseAll(keys);
 }
+
+// The upper half of a cursor that stands among names with one hash: how many of them have been
+// visited, and in the bits that are left, a fingerprint of the last. The lowest two give the split.
+struct PlaceInHash {
+  static constexpr int kSplitBits = 2;
+  static constexpr int kCountBitsStep = 6;
+
+  static uint32_t Of(size_t visited, std::string_view last, const CollectionId& id) {
+    const int split = (static_cast<int>(std::bit_width(visited | 1)) - 1) / kCountBitsStep;
+    // Salted, so that whoever chooses the names cannot make these collide too.
+    const std::string digest = Sha256(std::string(id.data(), id.size()).append(last));
+    std::string_view bytes = digest;
+    const uint32_t counted =
+        TakeFixed<uint32_t>(bytes) << CountBits(split) | static_cast<uint32_t>(visited);
+    return counted << kSplitBits | split;
+  }
+  static size_t Visited(uint32_t place) {
+    return place >> kSplitBits & ((1U << CountBits(place % (1U << kSplitBits))) - 1);
+  }
+  static uint32_t CountBits(uint32_t split) { return (split + 1) * kCountBitsStep; }
+};
 
 // Encodes pairs one after another, and makes a tree of them.
 class TreeBuilder {
@@ -175,8 +199,9 @@ void PagedElements::Visit(size_t first, size_t count, ElementVisitor visit) {
   by_name_.Visit(first, count, [&](const Pair& pair) { visit(ElementIn(pair)); });
 }
 
-// The cursor holds the least hash that has not been visited in full, and how many names with that
-// hash have been. A step goes on to the end of a hash, unless that is further than chance allows.
+// The cursor holds the least hash that has not been visited in full, and a place among the names
+// with that hash. A step goes on to the end of a hash, unless that is further than chance allows.
+// If the name before that place is no longer the same, the hash is begun again.
 uint64_t PagedElements::Scan(uint64_t cursor, size_t count, ElementVisitor visit) {
   if (layout_ == Layout::kPositioned) return ScanList(cursor, count, visit);
   constexpr int kHashBits = std::numeric_limits<NameHash>::digits;
@@ -189,8 +214,19 @@ uint64_t PagedElements::Scan(uint64_t cursor, size_t count, ElementVisitor visit
   };
   const uint64_t first_hash = static_cast<NameHash>(cursor);
   size_t first = count_below(first_hash);
-  if (const size_t visited = cursor >> kHashBits; visited > 0) {
-    first = std::min(first + visited, count_below(first_hash + 1));
+  const auto place_after = [&](size_t begin, size_t visited) {
+    uint64_t place = 0;
+    Visit(begin + visited - 1, 1, [&](const Element& last) {
+      pages_.meter().Charge(std::ssize(last.name) * 1ns);
+      place = PlaceInHash::Of(visited, last.name, pages_.id());
+    });
+    return place;
+  };
+  const auto place = static_cast<uint32_t>(cursor >> kHashBits);
+  if (const size_t visited = PlaceInHash::Visited(place);
+      visited > 0 && first + visited <= count_below(first_hash + 1) &&
+      place_after(first, visited) == place) {
+    first += visited;
   }
   size_t end = std::min(first + count, Size());
   uint64_t next = 0;
@@ -202,7 +238,8 @@ uint64_t PagedElements::Scan(uint64_t cursor, size_t count, ElementVisitor visit
       end = end_of_hash;
       next = last_hash + 1;
     } else {
-      next = (end - count_below(last_hash)) << kHashBits | last_hash;
+      const size_t begin = count_below(last_hash);
+      next = place_after(begin, end - begin) << kHashBits | last_hash;
     }
   }
   Visit(first, end - first, visit);

@@ -251,7 +251,7 @@ void LInsert(Args args, Transaction& transaction, Reply& reply) {
       return !pivot;
     });
     if (!pivot) return reply.Integer(list.existed() ? -1 : 0);
-    InsertAt(*pivot + (after ? 1 : 0), args[4], list);
+    InsertBeside(*pivot, after ? End::kTail : End::kHead, args[4], list);
     reply.Integer(static_cast<int64_t>(list.Size()));
   });
 }
