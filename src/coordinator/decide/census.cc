@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "coordinator/decide/proposal.h"
 
@@ -105,15 +106,28 @@ double Census::RankAsHeir(ServerId id, const Tablet& tablet) const {
   const Nodes& before = MembersBefore(tablet.slots.first);
   if (before.empty() || before.front().server != id) return own;
   // It goes on for as long as the rest of the range would make another heir the busier.
-  SlotRange rest{static_cast<Slot>(tablet.slots.last + 1), tablet.slots.last};
-  while (rest.last < kAllSlots.last) {
-    const Tablet& next = *context_.map().FindTablet(rest.last + 1);
-    if (!AreInOneRange(next.members, tablet.members)) break;
-    rest.last = next.slots.last;
+  return own - WorkOfTheRest(tablet);
+}
+
+double Census::WorkOfTheRest(const Tablet& tablet) const {
+  const auto work_of = [&](size_t first, size_t end) {
+    if (first == end) return 0.0;
+    const Burden burden = BurdenOf({static_cast<Slot>(first), static_cast<Slot>(end - 1)});
+    return burden.as_owner - burden.as_backup;
+  };
+  const size_t first = size_t{tablet.slots.last} + 1;
+  if (rest_.first <= first && first < rest_.end && AreInOneRange(rest_.members, tablet.members)) {
+    rest_.work -= work_of(std::exchange(rest_.first, first), first);
+    return rest_.work;
   }
-  if (rest.last < rest.first) return own;
-  const Burden burden = BurdenOf(rest);
-  return own - (burden.as_owner - burden.as_backup);
+  size_t end = first;
+  while (end < kSlotCount) {
+    const Tablet& next = *context_.map().FindTablet(static_cast<Slot>(end));
+    if (!AreInOneRange(next.members, tablet.members)) break;
+    end = size_t{next.slots.last} + 1;
+  }
+  rest_ = {tablet.members, first, end, work_of(first, end)};
+  return rest_.work;
 }
 
 double Census::Fullness(ServerId id, double more) const {

@@ -103,7 +103,17 @@ class Census {
   const MemoryAccount& memory() const { return memory_; }
 
  private:
+  // The tablets after one that are in its range, and how much more they are to an owner than to a
+  // backup.
+  struct Rest {
+    Nodes members;
+    size_t first = 0;
+    size_t end = 0;
+    double work = 0;
+  };
+
   void Count(const Tablet& tablet, int sign);
+  double WorkOfTheRest(const Tablet& tablet) const;
 
   const Context& context_;
   const double slot_weight_;
@@ -113,6 +123,8 @@ class Census {
   absl::flat_hash_map<std::pair<NodeId, NodeId>, int> links_;
   // By the slot after the tablet's last.
   absl::flat_hash_map<size_t, Nodes> members_before_;
+  // As last asked for. A range may have thousands of tablets, and they are asked about in turn.
+  mutable Rest rest_;
   // From 0 in an idle cluster to 1 in a busy one: how much the reported requests count.
   double credence_ = 0;
   double assumed_work_of_a_slot_ = 0;

@@ -87,8 +87,22 @@ TEST_F(WideFailover, AReportWithoutListsKeepsThoseThatItNamesAndNoOthers) {
   EXPECT_FALSE(is_known_after({.sequence = 6, .lists_as_of = 5}));
 }
 
+class WideMap : public Rig {
+ protected:
+  void RestartWith(const MapUpdate& snapshot) {
+    Active()->running = false;
+    const Keys keys{CoordinatorConfig().key_prefix};
+    std::erase_if(stored_,
+                  [&](const auto& pair) { return pair.first.starts_with(keys.MapPrefix()); });
+    stored_[keys.MapKey(snapshot.to)] = ToStored(snapshot);
+    for (auto& [id, server] : servers_) server.map = {};
+    AddCoordinator();
+    EXPECT_TRUE(Heals());
+  }
+};
+
 // Seven servers, whose tablets have been cut into pieces of six slots or fewer.
-class WideCrashes : public Rig {
+class WideCrashes : public WideMap {
  protected:
   WideCrashes() {
     Form(7);
@@ -100,14 +114,7 @@ class WideCrashes : public Rig {
                                                       static_cast<Slot>(last)};
       }
     }
-    Active()->running = false;
-    const Keys keys{CoordinatorConfig().key_prefix};
-    std::erase_if(stored_,
-                  [&](const auto& pair) { return pair.first.starts_with(keys.MapPrefix()); });
-    stored_[keys.MapKey(snapshot.to)] = ToStored(snapshot);
-    for (auto& [id, server] : servers_) server.map = {};
-    AddCoordinator();
-    EXPECT_TRUE(Heals());
+    RestartWith(snapshot);
   }
 
   bool IsDownWithin(const std::string& name, Duration limit) {
@@ -121,6 +128,34 @@ TEST_F(WideCrashes, TwoThatComeCloseTogetherTakeOneRoundOfProposals) {
   Kill("s2");
   ASSERT_TRUE(RunUntil([&] { return ServesWithout({"s1", "s2"}); }, 450ms));
   EXPECT_EQ(std::ranges::max(map().tablets(), {}, &Tablet::epoch).epoch, Epoch{2});
+}
+
+// Both are CPU times of this thread, so the machine's speed cancels out. The best of three leaves
+// out its stalls.
+TEST_F(WideMap, TheOwnerOfOneLongRangeIsReplacedAsQuicklyAsThatOfShortOnes) {
+  Form(7);
+  const auto time_a_failover = [&](int tablets_in_a_range) {
+    std::vector<const ServerInfo*> up;
+    for (const auto& [id, one] : servers_) {
+      if (one.running) up.push_back(&one.info);
+    }
+    MapUpdate snapshot = map().Snapshot();
+    const Tablet model = std::exchange(snapshot.tablets, {}).front();
+    for (Slot first = 0; first < kSlotCount; first += 4) {
+      Tablet& tablet = snapshot.tablets.emplace_back(model);
+      tablet.slots = {first, static_cast<Slot>(first + 3)};
+      tablet.members = {{up[0]->id}, {up[1]->id}, {up[2 + first / 4 / tablets_in_a_range % 2]->id}};
+    }
+    RestartWith(snapshot);
+    longest_turn_ = {};
+    Kill(up[0]->name);
+    EXPECT_TRUE(RunUntil([&] { return ServesWithout({up[0]->name}) && Healthy(); }));
+    return longest_turn_;
+  };
+  const Duration short_ranges = time_a_failover(16);
+  Duration one_range = Duration::max();
+  for (int run = 0; run < 3; ++run) one_range = std::min(one_range, time_a_failover(kSlotCount));
+  EXPECT_LT(one_range, 4 * short_ranges);
 }
 
 TEST_F(WideCrashes, OneAloneWaitsForNoOther) {
