@@ -55,7 +55,7 @@ What a dropped log member had is then on two machines, like the tablet's older k
 A seated donor is now judged only by the 95%, and a refusal lasts for at least a second.
 
 **What is left.** If what remains of the third machine is smaller than the data, no placement puts all the older keys on three machines. Only refusing them beforehand could, which would halve what three machines of two servers hold, and guards against a third crash.
-A machine that is cut off from another counts as down: all members of a tablet must reach each other, so the only other choice is to refuse every write for one broken link. The status says so.
+A machine that is cut off from both others counts as down, and the status says so. One broken link [does not count](a-hub-beside-a-broken-link.md).
 
 **The cost.** A fourth copy of each write, and up to three more epochs for a tablet; neither was measured. A machine that returns takes part in every write at once, so its next fault holds up every tablet.
 A rolling restart above 45% full now refuses writes if they bring the neighbour to 95%. A coordinator of 0.2.0 [reads such a tablet as a move](bugs/bug-an-old-standby-never-parted-a-fourth-member.md).

@@ -1,9 +1,9 @@
 # A lossy machine was seated as a log member again and again
 
 - Row: none
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Cost: none
+- Cost: after heavy loss, or a series of short cuts, has ended, writes stay on two machines for up to 1.5 s more
 
 One of three machines lost 30% of its packets. Whenever its links seemed whole for a moment it was seated in every tablet, and all writes stalled until they were found broken again. Log members had brought this in.
 
@@ -19,4 +19,19 @@ The tester's script watches 20 s. The figures after the fix, and 0.2.0's at 15%,
 So at 15% writes still stall often, as in 0.2.0. We did not trace that. A limping member keeps its seat where copies would otherwise share a machine, which may explain it.
 
 **We undid that.** An independent model tester of the fix mended four short cuts, and 6 s later all tablets still acknowledged writes on two machines, whose crash lost 200 of 200. A stall is the lesser harm.
-Left to try: holding back only a machine whose seat has stalled writes. `tests/open/scripts/lossy_third_machine_stalls_all_writes.py` shows the bug.
+
+**The fix** goes by measured loss, and not by a timer. Two machines count as cut apart if their links lost over 5% more than three times the best pair's in four of seven half-seconds, and one of them has lately had a broken link.
+That ends after two half-seconds without such loss. Meanwhile no log member is seated across them and no member is recalled, and a repair takes such a link only if it has no other. See `watch/lossy_paths`.
+
+| the third machine | of 20 s, from 8 s after the fault, writes stalled for | writes were on three machines again after |
+|---|---|---|
+| loses 30% | 0, 0 s | 1.5 s |
+| loses 15% | 0.9, 1.1, 5.3 s | 1.2 to 1.5 s |
+| loses 10% | 13.3 s | 1.1 s |
+| loses 30% to one other machine only | 0 s | they never left |
+| is cut off four times for 1 s | | 0.2 s |
+
+No round of writes took a second. A member keeps its seat until one of its own links breaks, which is why 10% still stalls often: giving it up sooner would put writes on two machines for a fault that costs only time.
+The first version asked for a break between the very two machines. At 15% one pair then went unmarked, and the balancer gave the machine a seat through it.
+
+The tests are `Hubs.ALossyMachineIsNotSeatedAgainAndAgain` and the three after it.

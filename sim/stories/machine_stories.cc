@@ -1,4 +1,4 @@
-// Three machines, of which the third is short of memory.
+// Three machines, of which the third is short of memory, or two are cut apart.
 
 #include <algorithm>
 
@@ -106,6 +106,44 @@ void ANearlyFullMachineGetsAllItsCopiesBack(Story& s) {
   ballast.ExpectIntact();
 }
 
+// The first machine has servers 0 to 3, and the second 4 to 7.
+void CutTheFirstTwoMachinesApart(Story& s) {
+  for (ServerNumber one = 0; one < 4; ++one) {
+    for (ServerNumber other = 4; other < 8; ++other) s.faults.Cut(one, other);
+  }
+  ExpectServiceBy(s, s.world.now() + kRecoveryBound);
+}
+
+void AWriteBesideABrokenLinkOutlivesAnyTwoMachines(Story& s) {
+  s.See("SET old kept", "+OK");
+  CutTheFirstTwoMachinesApart(s);
+  s.RunFor(5s);
+  s.See("SET new kept", "+OK");
+  for (const Tablet& tablet : s.cluster.map().tablets()) {
+    Expect(s.cluster.map().CountMachines(tablet.members) == kCopies && tablet.IsSettled(),
+           "a tablet has left a machine");
+  }
+  s.See(s.BeginAt(s.tablet().members[1], "GET new"), "-MOVED");
+  s.Saw("read.sent_to_the_hub");
+  for (ServerNumber number = 4; number < 10; ++number) s.faults.Crash(s.cluster.server(number));
+  ExpectServiceBy(s, s.world.now() + kRecoveryBound);
+  s.See("GET old", "kept");
+  s.See("GET new", "kept");
+}
+
+template <size_t kSeat>
+void ACrashBesideABrokenLinkLeavesWritesOnThreeMachines(Story& s) {
+  s.See("SET k kept", "+OK");
+  CutTheFirstTwoMachinesApart(s);
+  s.Crash(s.tablet().members[kSeat]);
+  ExpectServiceBy(s, s.world.now() + kRecoveryBound);
+  ExpectNoFlapping(s);
+  for (const Tablet& tablet : s.cluster.map().tablets()) {
+    Expect(s.cluster.map().CountMachines(tablet.members) == kCopies, "writes are on two machines");
+  }
+  s.See("GET k", "kept");
+}
+
 }  // namespace
 
 std::vector<Script> MachineStories() {
@@ -122,6 +160,12 @@ std::vector<Script> MachineStories() {
        AWriteDuringAStopOnAFullThirdOutlivesTwoMachines, three_machines},
       {"a-nearly-full-machine-gets-all-its-copies-back", ANearlyFullMachineGetsAllItsCopiesBack,
        three_machines},
+      {"a-write-beside-a-broken-link-outlives-any-two-machines",
+       AWriteBesideABrokenLinkOutlivesAnyTwoMachines, three_machines},
+      {"a-hubs-crash-leaves-writes-on-three-machines",
+       ACrashBesideABrokenLinkLeavesWritesOnThreeMachines<0>, three_machines},
+      {"a-crash-beside-a-broken-link-leaves-writes-on-three-machines",
+       ACrashBesideABrokenLinkLeavesWritesOnThreeMachines<1>, three_machines},
   };
 }
 

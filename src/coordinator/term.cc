@@ -80,6 +80,7 @@ void Term::Decide() {
   if (context_.clock.Now() < next_upkeep_) return;
   next_upkeep_ = context_.clock.Now() + kUpkeepInterval;
   operations_.ForgetTheOld();
+  repair_.ReconsiderHubs();
   RenewWornTablets(context_);
   MergeTablets(context_);
   commit_notes_.Review();

@@ -71,6 +71,12 @@ bool MaySkipPending(const Call& call, const SlotState& state) {
          Planted("read.passes_guarded_entries");
 }
 
+// The link between two backups may stay broken, while their owner reaches both.
+bool MissesOnlyABackup(const Replica& replica, const Peers& peers, Instant now) {
+  return !replica.IsOwner() && peers.HasAnswered(replica.members().front(), now - kPromiseMin) &&
+         std::ranges::any_of(replica.members(), [&](NodeId one) { return peers.IsSilent(one); });
+}
+
 // No member of some epoch that may have served is left to say what it committed.
 bool HasLostItsLog(const ClusterMap& map, const Tablet& tablet, Slot slot) {
   const auto all_down = [&](const Nodes& nodes) {
@@ -240,7 +246,7 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
   if (const int64_t time = transaction_.runs().time_shown; time != 0) times_shown_[slot] = time;
   // A sweep makes one shard after another look hot, and the balancer must not chase it.
   if (call.route.procedure == nullptr) Count(call, args, state);
-  if (!transaction_.wrote()) return FinishRead(replica, call.route, attempt.may_wait);
+  if (!transaction_.wrote()) return FinishRead(replica, call, attempt.may_wait, reply);
 
   if (!replica.IsOwner()) {
     out.resize(begin);
@@ -370,14 +376,20 @@ bool Executor::HoldsPromises(Replica& replica, const Route& route, bool may_wait
 }
 
 // Whatever shows state without committing anything is a read, a failed condition too.
-Executor::Result Executor::FinishRead(Replica& replica, const Route& route, bool may_wait) {
+Executor::Result Executor::FinishRead(Replica& replica, const Call& call, bool may_wait,
+                                      Reply& reply) {
+  const Route& route = call.route;
   // After the value was read: the process may have been paused at any point before.
   if (!map_follower_.lease().IsHeld(context_.clock.Now()) && !Planted("read.needs_no_lease")) {
     return Hold(*route.slot);
   }
   if (!HoldsPromises(replica, route, may_wait) && !Planted("read.needs_no_promise")) {
     Mark("read.lacked_a_promise");
-    return Hold(*route.slot);
+    if (!MissesOnlyABackup(replica, tablets_.peers(), context_.clock.Now()))
+      return Hold(*route.slot);
+    Mark("read.sent_to_the_hub");
+    reply.Discard();
+    return RedirectTo(replica.members().front(), call, reply);
   }
   if (transaction_.depends_on() == Version{} || Planted("read.shows_pending_entries")) return {};
   Mark("read.waited_for_a_pending_entry");

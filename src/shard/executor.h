@@ -100,7 +100,7 @@ class Executor {
   Result AwaitWholeSlot(const Replica& replica, Slot slot, Reply& reply);
   Result Order(Owner& owner, Slot slot);
   bool HoldsPromises(Replica& replica, const Route& route, bool may_wait);
-  Result FinishRead(Replica& replica, const Route& route, bool may_wait);
+  Result FinishRead(Replica& replica, const Call& call, bool may_wait, Reply& reply);
   Result ReplyLost(Slot slot, Instant noticed_at, Reply& reply);
   Result Redirect(const Call& call, Reply& reply);
   Result RedirectTo(NodeId owner, const Call& call, Reply& reply) const;

@@ -115,7 +115,8 @@ bool Context::IsCopying(const Tablet& tablet) const {
 }
 
 bool Context::IsAtRest(const Tablet& tablet) const {
-  return tablet.IsSettled() && !tablet.IsQueued() && HasEpochsToSpare(tablet) && IsSound(tablet);
+  return tablet.IsSettled() && !tablet.IsQueued() && HasEpochsToSpare(tablet) && IsSound(tablet) &&
+         !detector.AnyCutOff(AllInTheLog(tablet));
 }
 
 }  // namespace gimbal::coordination

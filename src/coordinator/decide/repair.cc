@@ -197,6 +197,10 @@ void Repair::Review() {
   // By their complete copies, since those with the fewest get the first choice of servers.
   std::multimap<size_t, std::pair<Tablet, std::string>> cases;
   for (const Tablet& tablet : context_.Troubled()) {
+    if (left_to_hubs_.contains({tablet.slots, tablet.epoch}) &&
+        AroundAHub(context_, tablet) == tablet.members) {
+      continue;
+    }
     if (std::string why = Diagnose(context_, tablet); !why.empty()) {
       cases.emplace(CountComplete(tablet, context_.Live(tablet.members)),
                     std::pair(tablet, std::move(why)));
@@ -207,11 +211,16 @@ void Repair::Review() {
   Placement placement(context_);
   for (const auto& [tablet, why] : cases | std::views::values) {
     if (replaced_in_round_ == kRepairsPerRoundMax) return;
-    if (const std::optional<Nodes> members = ChooseMembers(context_, placement, tablet)) {
-      if (!tablet.started) Mark("coordinator.overtook_proposal");
-      Replace(placement, tablet, {absentees_.ProposeAfterFault(tablet, *members)}, why,
-              Urgency::kVital);
+    const std::optional<Nodes> members = ChooseMembers(context_, placement, tablet);
+    if (!members) continue;
+    if (*members == tablet.members && context_.detector.AnyBroken(*members) && !tablet.IsMoving()) {
+      Mark("coordinator.left_a_tablet_to_its_hub");
+      left_to_hubs_.insert({tablet.slots, tablet.epoch});
+      continue;
     }
+    if (!tablet.started) Mark("coordinator.overtook_proposal");
+    Replace(placement, tablet, {absentees_.ProposeAfterFault(tablet, *members)}, why,
+            Urgency::kVital);
   }
 }
 
@@ -270,7 +279,9 @@ void Repair::ReplaceLeavers() {
     if (server.state == ServerState::kUp) ++up;
     if (!context_.IsWilling(id) || server.absence != PlannedAbsence::kNone)
       unsteady.push_back({id});
-    if (context_.detector.IsAccused(id)) accused.push_back({id});
+    // A broken link explains an accusation.
+    if (context_.detector.IsAccused(id) && context_.detector.CountBroken(id) == 0)
+      accused.push_back({id});
   }
   const bool could_be_repaired = placement.census().memory().AllCopiesFitWithSlack();
   for (const auto& [tablet, leaver] : cases) {
@@ -333,7 +344,8 @@ void Repair::ReplaceLimpers() {
     if (!limps(limper) || !members || std::ranges::any_of(NotIn(kept, *members), limps) ||
         IsOnFewerMachines(context_, *members, tablet.members)) {
       const NodeId heir = kept.front();
-      if (limper != tablet.Owner() || must_not_own(heir) || Includes(tablet.filling, heir)) {
+      if (limper != tablet.Owner() || must_not_own(heir) || Includes(tablet.filling, heir) ||
+          !context_.detector.Reaches(heir.server, AllInTheLog(tablet))) {
         continue;
       }
       members = OwnedBy(heir, tablet.members);

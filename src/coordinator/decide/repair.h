@@ -25,6 +25,8 @@ class Repair {
   Repair(const Context& context, Absentees& absentees) : context_(context), absentees_(absentees) {}
 
   void Review();
+  // The next review looks for better members for the tablets that have a hub, too.
+  void ReconsiderHubs() { left_to_hubs_.clear(); }
   // Only with a server that will do better, since their tablets serve as they are. `forced` are
   // being drained even if copies must then share a machine.
   void ReplaceStragglers(const std::set<ServerId>& forced);
@@ -50,6 +52,8 @@ class Repair {
   Absentees& absentees_;
   Stragglers stragglers_{context_};
   size_t replaced_in_round_ = 0;
+  // They may stay so for long, and the search is too costly for every round.
+  std::set<TabletRef> left_to_hubs_;
 };
 
 }  // namespace gimbal::coordination

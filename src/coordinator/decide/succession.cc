@@ -33,9 +33,10 @@ size_t MachinesWithin(const Context& context, const Tablet& tablet, const Nodes&
   return hosts.size();
 }
 
-// Every set of live members that could stay together. The largest need the least copying; then, of
-// a broken link's two ends, the one with more broken links goes; and last, the one whose machine
-// has another server to take its place.
+// Every set of live members that could stay together. The largest need the least copying; then
+// those with no lossy link; then, of a broken link's two ends, one that is leaving goes, or else
+// the one with more broken links; and last, the one whose machine has another server to take its
+// place.
 std::vector<Nodes> SurvivorsByPreference(const Context& context, const Tablet& tablet) {
   const Nodes live = context.Live(tablet.members);
   if (live.empty()) return {context.Live(tablet.log_members)};
@@ -50,7 +51,10 @@ std::vector<Nodes> SurvivorsByPreference(const Context& context, const Tablet& t
   std::ranges::stable_sort(sets, {}, [&](const Nodes& set) {
     size_t broken = 0;
     for (const NodeId node : set) broken += context.detector.CountBroken(node.server);
-    return std::tuple(kCopies - set.size(), broken, kCopies - CountComplete(tablet, set),
+    const bool any_leaves =
+        std::ranges::any_of(set, [&](NodeId node) { return context.IsLeaving(node.server); });
+    return std::tuple(kCopies - set.size(), context.detector.AnyLossy(set),
+                      broken > 0 && any_leaves, broken, kCopies - CountComplete(tablet, set),
                       kCopies - MachinesWithin(context, tablet, set));
   });
   return sets;
@@ -88,16 +92,10 @@ std::optional<Nodes> ChooseMembersExcept(const Context& context, const Placement
   return std::nullopt;
 }
 
-}  // namespace
-
-size_t CountComplete(const Tablet& tablet, const Nodes& nodes) {
-  return std::ranges::count_if(nodes, [&](NodeId node) { return !Includes(tablet.filling, node); });
-}
-
 // A server that is leaving may exit before it hears of its new seat. That would be one failure
 // more, so it is recruited only when nobody else can be.
-std::optional<Nodes> ChooseMembers(const Context& context, const Placement& placement,
-                                   const Tablet& tablet) {
+std::optional<Nodes> ChooseLinkedMembers(const Context& context, const Placement& placement,
+                                         const Tablet& tablet) {
   if (!placement.leavers().empty()) {
     Nodes not_recruited = placement.leavers();
     not_recruited.insert(not_recruited.end(), tablet.members.begin(), tablet.members.end());
@@ -106,6 +104,40 @@ std::optional<Nodes> ChooseMembers(const Context& context, const Placement& plac
     }
   }
   return ChooseMembersExcept(context, placement, tablet, tablet.members);
+}
+
+}  // namespace
+
+size_t CountComplete(const Tablet& tablet, const Nodes& nodes) {
+  return std::ranges::count_if(nodes, [&](NodeId node) { return !Includes(tablet.filling, node); });
+}
+
+std::optional<Nodes> AroundAHub(const Context& context, const Tablet& tablet) {
+  if (!context.detector.IsAnyBroken()) return std::nullopt;
+  const Nodes three = BestThree(context.map(), context.Live(tablet.members));
+  const auto stays = [&](NodeId node) {
+    return context.IsRunning(node.server) && !context.IsLeaving(node.server);
+  };
+  if (three.size() < kCopies || !context.detector.AnyBroken(three) ||
+      !std::ranges::all_of(three, stays) || IsOverdue(context, tablet)) {
+    return std::nullopt;
+  }
+  const auto hub = std::ranges::find_if(three, [&](NodeId node) {
+    return context.detector.Reaches(node.server, three) && MayBeAHub(context, tablet, node);
+  });
+  return hub == three.end() ? std::nullopt : std::optional(OwnedBy(*hub, three));
+}
+
+bool MayBeAHub(const Context& context, const Tablet& tablet, NodeId member) {
+  return !context.detector.IsUnreachable(member.server) &&
+         !IsCutOffFromThePast(context, tablet, member);
+}
+
+std::optional<Nodes> ChooseMembers(const Context& context, const Placement& placement,
+                                   const Tablet& tablet) {
+  const std::optional<Nodes> linked = ChooseLinkedMembers(context, placement, tablet);
+  const std::optional<Nodes> around = AroundAHub(context, tablet);
+  return around && (!linked || IsOnFewerMachines(context, *linked, *around)) ? around : linked;
 }
 
 std::optional<Nodes> ChooseMembersAfterLoss(const Context& context, const Placement& placement,

@@ -11,7 +11,14 @@ namespace gimbal::coordination {
 
 size_t CountComplete(const Tablet& tablet, const Nodes& nodes);
 
-// The best survivors, owner first, and then recruits; nothing if no three reach each other.
+// A tablet can serve with one link broken, if its owner is the member that has no end of it: the
+// hub. These are its members in that order, if it could. See journal/a-hub-beside-a-broken-link.md.
+std::optional<Nodes> AroundAHub(const Context& context, const Tablet& tablet);
+// Apart from its links to the other members.
+bool MayBeAHub(const Context& context, const Tablet& tablet, NodeId member);
+
+// The best survivors, owner first, and then recruits that reach them; or AroundAHub(), if that is
+// on more machines. Nothing if there are neither.
 std::optional<Nodes> ChooseMembers(const Context& context, const Placement& placement,
                                    const Tablet& tablet);
 

@@ -12,6 +12,7 @@
 #include "coordinator/decide/operations.h"
 #include "coordinator/decide/placement.h"
 #include "coordinator/decide/proposal.h"
+#include "coordinator/decide/succession.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -49,11 +50,12 @@ bool WouldExceed(const Context& context, ServerId id, double fullness, uint64_t 
                                  fullness * static_cast<double>(context.Server(id).memory_budget);
 }
 
-Tablet ProposeLogMembers(const Tablet& old, const Nodes& wanted) {
+Tablet ProposeLogMembers(const Tablet& old, const Nodes& members, const Nodes& wanted) {
   const Nodes dropped = NotIn(old.donors, NotIn(wanted, old.log_members));
   // A tablet with donors cannot wait for a wave.
-  Tablet next = old.IsQueued() && !dropped.empty() ? Propose(old, old.slots, old.members)
-                                                   : CarryOn(old, old.slots);
+  Tablet next = members != old.members || (old.IsQueued() && !dropped.empty())
+                    ? Propose(old, old.slots, members)
+                    : CarryOn(old, old.slots);
   next.log_members = wanted;
   next.donors.insert(next.donors.end(), dropped.begin(), dropped.end());
   return next;
@@ -63,15 +65,17 @@ class ThirdMachines {
  public:
   ThirdMachines(const Context& context, const Roster& roster) : context_(context), roster_(roster) {
     for (const ServerInfo* server : up_) {
-      for (const ServerId peer : context.detector.CutOffFrom(server->id)) {
-        if (context.map().IsLive(peer)) broken_.emplace(server->id, context.Server(peer).host);
+      for (const ServerId peer : context.detector.BrokenFrom(server->id)) {
+        if (!context.map().IsLive(peer)) continue;
+        broken_.emplace(server->id, context.Server(peer).host);
+        apart_.emplace(std::minmax(server->host, context.Server(peer).host));
       }
     }
   }
 
   // The tablet as it must be, if it is not.
   std::optional<Tablet> Correct(const Tablet& tablet) {
-    Servers others = ServersThatAddAMachine(tablet);
+    Servers others = ServersInReach(tablet);
     if (others.empty() && tablet.log_members.empty() && !tablet.third_machine_is_full) return {};
     bool is_full = !others.empty() && MustRefuse(tablet, others);
     std::erase_if(others, [&](const ServerInfo* server) { return MayBeGone(server->id); });
@@ -80,19 +84,53 @@ class ThirdMachines {
                                                 : ChooseLogMembers(tablet, others);
     // The invariant itself, whatever has kept the seat empty.
     is_full |= !others.empty() && wanted.empty() && MayServe(tablet);
-    if (wanted == tablet.log_members && is_full == tablet.third_machine_is_full) return {};
-    Tablet next = wanted == tablet.log_members ? tablet : ProposeLogMembers(tablet, wanted);
+    const Nodes members = hub_ && hub_ != tablet.Owner() && !wanted.empty() && MayGetAnEpoch(tablet)
+                              ? BestThree(context_.map(), OwnedBy(*hub_, tablet.members))
+                              : tablet.members;
+    const bool is_right = wanted == tablet.log_members && members == tablet.members;
+    if (is_right && is_full == tablet.third_machine_is_full) return {};
+    Tablet next = is_right ? tablet : ProposeLogMembers(tablet, members, wanted);
     next.third_machine_is_full = is_full;
     return next;
   }
 
  private:
-  // Two broken links to one machine stand for all: trying each would stop the writes each time.
+  // Two broken links to one machine stand for all: trying each would stop the writes each time. A
+  // hub is tried beside a known cut, so there one is enough.
   bool IsCutOff(ServerId id, const Tablet& tablet) const {
+    if (hub_) {
+      return context_.detector.IsCutOff(id, hub_->server) ||
+             apart_.contains(
+                 std::minmax(context_.Server(id).host, context_.Server(hub_->server).host));
+    }
     return std::ranges::any_of(tablet.members, [&](NodeId member) {
-      return context_.detector.IsBroken(id, member.server) ||
+      return context_.detector.IsCutOff(id, member.server) ||
              broken_.count({id, context_.Server(member.server).host}) > 1;
     });
+  }
+
+  // Of those that add a machine, the ones that reach every member. Failing any, those that reach a
+  // member which can be the hub, and so must be the owner.
+  Servers ServersInReach(const Tablet& tablet) {
+    hub_.reset();
+    Servers others = ServersThatAddAMachine(tablet);
+    if (!others.empty() || up_.empty() || context_.map().CountMachines(tablet.members) >= kCopies) {
+      return others;
+    }
+    Nodes hubs = tablet.members;
+    std::stable_partition(hubs.begin() + 1, hubs.end(),
+                          [&](NodeId member) { return !Includes(tablet.filling, member); });
+    for (const NodeId member : hubs) {
+      if (!MayBeAHub(context_, tablet, member) ||
+          !context_.detector.Reaches(member.server, tablet.members)) {
+        continue;
+      }
+      hub_ = member;
+      others = ServersThatAddAMachine(tablet);
+      if (!others.empty()) return others;
+    }
+    hub_.reset();
+    return {};
   }
 
   // None if it is on three.
@@ -191,6 +229,10 @@ class ThirdMachines {
   const Servers up_ = ServersIfCopiesCanShare(context_.map());
   // For each broken link of a server, the host at its other end.
   std::multiset<std::pair<ServerId, std::string_view>> broken_;
+  // The pairs of hosts that any broken link joins.
+  std::set<std::pair<std::string_view, std::string_view>> apart_;
+  // Of the tablet that is being corrected, if its log member can reach no other member.
+  std::optional<NodeId> hub_;
   // The sizes of the tablets whose logs it has just been given.
   std::map<ServerId, double> given_;
   // Most rounds need neither.

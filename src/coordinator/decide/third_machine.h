@@ -5,9 +5,9 @@
 
 namespace gimbal::coordination {
 
-// Invariant: while servers on three machines are up and reach each other, no recorded map lets a
-// write be acknowledged on two. Call this before each batch is taken, so that it holds whatever the
-// planners have chosen. See journal/writes-beside-a-full-third-machine.md.
+// Invariant: while servers on three machines are up, and one machine reaches both others, no
+// recorded map lets a write be acknowledged on two. Call this before each batch is taken, so that
+// it holds whatever the planners have chosen. See journal/writes-beside-a-full-third-machine.md.
 //
 // A tablet whose members share a machine gets one of these:
 // - a log member on a third, if its copy can soon go there: a server there has room for it, or one

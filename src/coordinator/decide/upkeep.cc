@@ -6,6 +6,7 @@
 #include "coordinator/decide/census.h"
 #include "coordinator/decide/operations.h"
 #include "coordinator/decide/proposal.h"
+#include "coordinator/decide/succession.h"
 #include "wire/log_messages.h"
 
 namespace gimbal::coordination {
@@ -24,11 +25,13 @@ void RenewWornTablets(const Context& context) {
     const ReplicaStatus* status = context.reports.StatusOf(tablet.Owner(), tablet);
     if (status == nullptr || !status->worn) continue;
     // It cannot wait for the tablet to settle, since a capped move may last for days.
-    if (!MayChange(context, tablet, Urgency::kPrompt)) continue;
+    const bool serves = context.IsSound(tablet) ||
+                        (tablet.started && AroundAHub(context, tablet) == tablet.members);
+    if (!serves || !MayChange(context, tablet, Urgency::kVital)) continue;
     Mark("coordinator.renewed_epoch");
     renewed.push_back(CarryOn(tablet, tablet.slots));
   }
-  context.operations->Write({std::move(renewed), Urgency::kPrompt});
+  context.operations->Write({std::move(renewed), Urgency::kVital});
 }
 
 // A shard keeps two tablets, so that both of its backups can take over a part of its slots.

@@ -99,12 +99,15 @@ TEST_F(Machines, ARebootedOneGetsEveryWriteFromTheMapThatAdmitsIt) {
 
 TEST_F(Machines, OneThatIsCutOffCountsAsDownAndTheStatusSaysSo) {
   FormOn("aabbc");
-  Cut("s1", "s5");
-  Cut("s2", "s5");
+  for (const char* peer : {"s1", "s2", "s3", "s4"}) Cut(peer, "s5");
   Run(3s);
   EXPECT_GT(SlotsSharing(), 0);
   EXPECT_EQ(SlotsRefusingWrites(), 0);
-  EXPECT_THAT(StatusOf("s5").cut_off_from, ElementsAre("s1", "s2"));
+  EXPECT_FALSE(admin().Status().healthy);
+  EXPECT_THAT(
+      admin().Status().obstacles,
+      ElementsAre(StartsWith(fmt::format("{} tablets acknowledge", map().tablets().size()))));
+  EXPECT_THAT(StatusOf("s5").cut_off_from, ElementsAre("s1", "s2", "s3", "s4"));
   MendCuts();
   ASSERT_TRUE(RunUntil([&] { return StatusOf("s5").cut_off_from.empty(); }));
   Run(20ms);
@@ -113,42 +116,19 @@ TEST_F(Machines, OneThatIsCutOffCountsAsDownAndTheStatusSaysSo) {
 }
 
 // The bits of the parameter are the four links between the first two machines.
-class BrokenLinks : public Machines, public WithParamInterface<int> {
- protected:
-  bool IsShownAsCutOff(const ServerInfo& server, const Tablet& tablet) {
-    return std::ranges::any_of(StatusOf(server.name).cut_off_from,
-                               [&](const std::string& peer) { return IsOn(hosts_[peer], tablet); });
-  }
-  bool IsOn(const std::string& host, const Tablet& tablet) {
-    return std::ranges::any_of(
-        tablet.members, [&](NodeId member) { return servers_[member.server].info.host == host; });
-  }
-};
+class BrokenLinks : public Machines, public WithParamInterface<int> {};
 
-TEST_P(BrokenLinks, PutWritesOnTwoMachinesOnlyWhileTheStatusSaysThatTheThirdIsCutOff) {
+TEST_P(BrokenLinks, LeaveEveryCopyOnThreeMachines) {
   FormOn("aabbcc");
   for (int link = 0; link < 4; ++link) {
     if ((GetParam() >> link & 1) != 0) Cut(link < 2 ? "s1" : "s2", link % 2 == 0 ? "s3" : "s4");
   }
-  Run(10s);
-  size_t exposed = 0;
+  EXPECT_FALSE(WritesOnTwoOfThreeWithin(10s));
   for (const Tablet& tablet : map().tablets()) {
     ASSERT_TRUE(tablet.started && !tablet.third_machine_is_full);
-    if (map().CountMachines(tablet.members) >= kCopies) continue;
-    ++exposed;
-    for (const auto& [id, server] : map().servers()) {
-      EXPECT_TRUE(IsOn(server.host, tablet) || IsShownAsCutOff(server, tablet)) << server.name;
-    }
   }
-  EXPECT_TRUE(exposed > 0 || GetParam() != 15);
-  const ClusterStatus status = admin().Status();
-  if (exposed > 0) {
-    EXPECT_FALSE(status.healthy);
-    EXPECT_THAT(status.obstacles,
-                ElementsAre(StartsWith(fmt::format("{} tablets acknowledge", exposed))));
-  }
+  EXPECT_EQ(SlotsSharing(), 0);
   MendCuts();
-  ASSERT_TRUE(RunUntil([&] { return admin().Status().obstacles.empty(); }, 2s));
   EXPECT_FALSE(WritesOnTwoOfThreeWithin(20s));
   EXPECT_TRUE(Healthy());
 }
@@ -187,8 +167,7 @@ TEST_F(Machines, OneThatOnlyTheCoordinatorCannotHearGetsEveryWrite) {
 
 TEST_F(Machines, AServerWithOnlyLogsToTakeIsVouchedForByItsPeers) {
   FormOn("aabbc");
-  Cut("s1", "s5");
-  Cut("s2", "s5");
+  for (const char* peer : {"s1", "s2", "s3", "s4"}) Cut(peer, "s5");
   Run(3s);
   MendCuts();
   Run(1s);
