@@ -3,10 +3,15 @@
 **Problem.** A library that sends `EXEC` on another connection than its `WATCH` overwrites others' writes. Servers refused `WATCH` from [two libraries, by name](bugs/bug-ioredis-leaves-its-watch-behind-in-a-move.md).
 That missed [redis-py, and the proxy's restart](bugs/bug-more-libraries-lost-their-watches.md), and whatever sends no name.
 
-## No guard at `EXEC` can be exact
+## No guard can be exact
 
 Take two runs. In one, a program watches a key, another client changes it, and the program's library sends the transaction on a second connection. In the other, the program gives up after its `WATCH`,
 and its neighbour on the same host sends the same transaction, which never had a watch. Every server gets the same bytes at the same times. The first must fail, and the second must run.
+
+That covers every guard at `EXEC`, however much the servers log or tell each other. A guard at `WATCH` fails in the same way. Take a library that loses watches, and a copy of it that raises an error instead.
+Until the connection changes, they send the same bytes. So a server takes both `WATCH`es, and then meets the case above, or refuses both. No behaviour can stand in for a name.
+
+That leaves keeping the transaction on its connection. A server cannot, since the library picks the node by its own map, and a crash closes the socket. The proxy hides moves, and [now waits for the `EXEC` when it stops](bugs/bug-libraries-lose-their-watch-with-the-proxy.md).
 
 ## The options
 

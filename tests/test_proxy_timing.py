@@ -182,6 +182,30 @@ def test_sigterm_in_a_pipeline_ends_the_connection_in_good_order(cluster):
     assert cluster["p1"].wait() == 0
 
 
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_sigterm_waits_for_the_exec_of_a_watch(cluster, is_changed):
+    """Some libraries would send it again on a new connection, without the watch."""
+    proxy = connect_to_proxy(cluster, "--timeout-ms", 50_000)
+    idle = cluster.connect("p1")
+    assert [idle.call("PING"), proxy.call("WATCH", "k")] == ["PONG", "OK"]
+    cluster["p1"].terminate()
+    assert idle.socket.recv(1) == b""
+    if is_changed:
+        cluster.client().call("SET", "k", "other")
+    assert proxy.call("GET", "k") == ("other" if is_changed else "v")
+    assert proxy.pipeline([("MULTI",), ("SET", "k", "own"), ("EXEC",)])[-1] == (None if is_changed else ["OK"])
+    assert proxy.socket.recv(1) == b""
+    assert cluster["p1"].wait() == 0
+
+
+def test_a_watch_that_is_never_used_does_not_keep_the_proxy_from_stopping(cluster):
+    proxy = connect_to_proxy(cluster)
+    assert proxy.call("WATCH", "k") == "OK"
+    cluster["p1"].terminate()
+    assert proxy.socket.recv(1) == b""
+    assert cluster["p1"].wait() == 0
+
+
 def test_sigterm_answers_the_writes_behind_reads_that_cannot_end_in_time(cluster):
     proxy, direct, count = connect_to_proxy(cluster, "--timeout-ms", 3000), cluster.client(), 30
     for key in range(count):

@@ -137,6 +137,8 @@ void Connection::ReviewReadAhead() {
 bool Connection::FinishTurn(Instant now) {
   if (broken_ || !stream_.Flush() || !MayStay(now)) return false;
   session_->NoteFlushed();
+  // Its transaction may have ended, and it must not begin another.
+  if (services_.sessions.IsStopping() && !draining_since_) Drain(now);
   if (input_ended_ || draining_since_) session_->NoteEndOfInput();
   const bool answered = session_->Idle() && stream_.Unsent() == 0;
   const bool takes_no_more = (input_ended_ || draining_since_) && !HasInputWaiting();
@@ -222,6 +224,7 @@ void Connection::TurnAway() {
 }
 
 void Connection::Drain(Instant now) {
+  if (!draining_since_ && session_->HoldsUpTheStop()) return;
   if (!draining_since_) draining_since_ = quiet_since_ = now;
   drops_input_ahead_ = now - *draining_since_ > kDrainAheadTime;
   AskForTurn();

@@ -44,7 +44,8 @@ class Connection final : private Watcher, private Session::Link, private ClientM
   // It ends at its next turn.
   void TurnAway();
   // It takes no more requests, and ends when the client has the replies to those that it has read.
-  // Call it again every few tens of milliseconds.
+  // One that has a watch first gets time for its EXEC. Call it again every few tens of
+  // milliseconds.
   void Drain(Instant now);
   // The session may have to outlive the connection.
   std::unique_ptr<Session> TakeSession();

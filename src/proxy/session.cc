@@ -169,6 +169,7 @@ Duration Session::RunLocally(const Command& command, Args args, Duration budget)
     Answer("-ERR this command is for servers, and this is a proxy\r\n");
     return {};
   }
+  if (IsTooLateToWatch(command, args)) return {};
   const MeteredRun run =
       services_.commands.RunOnNode(command, args, client_, local_reply_, {.time = budget});
   if (run.stopped) {

@@ -63,6 +63,7 @@ struct SessionServices {
   // replies to writes that ran ahead must still get out.
   Instant answer_by = Instant::max();
 
+  bool IsStopping() const { return answer_by != Instant::max(); }
   // With the time that the proxy's clock has missed, so that a freeze shows as a pause once a
   // server has been heard. Input is dated on this clock.
   Instant FullTime(Instant now) const { return now + cluster.time_missed(); }
@@ -127,6 +128,9 @@ class Session {
   bool Authenticated() const { return client_.rights != Rights::kNone; }
   bool HasOpenTransaction() const { return client_.multi.bytes > 0; }
 
+  // Whether a proxy that is stopping must wait for its EXEC. Some libraries would send that on a
+  // new connection, without the watch.
+  bool HoldsUpTheStop() const;
   // The client has closed the connection, or its sending half.
   void NoteEndOfInput();
   // The connection is over. Requests that have not been sent never will be.
@@ -156,6 +160,8 @@ class Session {
   // Returns an estimate of the work that it did here.
   Duration Dispatch(Args args);
   Duration RunLocally(const Command& command, Args args, Duration budget);
+  // If so, it has been answered.
+  bool IsTooLateToWatch(const Command& command, Args args);
   void RelayOnKeys(const Route& route, Args args);
   RelayedRequest& EnqueueAlone(Form form, Args args, bool writes);
   void ResendFirst();

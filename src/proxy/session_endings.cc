@@ -4,12 +4,30 @@
 #include <utility>
 
 #include "base/wait_aof.h"
+#include "command/multi/watch_guard.h"
 #include "proxy/session.h"
 
 namespace gimbal::proxy {
 
 void Session::NoteEndOfInput() {
   if (!std::exchange(client_.input_ended, true)) input_ended_at_ = services_.clock.Now();
+}
+
+bool Session::HoldsUpTheStop() const {
+  const bool has_watch = !client_.multi.watched.empty() || !client_.multi.failed_slots.empty() ||
+                         (!requests_.empty() && requests_.back().form == Form::kWatch);
+  return has_watch && services_.clock.Now() < services_.answer_by;
+}
+
+// Its EXEC might not be read.
+bool Session::IsTooLateToWatch(const Command& command, Args args) {
+  if (!services_.IsStopping() || !client_.input_ended || client_.multi.open ||
+      command.name != "watch") {
+    return false;
+  }
+  NoteBadRequest(args, client_.multi);
+  Answer("-ERR WATCH is refused: the proxy is stopping\r\n");
+  return true;
 }
 
 void Session::Close() {
