@@ -72,6 +72,7 @@ else()
           "a-chain-of-keys-is-followed-in-a-slow-move:the script is told to try again"
           "a-frozen-client-gets-no-stale-read:the read is stale"
           "a-frozen-counter-gives-no-stale-read:the read is stale"
+          "a-key-is-named-by-a-time-that-others-read:the script is told to try again"
           "a-leap-of-the-counter-ends-no-key:the key has ended early"
           "a-sound-minority-serves-without-a-coordinator:a sound tablet has stopped"
           "an-unheard-third-machine-lengthens-no-life:the key will live too long"

@@ -164,3 +164,10 @@ def test_no_request_fails_through_a_move_a_pause_and_a_crash(cluster, client):
     # Gimbal's client may fetch the new map before anyone redirects it, but it cannot foresee the crash.
     detours = {kind: sum(phase[kind] for phase in summary["phases"].values()) for kind in ("redirects", "retries")}
     assert detours["redirects"] > 0 if client == "stock" else sum(detours.values()) > 0
+
+
+def test_more_connections_than_it_may_open_are_refused(floor):
+    command = ["prlimit", "--nofile=100", GIMBAL, "bench", "--servers", f"127.0.0.1:{floor.port}", "--connections", 60,
+               "--keys", 2000, "--rate", 2000, "--warmup", 0.1, "--duration", 0.3, "--timeout", 20]
+    result = subprocess.run(list(map(str, command)), capture_output=True, text=True, timeout=100)
+    assert result.returncode == 1 and "limit of 100 open files" in result.stderr

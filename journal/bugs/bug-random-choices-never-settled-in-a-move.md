@@ -13,3 +13,4 @@ Keeping `TIME` in the same way would give wrong answers: a script could see an e
 and is taken afresh if another script of the slot has seen a later one. A steady stream of such scripts can therefore still get the waiting one refused.
 
 The tests are the stories `random-choices-settle-in-a-move` (171 pulls before, at most 8 now) and `a-key-named-by-the-time-is-made-in-a-move`. `a-scripts-time-is-not-before-that-of-an-earlier-one` guards the exception.
+`known/a-key-is-named-by-a-time-that-others-read` shows what is left.

@@ -13,3 +13,9 @@ are parsed already, the connection's own large replies and the client's delay in
 Input that is still in the socket has not been read, so each 16 KiB of a longer pipeline has its own timeout.
 
 The tests are `test_the_timeout_counts_from_receipt_…` and `test_input_does_not_age_…` in `tests/test_proxy_timing.py`.
+
+## Input in the socket (J63)
+
+Two ways to date it were weighed, and neither was built. The proxy could count from when the bytes reached its socket. That would refuse the end of a healthy bulk load, which can lie there for seconds.
+Or, once a request has timed out, it could refuse all that is in the socket then. That would fail the sound keys behind one late key. Neither reaches what is still in the client's kernel.
+`test_a_long_pipeline_has_one_timeout` is expected to fail.

@@ -105,6 +105,24 @@ void AChainOfKeysIsFollowedInASlowMove(Story& s) {
   s.See(reply, ":3000");
 }
 
+// Each script of the stream sees a later time, so the waiting one cannot keep its own.
+void AKeyNamedByTheTimeIsMadeBesideOtherReadersOfIt(Story& s) {
+  s.traffic.Hush();
+  const auto bulk = s.Lose<SlotPull>();
+  s.MoveTo(s.Outsider());
+  s.See("SET t 0", "+OK");
+  const auto slow = s.Hold<KeyPull>(20ms);
+  const Awaited reply = s.console.Send(
+      {"EVAL", "return redis.call('incr', KEYS[1] .. table.concat(redis.call('time')))", "1",
+       KeyIn(Story::kSlot, "t")});
+  for (int i = 0; i < 400; ++i) {
+    s.console.Send({"EVAL", "return redis.call('set', KEYS[1], redis.call('time')[2])", "1",
+                    KeyIn(Story::kSlot, "t")});
+    s.RunFor(5ms);
+  }
+  Expect(!s.Await(reply).starts_with("-TRYAGAIN"), "the script is told to try again");
+}
+
 // Crowding takes the typical round trip from 1 ms to 6 ms now and then, and with it the limit.
 void ALimpIsFoundOnACrowdedMachine(Story& s) {
   const NodeId slow = s.tablet().members[1];
@@ -146,6 +164,7 @@ std::vector<Script> KnownStories() {
        TheHalvesOfASlotMeetInAFullCluster,
        {.tablets_per_shard = 8, .chunk_bytes = 16 * 1024, .memory_budget = room::kBudget}},
       {"a-chain-of-keys-is-followed-in-a-slow-move", AChainOfKeysIsFollowedInASlowMove},
+      {"a-key-is-named-by-a-time-that-others-read", AKeyNamedByTheTimeIsMadeBesideOtherReadersOfIt},
       {"a-repair-that-cannot-fit-makes-the-copies-that-do",
        ARepairThatCannotFitMakesTheCopiesThatDo,
        {.tablets_per_shard = 8, .chunk_bytes = 32 * kKiB, .memory_budget = 16 * kMiB}},

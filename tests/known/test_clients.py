@@ -11,7 +11,7 @@ import redis
 from harness import (Connection, encode, known_issue, pause_together, promise, repeating, slot_of,
                      wait_until)
 
-from .steps import PATIENT, depends_on_speed, errors, owner_of, seldom_shows, timed
+from .steps import PATIENT, depends_on_speed, errors, owner_of, seldom_shows, store, timed
 
 KEYS = [f"key{number}" for number in range(500)]
 
@@ -110,3 +110,44 @@ def test_a_transaction_that_left_its_watch_on_another_connection_is_not_run(new_
     assert cluster.client().call("SET", "budget", 30) == "OK"
     replies = other.pipeline([("MULTI",), ("SET", "budget", 40), ("EXEC",)])
     promise(replies[-1] != ["OK"], "the transaction overwrote another client's write")
+
+
+def proxy_of_paused_servers(new_cluster, timeout_ms):
+    cluster = new_cluster(servers=3, disks=False, **PATIENT)
+    proxy = cluster.connect(cluster.add_proxy("--timeout-ms", timeout_ms).name)
+    wait_until(lambda: proxy.call("SET", "k", "old") == "OK", "a write")
+    pause_together(cluster.servers)
+    return cluster, proxy
+
+
+@known_issue("journal/bugs/bug-the-proxys-timeout-began-anew.md")
+def test_a_long_pipeline_has_one_timeout(new_cluster):
+    _, proxy = proxy_of_paused_servers(new_cluster, 500)
+    took, replies = timed(proxy.pipeline, [("GET", f"key{number}") for number in range(4000)])
+    assert len(errors(replies, "TRYAGAIN")) == len(replies)
+    promise(took < 1, f"it took {took:.1f} s")
+
+
+@known_issue("docs/clients.md")
+def test_a_refusal_stops_the_rest_of_a_pipeline_whose_client_stalls(new_cluster):
+    cluster, proxy = proxy_of_paused_servers(new_cluster, 500)
+    assert proxy.call("GET", "k").code == "TRYAGAIN"
+    for server in cluster.servers:
+        server.resume()
+    time.sleep(0.5)
+    reply = proxy.call("SET", "k", "new")
+    promise("an earlier request" in str(reply), f"a repeat would see the later write: {reply}")
+
+
+@known_issue("journal/charging-for-memory.md")
+def test_a_full_cluster_takes_overwrites_from_the_proxy(new_cluster):
+    cluster = new_cluster(servers=3, memory="32M", disks=False, **PATIENT)
+    client, keys = cluster.client(), [f"{{k}}{number}" for number in range(20_000)]
+    store(client, keys, "old")
+    for size in (100_000, 100):
+        count = itertools.count()
+        while client.call("SET", f"{{k}}ballast{size}.{next(count)}", "v" * size) == "OK":
+            pass
+    proxy = cluster.connect(cluster.add_proxy("--timeout-ms", 30_000).name)
+    refusals = errors(proxy.pipeline([("SET", key, "new") for key in keys]), "OOM")
+    promise(not refusals, refusals[:1])

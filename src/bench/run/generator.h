@@ -27,6 +27,7 @@ class Generator {
   void Run(Instant start, const std::atomic<double>& rate, const std::stop_token& stop);
 
   SampleMailbox& mailbox() { return mailbox_; }
+  const client::SlotRoutes& routes() const { return callers_.front().router.routes(); }
 
  private:
   // One client of the many that the thread stands for.

@@ -1,13 +1,17 @@
 #include "bench/run/run.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <iterator>
+#include <set>
 #include <thread>
 
 #include "bench/run/generator.h"
 #include "bench/run/schedule.h"
 #include "bench/run/sweep.h"
 #include "bench/run/threads.h"
+#include "io/net/socket.h"
 #include "io/system_clock.h"
 
 namespace gimbal::bench {
@@ -26,6 +30,22 @@ void Collect(const std::stop_token& stop, const Generators& generators, Recorder
   };
   for (; !stop.stop_requested(); std::this_thread::sleep_for(kCollectInterval)) collect();
   collect();
+}
+
+// Connections are opened as they are needed, so the last nodes would only seem to be down.
+absl::Status CheckDescriptors(const Plan& plan, const client::SlotRoutes& routes) {
+  std::set<const client::Remote*> owners;
+  const KeyPicker picker(plan.workload);
+  for (uint64_t i = 0; i < std::min<uint64_t>(picker.key_count(), kSlotCount); ++i) {
+    const auto route = routes.Of(picker.KeyWithNumber(i).key.slot());
+    if (!route.empty()) owners.insert(route.front().remote);
+  }
+  const size_t each = std::max(plan.connections, plan.maps);
+  if (owners.size() * each < DescriptorLimit()) return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      fmt::format("{} connections to each of {} nodes do not fit in the limit of {} open files: "
+                  "lower --connections or --maps, or raise `ulimit -n`",
+                  each, owners.size(), DescriptorLimit()));
 }
 
 absl::Status SendTraffic(const Plan& plan, const Generators& generators, Instant start,
@@ -55,6 +75,9 @@ absl::StatusOr<Recording> Run(const Plan& plan) {
     return generators[thread]->Connect();
   }));
   if (!connected.ok()) return connected;
+  if (absl::Status fits = CheckDescriptors(plan, generators.front()->routes()); !fits.ok()) {
+    return fits;
+  }
 
   const WallMs wall_now = SystemClock().WallNow();
   const WallMs start_at = plan.schedule.start_at;
