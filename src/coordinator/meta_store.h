@@ -57,6 +57,8 @@ enum class TxnOutcome {
 struct LogLead {
   int64_t low = 0;
   int64_t high = 0;
+
+  bool operator==(const LogLead&) const = default;
 };
 
 // The linearizable store that the coordinators share: etcd, or a fake. Keys are printable and
@@ -81,7 +83,8 @@ class MetaStore {
   virtual void Commit(const MetaTxn& txn, TxnDone done) = 0;
   // The store's own words, if the last call failed for a reason that a repeat will not mend.
   virtual std::string LastRefusal() const { return ""; }
-  // As of the last ReadLarge() that succeeded. Nothing if the store does not tell.
+  // As of the last ReadLarge() that succeeded, or of a later Commit() that followed a failure, as a
+  // restore causes one. Nothing if the store does not tell.
   virtual std::optional<LogLead> LastLogLead() const { return std::nullopt; }
 };
 

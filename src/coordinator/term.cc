@@ -31,7 +31,7 @@ Term::Term(const CoordinatorConfig& config, Senses& senses, Outbox& outbox, Meta
               [this](const MapUpdate& update) { publisher_.Publish(update); }),
       publisher_(senses.clock, outbox, ledger_.map(), recorded.updates),
       draft_(senses.clock, recorded.map, DrawNonZero(config.seed + recorded.head.term)),
-      provenance_(senses, draft_, recorded.notes, store.LastLogLead()),
+      provenance_(senses, draft_, recorded.notes, store),
       context_{senses.clock, senses.reports, senses.detector, senses.load,    senses.latencies,
                draft_,       senses.events,  &survey_,        &commit_notes_, &operations_},
       operations_(context_, recorded.notes),

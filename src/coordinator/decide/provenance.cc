@@ -12,13 +12,12 @@ const std::string kLogLeadNote = "log-lead";
 
 }  // namespace
 
-Provenance::Provenance(Senses& senses, Draft& draft, const Notes& notes,
-                       std::optional<LogLead> lead)
+Provenance::Provenance(Senses& senses, Draft& draft, const Notes& notes, const MetaStore& store)
     : senses_(senses),
       draft_(draft),
+      store_(store),
       began_at_(senses.clock.Now()),
       strays_(StraysIn(notes)),
-      lead_(lead),
       noted_lead_(FromNote<int64_t>(notes, kLogLeadNote)) {
   // A deposed coordinator takes its successor's newcomers for strays, but cannot record that.
   senses.reports.SetStrays(strays_);
@@ -50,8 +49,9 @@ void Provenance::ReviewStrays(const ClusterMap& recorded) {
 }
 
 std::string Provenance::ReviewStore(const ClusterMap& recorded) {
-  if (!lead_) return "";
-  if (noted_lead_ && lead_->high < *noted_lead_ && !recorded.tablets().empty()) {
+  const std::optional<LogLead> lead = store_.LastLogLead();
+  if (!lead || lead == accepted_lead_) return "";
+  if (noted_lead_ && lead->high < *noted_lead_ && !recorded.tablets().empty()) {
     if (std::string doubt = FindAnotherSide(senses_.reports, recorded); !doubt.empty())
       return doubt;
     senses_.events.Add("election", "etcd has been restored from a snapshot, and is used");
@@ -59,9 +59,10 @@ std::string Provenance::ReviewStore(const ClusterMap& recorded) {
     draft_.RecordAgain({}, {});
   }
   // Only a restored etcd is below 0, so no other is ever doubted.
-  const int64_t at_least = std::min<int64_t>(lead_->low, 0);
+  const int64_t at_least = std::min<int64_t>(lead->low, 0);
   if (at_least != noted_lead_) draft_.PutNote(kLogLeadNote, ToStored(at_least));
-  lead_.reset();
+  noted_lead_ = at_least;
+  accepted_lead_ = lead;
   return "";
 }
 

@@ -90,6 +90,17 @@ TEST_F(Copies, ARestoredEtcdChangesNothingWhileThreeServersMayServeElsewhere) {
   EXPECT_FALSE(map().IsLive(server("s1").info.id));
 }
 
+TEST_F(Copies, ARestoreThatATermOutlivesIsNotNewsToTheNext) {
+  Form(7);
+  ReplaceTheCoordinator(3);
+  Active()->log_lead = {-500, -500};
+  Run(1s);
+  Silence({"s1", "s2", "s3"});
+  ReplaceTheCoordinator(-500);
+  Run(10s);
+  EXPECT_FALSE(map().IsLive(server("s1").info.id));
+}
+
 TEST_F(Copies, ARestoredEtcdFailsTwoCrashesOver) {
   Form(5);
   ReplaceTheCoordinator(3);

@@ -23,6 +23,10 @@ constexpr Duration kTimePerByte = 200ns;
 // A standby writes nothing for days, and its next claim must not wait as long as its last had to.
 constexpr Duration kPaceKeptFor = 10s;
 
+// A name server may be lost with the member in use, and a look-up then takes seconds. So the other
+// members' addresses are kept at hand.
+constexpr Duration kLookUpInterval = 2s;
+
 // Fewer are an election, which is no news.
 constexpr int kFailuresToWarn = 8;
 // With the advised settings an election takes at most 600 ms, and with etcd's own at least 1 s.
@@ -70,6 +74,10 @@ absl::StatusOr<nlohmann::json> EtcdGateway::Call(const std::string& path,
                                                  const nlohmann::json& request,
                                                  size_t reply_bytes) {
   const Instant start = SystemClock().Now();
+  if (start >= next_look_up_) {
+    next_look_up_ = start + kLookUpInterval;
+    for (HttpClient& client : clients_) client.RefreshAddress();
+  }
   const std::string body = request.dump();
   Pace& pace = paces_[path];
   if (start - std::exchange(pace.called_at, start) > kPaceKeptFor) pace = {.called_at = start};

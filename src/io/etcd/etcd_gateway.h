@@ -73,6 +73,7 @@ class EtcdGateway {
   const EtcdCluster cluster_;
   std::vector<HttpClient> clients_;
   size_t current_ = 0;
+  Instant next_look_up_ = Instant::min();
   std::string token_;
   Instant logged_in_at_;
   int failures_in_a_row_ = 0;

@@ -1,13 +1,29 @@
 #include "io/etcd/etcd_gateway.h"
 
+#include <dlfcn.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <netdb.h>
 #include <poll.h>
 
+#include <atomic>
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "io/etcd/etcd_store.h"
 #include "io/system_clock.h"
+
+static std::atomic<int> look_ups_of_the_spare = 0;
+
+extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* hints,
+                           addrinfo** found) {
+  if (host != nullptr && std::string_view(host) == "spare.test") {
+    ++look_ups_of_the_spare;
+    host = "127.0.0.1";
+  }
+  const auto real = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
+  return real(host, port, hints, found);
+}
 
 namespace gimbal {
 namespace {
@@ -80,6 +96,49 @@ TEST(EtcdGateway, ADeniedPermissionIsARefusalUnderAnyCode) {
     status = gateway.Call("/status", {}).status();
   }
   EXPECT_EQ(status, absl::FailedPreconditionError("auth: permission denied"));
+}
+
+// The name server may be lost together with the member that is in use.
+TEST(EtcdGateway, ItLooksUpAMemberBeforeItNeedsIt) {
+  const FakeMember etcd([](const std::string& /*path*/) -> std::string {
+    return "HTTP/1.1 200 OK\r\n\r\n{\"header\":{}}";
+  });
+  EtcdCluster cluster = etcd.cluster();
+  cluster.members.push_back({"spare.test", cluster.members.front().port});
+  look_ups_of_the_spare = 0;
+  EtcdGateway gateway(cluster);
+  gateway.Call("/read", {}).IgnoreError();
+  for (int ms = 0; ms < 20'000 && look_ups_of_the_spare == 0; ++ms) {
+    std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_GT(look_ups_of_the_spare, 0);
+}
+
+TEST(EtcdStore, ACommitAfterAFailureFindsOutThatEtcdWasRestored) {
+  static std::atomic<int> log_index;
+  const FakeMember etcd([](const std::string& /*path*/) -> std::string {
+    if (log_index == 0) return "HTTP/1.1 503 Unavailable\r\n\r\n";
+    return "HTTP/1.1 200 OK\r\n\r\n"
+           R"({"header":{"revision":"500"},"succeeded":true,"raftIndex":")" +
+           std::to_string(log_index) + "\"}";
+  });
+  EventLoop loop;
+  EtcdStore store(loop, etcd.cluster());
+  const auto commits = [&] {
+    std::optional<TxnOutcome> outcome;
+    store.Commit({.guard = {"head"}}, [&](TxnOutcome told) { outcome = told; });
+    while (!outcome) loop.Poll(SystemClock().Now() + 10ms);
+    return outcome == TxnOutcome::kCommitted;
+  };
+  for (const int index : {503, 4}) {
+    log_index = 0;
+    ASSERT_FALSE(commits());
+    log_index = index;
+    // On a busy machine any of the calls may time out.
+    const LogLead expected{index - 500, index - 500};
+    for (int tries = 0; tries < 200 && store.LastLogLead() != expected; ++tries) commits();
+    EXPECT_EQ(store.LastLogLead(), expected);
+  }
 }
 
 }  // namespace

@@ -63,27 +63,28 @@ void EtcdStore::Read(const std::string& prefix, ReadDone done) {
 
 void EtcdStore::ReadLarge(const std::string& prefix, ReadDone done) {
   calls_.Post([this, prefix, done = std::move(done)]() mutable {
-    std::optional<LogLead> lead;
-    const auto reply = ReadWithLead(prefix, lead);
-    FinishRead(reply, [this, lead, done = std::move(done)](auto pairs) {
-      if (pairs) lead_ = lead;
-      done(std::move(pairs));
+    auto reply = MeasureLeadAround([&] {
+      // A snapshot, and as much again of later updates.
+      return gateway_.Call("/v3/kv/range", RangeUnder(prefix), 2 * kTxnBytesMax);
     });
+    if (reply.ok() && IsLeadStale()) reply = absl::UnavailableError("no answer");
+    FinishRead(reply, std::move(done));
   });
 }
 
-absl::StatusOr<Json> EtcdStore::ReadWithLead(const std::string& prefix,
-                                             std::optional<LogLead>& lead) {
+absl::StatusOr<Json> EtcdStore::MeasureLeadAround(absl::FunctionRef<absl::StatusOr<Json>()> call) {
   const auto before = ReadLogIndex();
   if (!before.ok()) return before.status();
-  // A snapshot, and as much again of later updates.
-  auto reply = gateway_.Call("/v3/kv/range", RangeUnder(prefix), 2 * kTxnBytesMax);
-  if (!reply.ok() || !*before) return reply;
-  const auto after = ReadLogIndex();
-  if (!after.ok()) return after.status();
+  auto reply = call();
+  if (!reply.ok()) return reply;
+  const auto after = *before ? ReadLogIndex() : before;
+  if (!after.ok()) return reply;
+  std::optional<LogLead> lead;
   if (const auto revision = RevisionInEtcdReply(*reply); revision && *after) {
     lead = {**before - *revision, **after - *revision};
   }
+  failures_at_lead_ = CountFailures();
+  loop_.Post([this, lead] { lead_ = lead; });
   return reply;
 }
 
@@ -102,7 +103,8 @@ void EtcdStore::FinishRead(const absl::StatusOr<Json>& reply, ReadDone done) {
 
 void EtcdStore::Commit(const MetaTxn& txn, TxnDone done) {
   calls_.Post([this, txn, done = std::move(done)]() mutable {
-    const auto reply = CommitNow(txn);
+    const auto commit = [&] { return CommitNow(txn); };
+    const auto reply = IsLeadStale() ? MeasureLeadAround(commit) : commit();
     const TxnOutcome outcome =
         reply.ok() ? OutcomeInEtcdReply(*reply, revision_) : TxnOutcome::kUnknown;
     Finish(reply.status(), [done = std::move(done), outcome] { done(outcome); });

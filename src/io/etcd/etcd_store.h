@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <thread>
 #include <vector>
@@ -26,8 +28,11 @@ class EtcdStore final : public MetaStore {
 
  private:
   void FinishRead(const absl::StatusOr<nlohmann::json>& reply, ReadDone done);
-  absl::StatusOr<nlohmann::json> ReadWithLead(const std::string& prefix,
-                                              std::optional<LogLead>& lead);
+  // Makes the call between two readings of the log's index, and passes the lead on to the loop.
+  absl::StatusOr<nlohmann::json> MeasureLeadAround(
+      absl::FunctionRef<absl::StatusOr<nlohmann::json>()> call);
+  bool IsLeadStale() const { return failures_at_lead_ != CountFailures(); }
+  uint64_t CountFailures() const { return counts().refused + counts().unanswered; }
   // Nothing if etcd refuses to tell.
   absl::StatusOr<std::optional<int64_t>> ReadLogIndex();
   absl::StatusOr<nlohmann::json> CommitNow(const MetaTxn& txn);
@@ -46,6 +51,8 @@ class EtcdStore final : public MetaStore {
   EtcdGateway gateway_;
   const std::string prefix_;
   int64_t revision_ = 0;
+  // CountFailures() when etcd last told its lead, or refused to.
+  uint64_t failures_at_lead_ = 0;
   // When compaction was last considered.
   int64_t reviewed_revision_ = 0;
   // In a shared etcd: what this process last wrote of the history's age, and when.

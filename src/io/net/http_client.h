@@ -22,6 +22,8 @@ class HttpClient {
   absl::StatusOr<HttpMessage> Send(HttpMessage request, Duration timeout, Duration answer_timeout);
   // The next request goes to another of the name's addresses.
   void TryNextAddress();
+  // Looks the name up in the background, so that a later request need not wait for a name server.
+  void RefreshAddress() { resolver_.Find(to_); }
 
   const Endpoint& to() const { return to_; }
 
