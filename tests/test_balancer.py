@@ -5,6 +5,7 @@ import json
 import threading
 
 from harness import Traffic, assert_holds, load, members, run_gimbal, wait_until
+from harness.http import get
 
 ALL_SLOTS = (0, 16383)
 
@@ -87,6 +88,16 @@ def test_a_server_that_announces_a_wrong_address_is_given_no_slots(cluster):
     assert "cannot be reached" in cluster.gimbal("move", "0-99", "--to", "s6").stderr
     cluster.admin("rebalance")
     assert cluster.server_status("s6")["copies"] == 0
+
+
+def test_a_server_that_cannot_be_reached_is_not_ready(cluster):
+    cluster.add_server("--host", "127.0.0.2", "--bind", "127.0.0.1")
+    cluster.wait_for(lambda status: [s["name"] for s in status["servers"] if s["unreachable"]] == ["s6"],
+                     "the address to be found wrong")
+    cluster.wait_healthy()
+    wait_until(lambda: get(cluster.http_port("s6"), "/servingz").status == 200, "s6 to have a map")
+    wait_until(lambda: get(cluster.http_port("s1"), "/readyz").status == 200, "s1 to be ready")
+    assert get(cluster.http_port("s6"), "/readyz").status == 503
 
 
 def test_a_server_whose_host_is_another_name_for_a_second_servers_is_given_no_slots(cluster):

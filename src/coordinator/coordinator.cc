@@ -59,7 +59,10 @@ class Coordinator::Parts {
   void OnMapCheck(NodeId from, const MapCheck& check) {
     if (!term || !term->amnesia().empty() || IsStray(from.server)) return;
     const Duration age = senses.real_clock.Now() - term->ledger().confirmed_at();
-    outbox.Send(from, MapChecked{check.sent_at, map().version(), age, map().IsLive(from.server)});
+    const bool doubts_address =
+        config.dials_servers && !senses.detector.addresses().IsAccepted(from.server);
+    outbox.Send(from, MapChecked{check.sent_at, map().version(), age, map().IsLive(from.server),
+                                 doubts_address});
   }
 
   void OnLoad(NodeId from, const LoadReport& report) {

@@ -22,6 +22,7 @@ bool MapFollower::Apply(const MapUpdate& update) {
   if (!map_.Apply(update)) return false;
   behind_since_.reset();
   asked_.clear();
+  if (!is_address_accepted_) next_check_at_ = Instant::min();
   return true;
 }
 
@@ -63,6 +64,7 @@ bool MapFollower::OnChecked(NodeId from, const MapChecked& checked) {
   const Instant now = clock_.Now();
   if (checked.age < Duration{} || checked.check_sent_at > now) return false;
   if (checked.check_sent_at <= stood_still_at_) return false;
+  is_address_accepted_ |= from.IsCoordinator() && checked.lists_asker && !checked.doubts_address;
   const bool was_held = lease_.IsHeld(now);
   lease_.OnAnswer(from, checked);
   const bool is_regained = !was_held && lease_.IsHeld(now);
@@ -81,8 +83,10 @@ void MapFollower::OnStandstill(Duration length) {
 
 void MapFollower::Advance(Instant now) {
   lease_.Advance(now);
-  if (now >= checks_end_at_ || now < next_check_at_) return;
-  next_check_at_ = now + kPingInterval;
+  const bool is_urgent = now < checks_end_at_;
+  if (!is_urgent && (is_address_accepted_ || !map_.IsLive(server_))) return;
+  if (now < next_check_at_) return;
+  next_check_at_ = now + (is_urgent ? kPingInterval : kReportInterval);
   for (uint16_t i = 0; i < coordinators_; ++i) outbox_.Send(NodeId::Coordinator(i), MapCheck{now});
 }
 

@@ -14,13 +14,16 @@ namespace gimbal {
 class MapFollower {
  public:
   MapFollower(NodeId self, const Clock& clock, Outbox& outbox, uint16_t coordinators)
-      : clock_(clock),
+      : server_(self.server),
+        clock_(clock),
         outbox_(outbox),
         coordinators_(coordinators),
         lease_(self, map_, outbox, coordinators, clock.Now()) {}
 
   const ClusterMap& map() const { return map_; }
   const MembershipLease& lease() const { return lease_; }
+  // A coordinator has said that others can reach this server.
+  bool is_address_accepted() const { return is_address_accepted_; }
 
   // Returns whether the map changed.
   bool Apply(const MapUpdate& update);
@@ -39,6 +42,7 @@ class MapFollower {
   void OnStandstill(Duration length);
 
  private:
+  const ServerId server_;
   const Clock& clock_;
   Outbox& outbox_;
   uint16_t coordinators_;
@@ -53,6 +57,7 @@ class MapFollower {
   Instant checks_end_at_ = Instant::min();
   Instant next_check_at_ = Instant::min();
   bool check_failed_ = false;
+  bool is_address_accepted_ = false;
 };
 
 }  // namespace gimbal

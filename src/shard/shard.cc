@@ -345,7 +345,7 @@ bool Shard::IsReady() const {
   if (std::exchange(machines_checked_in_, map().version()) != map().version()) {
     shares_machines_ = AnyTabletSharesAMachine(map());
   }
-  return has_seen_full_replication_ && !shares_machines_;
+  return has_seen_full_replication_ && !shares_machines_ && map_follower_.is_address_accepted();
 }
 
 KeyCounts Shard::CountKeyLookups() const {

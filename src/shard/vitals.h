@@ -20,7 +20,8 @@ struct Vitals {
   bool admitted = false;
   // Since it was admitted, it has seen a map in which no tablet lacks a copy. This stays true
   // through later repairs, or one crash would make every server unready at once. But it is false
-  // whenever copies share a machine in a cluster that knows of three.
+  // whenever copies share a machine in a cluster that knows of three, and until a
+  // coordinator has reached the server at its address.
   bool ready = false;
   bool leaving = false;
   size_t clients = 0;

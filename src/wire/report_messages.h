@@ -259,7 +259,9 @@ struct MapChecked {
   Duration age{};
   // That map has the asker's server, and not as down.
   bool lists_asker = false;
-  GIMBAL_FIELDS(check_sent_at, version, age, lists_asker)
+  // From a coordinator: it has yet to reach the asker's server at its address. Since format 7.
+  bool doubts_address = false;
+  GIMBAL_FIELDS(check_sent_at, version, age, lists_asker, doubts_address)
 };
 
 // From a server's witness: every thread that could answer a client has died. A coordinator sends it

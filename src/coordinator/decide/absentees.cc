@@ -324,7 +324,8 @@ void Absentees::RestoreOwners() {
     if (!context_.IsAtRest(tablet)) return false;
     const std::optional<Nodes> members = InOrderOf(context_, layout, tablet.members);
     if (!members || tablet.Owner() == members->front()) return true;
-    if (!IsFit(members->front().server)) return false;
+    const ServerId owner = members->front().server;
+    if (!IsFit(owner) || context_.detector.addresses().IsUnproven(owner)) return false;
     Mark("coordinator.restored_an_owner");
     context_.events.Add("repair", "{} go back to their owner, {}", Describe(slots), layout.front());
     restored.push_back(Propose(tablet, slots, *members));

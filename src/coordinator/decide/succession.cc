@@ -73,6 +73,7 @@ NodeId ChooseOwner(const Context& context, const Census& census, const Tablet& t
                       context.detector.IsUnreachable(node.server),
                       context.detector.IsLimping(node.server), !serving,
                       Includes(tablet.filling, node), node != tablet.Owner(),
+                      context.detector.addresses().IsUnproven(node.server),
                       census.RankAsHeir(node.server, tablet));
   });
 }

@@ -158,6 +158,25 @@ TEST_F(Planning, InitWaitsForTheAddressesToBeChecked) {
   EXPECT_EQ(StatusOf("s5").copies, 0);
 }
 
+TEST_F(Planning, AServerThatIsBackOwnsNothingUntilADialHasReachedIt) {
+  Form(5);
+  const auto owner = [&] { return map().FindTablet(0)->Owner().server; };
+  Server& absentee = servers_.at(owner());
+  for (auto& [id, other] : servers_) {
+    other.fills = id == absentee.info.id;
+    if (!other.fills) Active()->coordinator->OnDialled(id, true);
+  }
+  absentee.running = false;
+  ASSERT_TRUE(RunUntil([&] { return owner() != absentee.info.id; }));
+  absentee.running = true;
+  ASSERT_TRUE(Heals());
+  Run(1s);
+  ASSERT_GT(StatusOf(absentee.info.name).copies, 0);
+  EXPECT_NE(owner(), absentee.info.id);
+  Dial({});
+  EXPECT_TRUE(RunUntil([&] { return owner() == absentee.info.id; }));
+}
+
 TEST_F(Planning, ANewcomerLosesWhatARepairGaveItBeforeItsDialFailed) {
   Form(3);
   Kill("s1");

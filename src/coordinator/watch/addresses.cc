@@ -73,9 +73,12 @@ void Addresses::Review(const ClusterMap& map) {
   const std::set<ServerId> clashing = FindClashing(map);
   std::set<ServerId> failed = FindUndialled(map);
   failed.insert(clashing.begin(), clashing.end());
+  for (auto* ids : {&reached_, &excused_}) ids->clear();
   for (const auto& [id, got_through] : dialled_) {
     judged_.insert(id);
     if (got_through) newcomers_.erase(id);
+    if (got_through) reached_.insert(reached_.end(), id);
+    if (KeepsFailing(id) && !failed.contains(id)) excused_.insert(id);
   }
   for (const ServerId id : failed) {
     if (IsUnreachable(id)) continue;

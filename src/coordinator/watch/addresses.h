@@ -29,6 +29,11 @@ class Addresses {
   }
   // One dial may have failed only because it began while the server was cut off.
   bool StaysUnreachable(ServerId id) const { return IsUnreachable(id) && KeepsFailing(id); }
+  // No dial has got through to this process, though some have to others. Its name may still lead to
+  // where the last one ran, so it is not made an owner while another member can be.
+  bool IsUnproven(ServerId id) const { return !reached_.empty() && !reached_.contains(id); }
+  // A dial has got through, or they keep failing and that is put down to a firewall.
+  bool IsAccepted(ServerId id) const { return reached_.contains(id) || excused_.contains(id); }
   bool IsAnyUnreachable() const { return !unreachable_.empty(); }
 
   // Only the coordinator that admits a server sees that it is new, so the roster records these, and
@@ -49,6 +54,8 @@ class Addresses {
   // How many dials in a row have failed while the server was heard.
   std::map<ServerId, size_t> failures_;
   std::set<ServerId> judged_;
+  std::set<ServerId> reached_;
+  std::set<ServerId> excused_;
   // Those that joined with a new host, and have not been reached there.
   std::set<ServerId> newcomers_;
   // Those that have announced the address of a server with tablets, while that one ran on.

@@ -18,7 +18,7 @@ absl::StatusOr<std::string> WhetherReady(std::span<const Vitals> shards) {
   if (std::ranges::all_of(shards, &Vitals::ready)) return serving;
   return absl::UnavailableError(
       "serving, but some tablets do not have three complete copies yet, or have two on one "
-      "machine");
+      "machine, or no coordinator has reached this server at its --host");
 }
 
 // Summed over the shards, since each histogram is some thirty series.
