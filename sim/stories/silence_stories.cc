@@ -232,6 +232,33 @@ void AnAnswerCountsOnlyForEarlierReads(Story& s) {
   s.See(early, "old");
 }
 
+void ScriptsAndCostlyReadsOutlastASilentMember(Story& s) {
+  const Nodes members = SetAndReadAtABackup(s);
+  const std::string key = KeyIn(Story::kSlot, "k");
+  Command costly{"MGET", key};
+  for (int i = 0; i < 3000; ++i) costly.push_back(KeyIn(Story::kSlot, fmt::format("absent{}", i)));
+  const std::vector<Command> reads{{"EVAL_RO", "return redis.call('get', KEYS[1])", "1", key},
+                                   {"TRANSACT", key, "0", "2", "GET", key},
+                                   costly,
+                                   {"GET", key}};
+  auto entries = s.Lose<Append>(To(members[2]));
+  const Awaited write = s.Begin("SET k new");
+  s.RunFor(5ms);
+  Client client(s.world, s.cluster);
+  for (const NodeId member : {members[0], members[1]}) {
+    std::vector<Awaited> replies;
+    for (const Command& read : reads) {
+      Awaited reply = replies.emplace_back(std::make_shared<std::optional<std::string>>());
+      client.Call(Address::Of(member), /*read_only=*/true, read,
+                  [reply](auto got) { *reply = got; });
+    }
+    s.RunFor(60ms);
+    for (const Awaited& reply : replies) Expect(Shows(reply, "old"), "a read waited");
+  }
+  entries.Lift();
+  s.See(write, "+OK");
+}
+
 void OverdueReadsKeepTheirPipelinesOrder(Story& s) {
   const Nodes members = SetAndReadAtABackup(s);
   Client client(s.world, s.cluster);
@@ -281,6 +308,8 @@ std::vector<Script> SilenceStories() {
           {"a-backup-tells-the-owner-what-it-agreed-to", BackupsAgreeBehindTheOwnersBack<true>},
           {"a-backup-shows-nothing-that-it-alone-knows", BackupsAgreeBehindTheOwnersBack<false>},
           {"an-answer-counts-only-for-earlier-reads", AnAnswerCountsOnlyForEarlierReads},
+          {"scripts-and-costly-reads-outlast-a-silent-member",
+           ScriptsAndCostlyReadsOutlastASilentMember},
           {"overdue-reads-keep-their-pipelines-order", OverdueReadsKeepTheirPipelinesOrder}};
 }
 

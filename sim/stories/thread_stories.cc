@@ -103,6 +103,55 @@ void AReplicaRelaysAReadOfASlotThatItLacks(Story& s) {
   for (const Awaited& read : reads) s.See(read, "v");
 }
 
+// Gives the slot to a server whose replicas lack it, and returns one of those.
+Address ReplicaThatLacksTheSlot(Story& s) {
+  s.MoveTo(s.Outsider());
+  s.AwaitSettled();
+  const Topology topology(s.cluster.map(), s.cluster.server(0).info());
+  for (const ClientNode& replica : topology.GroupOf(Story::kSlot).replicas) {
+    const Address address = Address::Of(replica.address);
+    if (std::ranges::count(s.tablet().members, address.server, NumberOf) == 0) return address;
+  }
+  Expect(false, "every replica has the slot");
+  return {};
+}
+
+void ALargeRelayedReadOutlivesItsMember(Story& s) {
+  s.See("SETRANGE k 99999 v", ":100000");
+  const Address replica = ReplicaThatLacksTheSlot(s);
+  std::optional<NodeId> asked;
+  auto large = s.Lose<RelayedRead>([&](const Envelope& envelope) {
+    if (!envelope.As<RelayedRead>()->small_only) asked = envelope.to;
+    return asked.has_value();
+  });
+  const Awaited read = s.console.Send(replica, Story::Parse("GET k"), /*read_only=*/true);
+  s.Await("the read to be relayed", [&] { return asked.has_value(); });
+  large.Lift();
+  s.Crash(*asked);
+  s.See(read, "$100000");
+}
+
+void AReplicaRelaysAPipelineTogetherAndInOrder(Story& s) {
+  constexpr size_t kReads = 300;
+  s.See("SET n 0", "+OK");
+  const Address replica = ReplicaThatLacksTheSlot(s);
+  const auto distance = s.Hold<RelayedReply>(20ms);
+  Client reader(s.world, s.cluster);
+  std::vector<std::string> replies;
+  for (size_t i = 0; i < kReads; ++i) {
+    reader.Call(replica, /*read_only=*/true, Story::Parse("GET n"),
+                [&](auto got) { replies.emplace_back(got.value_or("")); });
+  }
+  for (int n = 1; n < 10; ++n) {
+    s.See(fmt::format("SET n {}", n), "+OK");
+    s.RunFor(15ms);
+  }
+  s.Await("the replies", [&] { return replies.size() == kReads; });
+  for (const std::string& reply : replies) Expect(reply.starts_with("$1"), "{}", Describe(reply));
+  Expect(std::ranges::is_sorted(replies), "a later read gave an older value");
+  Expect(replies.front() != replies.back(), "no write came between the reads");
+}
+
 // The backup leaves the tablet between two reads, while the owner still reads past its write.
 void ARelayedReadFollowsAReadOfAPendingEntry(Story& s) {
   const auto queries = s.Lose<CommitQuery>();
@@ -143,6 +192,9 @@ std::vector<Script> ThreadStories() {
       {"a-watch-works-from-another-thread", AWatchWorksFromAnotherThread, two_threads},
       {"a-replica-relays-a-read-of-a-slot-that-it-lacks", AReplicaRelaysAReadOfASlotThatItLacks,
        two_threads},
+      {"a-large-relayed-read-outlives-its-member", ALargeRelayedReadOutlivesItsMember, two_threads},
+      {"a-replica-relays-a-pipeline-together-and-in-order",
+       AReplicaRelaysAPipelineTogetherAndInOrder, two_threads},
       {"a-relayed-read-follows-a-read-of-a-pending-entry", ARelayedReadFollowsAReadOfAPendingEntry},
       {"no-request-runs-behind-a-refused-one", NoRequestRunsBehindARefusedOne, two_threads},
       {"no-request-overtakes-one-sent-back", NoRequestOvertakesOneSentBack, two_threads}};

@@ -7,7 +7,6 @@
 #include "base/marks.h"
 #include "command/collection/upkeep.h"
 #include "command/table.h"
-#include "scheduler/scheduler.h"
 
 namespace gimbal {
 namespace {
@@ -116,18 +115,25 @@ Executor::Result Executor::Run(const Call& call, Args args, const Attempt& attem
 }
 
 // Its first run has checked the promises.
-std::optional<std::string> Executor::ReadPastPending(Call call, Args args, size_t reply_bytes) {
+Executor::Rerun Executor::ReadPastPending(Call call, Args args, WorkBudget budget,
+                                          std::string& reply) {
   work_ = {};
-  WorkBudget budget = call.Limit({.time = Scheduler::kTurnBudget, .reply_bytes = reply_bytes});
+  budget = call.Limit(budget);
   // So that it is stopped, and not refused.
   budget.is_congested = budget.waits_for_room = true;
   call.small_only = false;
-  std::string reply;
-  if (Execute(call, args, View::kCommitted, budget, reply).stopped || transaction_.wrote() ||
-      transaction_.missed_slot() || !transaction_.missed().empty()) {
-    return std::nullopt;
+  const MeteredRun run = Execute(call, args, View::kCommitted, budget, reply);
+  if (run.stopped) return Rerun::kOverBudget;
+  if (run.too_costly || transaction_.wrote() || transaction_.missed_slot() ||
+      !transaction_.missed().empty()) {
+    return Rerun::kDeclined;
   }
-  return reply;
+  NoteTimeShown(*call.route.slot);
+  return Rerun::kAnswered;
+}
+
+void Executor::NoteTimeShown(Slot slot) {
+  if (const int64_t time = transaction_.runs().time_shown; time != 0) times_shown_[slot] = time;
 }
 
 void Executor::Hurry(Slot slot) {
@@ -243,7 +249,7 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
     ++replica.traffic().misses;
     return PullMissedKeys(call, attempt, reply);
   }
-  if (const int64_t time = transaction_.runs().time_shown; time != 0) times_shown_[slot] = time;
+  NoteTimeShown(slot);
   // A sweep makes one shard after another look hot, and the balancer must not chase it.
   if (call.route.procedure == nullptr) Count(call, args, state);
   if (!transaction_.wrote()) return FinishRead(replica, call, attempt.may_wait, reply);

@@ -55,9 +55,10 @@ class Executor {
   // Appends the reply to `out`, unless the request is to be held and run again.
   Result Run(const Call& call, Args args, const Attempt& attempt, std::string& out);
 
-  // Runs a read that awaits a commit again, on what has committed so far. Nothing if that needs
-  // more than a look at the store, or gives a reply of more than `reply_bytes`.
-  std::optional<std::string> ReadPastPending(Call call, Args args, size_t reply_bytes);
+  // Runs a read that awaits a commit again, on what has committed so far. It is declined if that
+  // needs more than a look at the store.
+  enum class Rerun : uint8_t { kAnswered, kOverBudget, kDeclined };
+  Rerun ReadPastPending(Call call, Args args, WorkBudget budget, std::string& reply);
 
   // For a write that could wait, and now has a reply behind it.
   void Hurry(Slot slot);
@@ -86,6 +87,7 @@ class Executor {
   // those in the transaction, and returns true.
   bool BeginWithExpiries(const SlotState& state, Slot slot);
   void Resume(const Call& call, bool is_owner);
+  void NoteTimeShown(Slot slot);
   Result HoldForKey(const Wait& wait, WallMs as_of);
   // Counts the request that has just run, for the reports.
   void Count(const Call& call, Args args, SlotState& state);

@@ -39,6 +39,26 @@ bool HeldOrder::MustFollow(Request& request) {
   return false;
 }
 
+std::vector<Request*> HeldOrder::NextInSlot(const Request& first,
+                                            absl::FunctionRef<bool(const Request&)> take) const {
+  constexpr size_t kLooksMax = 256;
+  if (!first.at_shard.among_held) return {};
+  std::vector<Request*> found;
+  bool is_past_it = false;
+  size_t looks = 0;
+  for (Request* request : held_.at(first.from.get())) {
+    if (++looks > kLooksMax) break;
+    const Route& route = request->call.route;
+    if (request == &first) {
+      is_past_it = true;
+    } else if (route.slot == first.call.route.slot || route.spans_slots) {
+      if (!is_past_it || !take(*request)) break;
+      found.push_back(request);
+    }
+  }
+  return found;
+}
+
 void HeldOrder::Remove(Request& request, absl::FunctionRef<void(Request&)> release) {
   Request::AtShard& state = request.at_shard;
   if (Request* leader = std::exchange(state.leader, nullptr)) --leader->at_shard.followers;

@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <list>
+#include <vector>
 
 #include "shard/request.h"
 
@@ -23,6 +24,10 @@ class HeldOrder {
   bool MustFollow(Request& request);
   // Calls `release` with each request that it led.
   void Remove(Request& request, absl::FunctionRef<void(Request&)> release);
+  // The next requests for its slot, as long as `take` accepts them. None unless it is the first
+  // that is held for that slot. It looks only at the first few hundred of the connection.
+  std::vector<Request*> NextInSlot(const Request& first,
+                                   absl::FunctionRef<bool(const Request&)> take) const;
 
  private:
   // No list is empty.

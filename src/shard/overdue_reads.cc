@@ -78,24 +78,57 @@ bool OverdueReads::PassConfirmed(Group& group, Duration& budget) {
   while (budget > Duration{}) {
     const auto next = group.reads.upper_bound(group.tried_through);
     if (next == group.reads.end() || next->first > group.answer.id) return true;
-    if (next == group.reads.begin()) group.blocked.clear();
+    if (next == group.reads.begin()) {
+      group.blocked.clear();
+      group.deferred.clear();
+    }
     group.tried_through = next->first;
     Request& request = *next->second.request;
-    std::optional<std::string> reply;
-    if (next->second.may_pass &&
-        !(request.call.follows && group.blocked.contains(request.from.get()))) {
-      reply = services_.executor.ReadPastPending(request.call, request.args.args(),
-                                                 request.reply.size() + kReplyGrowthMax);
-      budget -= services_.executor.work();
-    }
-    if (reply) {
-      Mark("read.passed_an_overdue_entry");
-      services_.runner.Answer(request, *reply);
-    } else if (request.call.keeps_order && !Planted("overdue_read.passes_an_earlier_read")) {
-      group.blocked.insert(request.from.get());
+    if (!next->second.may_pass) {
+      Block(group, request);
+    } else if (request.costly ||
+               (request.call.follows && group.deferred.contains(request.from.get()))) {
+      Defer(group, request);
+    } else {
+      budget -= Pass(group, request, Scheduler::kTurnBudget);
     }
   }
   return false;
+}
+
+void OverdueReads::PassCostly(Request& request) {
+  const auto group = groups_.find(request.at_shard.read_in);
+  if (group == groups_.end() || tablets_.replicas().Find(group->first) == nullptr) return;
+  services_.run_queue.Charge(Pass(group->second, request, kRequestWorkMax));
+}
+
+Duration OverdueReads::Pass(Group& group, Request& request, Duration time_max) {
+  if (request.call.follows && group.blocked.contains(request.from.get())) return {};
+  std::string reply;
+  const Executor::Rerun rerun = services_.executor.ReadPastPending(
+      request.call, request.args.args(),
+      {.time = time_max, .reply_bytes = request.reply.size() + kReplyGrowthMax}, reply);
+  const Duration work = services_.executor.work();
+  if (rerun == Executor::Rerun::kAnswered) {
+    Mark("read.passed_an_overdue_entry");
+    services_.runner.Answer(request, reply);
+  } else if (rerun == Executor::Rerun::kOverBudget && time_max < kRequestWorkMax) {
+    Defer(group, request);
+  } else {
+    Block(group, request);
+  }
+  return work;
+}
+
+void OverdueReads::Defer(Group& group, Request& request) {
+  if (request.call.keeps_order) group.deferred.insert(request.from.get());
+  services_.run_queue.Enqueue(request, RunQueue::Lane::kCostly);
+}
+
+void OverdueReads::Block(Group& group, const Request& request) {
+  if (request.call.keeps_order && !Planted("overdue_read.passes_an_earlier_read")) {
+    group.blocked.insert(request.from.get());
+  }
 }
 
 Instant OverdueReads::AskIfDue(const Replica& replica, Group& group, Instant now) {

@@ -26,6 +26,9 @@ class OverdueReads {
   void Add(Request& request);
   void Remove(Request& request);
 
+  // For one that Advance() has put in the lane of costly requests, when its turn comes.
+  void PassCostly(Request& request);
+
   void OnReply(NodeId from, const CommitReply& reply);
   // After the replicas have been flushed.
   void Advance(Instant now);
@@ -47,10 +50,16 @@ class OverdueReads {
     uint64_t tried_through = 0;
     // The connections that keep order, and have a read which was tried and still waits.
     absl::flat_hash_set<const ReturnAddress*> blocked;
+    // Those that keep order, and have had a read put in the costly lane. Later ones go behind it.
+    absl::flat_hash_set<const ReturnAddress*> deferred;
   };
 
   // Returns false if the budget ended first.
   bool PassConfirmed(Group& group, Duration& budget);
+  // Returns the work that it took.
+  Duration Pass(Group& group, Request& request, Duration time_max);
+  void Defer(Group& group, Request& request);
+  static void Block(Group& group, const Request& request);
   // Returns when to call it again.
   Instant AskIfDue(const Replica& replica, Group& group, Instant now);
 

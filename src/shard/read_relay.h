@@ -6,6 +6,8 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <string>
+#include <vector>
 
 #include "shard/request.h"
 #include "shard/session_services.h"
@@ -18,7 +20,8 @@ namespace gimbal {
 // shard's part in that, at both ends.
 //
 // The read stays in the waitlist meanwhile, and so keeps its deadline and its place in HeldOrder.
-// The member runs it after it arrived and before it is answered, so it is linearizable.
+// The member runs it after it arrived and before it is answered, so it is linearizable. It takes
+// along the reads that wait behind it, and the member answers those that it can at once, in order.
 class ReadRelay final : private Requester {
  public:
   // `services` is not used until a later call.
@@ -33,19 +36,25 @@ class ReadRelay final : private Requester {
 
   // The request must be in the waitlist. Returns what it then waits for.
   Wait Send(const Request& request);
-  void OnReply(const RelayedReply& reply);
+  void OnReply(NodeId from, const RelayedReply& reply);
   // Runs the reads again that may have been lost, and those that there is room for now.
   void Advance(Instant now);
 
   void OnRead(NodeId from, const RelayedRead& read);
 
  private:
-  // Replies share a link with the logs, and no account shows them, so few may be awaited at once.
+  // Replies share a link with the logs, and no account shows them, so few may be awaited from one
+  // server at once.
   struct Window {
     size_t size = 0;
     // By the read's id: when it is taken to be lost.
     std::map<uint64_t, Instant> sent;
     std::deque<uint64_t> queued;
+  };
+  struct Windows {
+    // A read counts as small until it has been refused for not being so.
+    Window small{128};
+    Window large{1};
   };
   struct Asker {
     NodeId node;
@@ -54,16 +63,20 @@ class ReadRelay final : private Requester {
 
   bool IsReplicaOf(Slot slot, PortOffset port) const;
   NodeId ChooseMember(const Request& request) const;
+  std::vector<Request*> ReadsBehind(const Request& first) const;
+  void Advance(Window& window, Instant lost_by);
   bool Wake(uint64_t id);
+  // On an error the call has no slot, and `error` the reply.
+  Call Resolve(const RelayedRead& read, Args& args, std::string& error);
+  // False, with nothing sent, unless the first read can be answered at once.
+  bool AnswerTogether(NodeId from, const RelayedRead& read);
   void OnReturned(std::unique_ptr<Request> request) override;
   void OnCostlyRequestRan(Request& /*request*/) override {}
 
   SessionServices& services_;
   const ClusterMap& map_;
   Outbox& outbox_;
-  // A read counts as small until it has been refused for not being so.
-  Window small_{128};
-  Window large_{1};
+  std::map<ServerId, Windows> windows_;
   std::shared_ptr<ReturnAddress> address_;
   // Of the reads that are running here, by their numbers.
   absl::flat_hash_map<uint64_t, Asker> askers_;

@@ -1,10 +1,11 @@
-// A server that has been started again before its last incarnation was declared down.
+// Where a request goes while its slot changes hands.
 
 #include "shard/serving_testing.h"
 
 namespace gimbal {
 namespace {
 
+// A server that has been started again before its last incarnation was declared down.
 class RestartedShardTest : public testing::Test, Clock, Outbox {
  protected:
   // Server 1 had this shard's address, and server 2 shares its machine.
@@ -40,6 +41,15 @@ TEST_F(RestartedShardTest, HoldsARequestInsteadOfRedirectingItToItsOwnAddress) {
   EXPECT_EQ(client.output, "");
   MakeOwner(2);
   EXPECT_EQ(client.output, "-MOVED 7629 h1:7100\r\n");
+}
+
+TEST_F(ServingTest, AShardAnswersUntilTheSiblingThatIsToOwnItsSlotsHasSealedIt) {
+  ASSERT_EQ(Ask("SET k v\r\n"), "+OK\r\n");
+  is_cut_off_ = true;
+  Tablet proposal{kAllSlots, Epoch{2}, {{ServerId{1}, 1}, {ServerId{2}}, {ServerId{3}}}};
+  proposal.history = {{kAllSlots, Epoch{1}, {{ServerId{1}}, {ServerId{2}}, {ServerId{3}}}}};
+  Publish({.cluster = 1, .from = 1, .to = 2, .tablets = {proposal}});
+  EXPECT_EQ(Ask("GET k\r\n"), "$1\r\nv\r\n");
 }
 
 }  // namespace

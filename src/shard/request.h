@@ -80,9 +80,11 @@ struct Call {
   // How many others its connection had in flight then.
   uint32_t ahead = 0;
 
-  // It is no write, scan, count or snapshot.
+  // It is no write, scan, count or snapshot. A script or a transaction can carry none of the last
+  // three.
   bool ReadsKeys() const {
-    return !route.writes && route.procedure == nullptr && !route.command->reads_whole_slot;
+    return !route.writes && route.procedure == nullptr &&
+           (!route.command->reads_whole_slot || route.command->carries != Carries::kNothing);
   }
 
   // A step's errors go to its procedure, and not to the client.

@@ -102,6 +102,9 @@ Request& RequestRunner::Enter(std::unique_ptr<Request> request) {
 }
 
 void RequestRunner::Attempt(Request& request) {
+  if (request.state == Request::State::kAwaitingCommit) {
+    return services_.overdue_reads.PassCostly(request);
+  }
   RunQueue& run_queue = services_.run_queue;
   if (request.IsStopped(services_.clock)) {
     run_queue.Charge({});

@@ -42,6 +42,7 @@ class RequestRunner final : public Waiter {
   // For a waiting read that has got its reply in another way.
   void Answer(Request& request, std::string_view reply);
   void DropClosed();
+  const HeldOrder& order() const { return order_; }
 
  private:
   friend struct Request;

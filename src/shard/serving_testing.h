@@ -113,6 +113,11 @@ class ServingTest : public testing::Test, Clock, Outbox {
     return client;
   }
 
+  // As from the coordinator, to both shards.
+  void Publish(const MapUpdate& update) {
+    for (Shard* shard : {&shard_, &neighbour_}) shard->OnMessage(NodeId::Coordinator(0), update);
+  }
+
   void CloseAll() { clients_.clear(); }
   void Wait(Duration time) { now_ += time; }
   // On all three servers.

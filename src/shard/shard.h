@@ -140,7 +140,7 @@ class Shard : private TabletEvents, private NodeView {
   void On(NodeId from, const SweepRequest& request) { sweep_responder_.OnRequest(from, request); }
   void On(NodeId /*from*/, const SweepReply& reply) { commands_.sweep_relay().OnReply(reply); }
   void On(NodeId from, const RelayedRead& read) { read_relay_.OnRead(from, read); }
-  void On(NodeId /*from*/, const RelayedReply& reply) { read_relay_.OnReply(reply); }
+  void On(NodeId from, const RelayedReply& reply) { read_relay_.OnReply(from, reply); }
   void On(NodeId from, const StopAnyway& order);
   void On(NodeId from, const Append& append);
   void On(NodeId from, const CommitReply& reply) { overdue_reads_.OnReply(from, reply); }
@@ -157,6 +157,10 @@ class Shard : private TabletEvents, private NodeView {
   }
   void OnKeyPulled(Slot slot, uint64_t hash) override { waitlist_.OnKeyPulled(slot, hash); }
   void OnChanged(SlotRange slots) override { waitlist_.OnChanged(slots); }
+  void OnMembership(SlotRange slots, bool is_member) override {
+    group_->directory().NoteMember(options_.index, slots, is_member);
+    OnChanged(slots);
+  }
   void OnNews() override { reporter_.OnNews(); }
 
   NodeId Self() const override { return context_.self; }

@@ -12,11 +12,12 @@
 
 namespace gimbal {
 
-// Which of a server's shards takes the requests for each slot, by the newest map that any of them
-// has. Any thread may use it. It is only a hint: that shard decides by its own state whether to
-// answer a request, to hold it or to redirect it.
+// Which of a server's shards takes the requests for each slot: the one that is an installed and
+// unsealed member, or else the one in the newest map that any of them has. Any thread may use it.
+// It is only a hint: that shard decides by its own state whether to answer a request, to hold it or
+// to redirect it.
 //
-// A slot that leaves the server stays with its last shard, which serves it until it is sealed.
+// A slot that leaves the server stays with its last shard.
 class SlotDirectory {
  public:
   explicit SlotDirectory(size_t shards) : shards_(shards) {}
@@ -36,14 +37,30 @@ class SlotDirectory {
       const auto* member = std::ranges::find(tablet.members, server, &NodeId::server);
       if (member == tablet.members.end() || member->shard >= shards_) continue;
       for (const Slot slot : tablet.slots.Each()) {
-        entries_[slot].store(member->shard + 1, std::memory_order_relaxed);
+        mapped_[slot] = member->shard + 1;
+        Update(slot);
       }
     }
   }
 
+  void NoteMember(uint16_t shard, SlotRange slots, bool is_member) {
+    const std::lock_guard lock(mutex_);
+    for (const Slot slot : slots.Each()) {
+      if (is_member || installed_[slot] == shard + 1) installed_[slot] = is_member ? shard + 1 : 0;
+      Update(slot);
+    }
+  }
+
  private:
-  // One more than the shard's index.
+  void Update(Slot slot) {
+    entries_[slot].store(installed_[slot] != 0 ? installed_[slot] : mapped_[slot],
+                         std::memory_order_relaxed);
+  }
+
+  // Each of these three has one more than a shard's index, or 0.
   std::array<std::atomic<uint16_t>, kSlotCount> entries_{};
+  std::array<uint16_t, kSlotCount> mapped_{};
+  std::array<uint16_t, kSlotCount> installed_{};
   const size_t shards_;
   std::mutex mutex_;
   MapVersion version_ = 0;

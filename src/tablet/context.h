@@ -31,6 +31,8 @@ class TabletEvents {
   virtual void OnKeyPulled(Slot slot, uint64_t key_hash) = 0;
   // Requests for these slots that could not run may be able to now.
   virtual void OnChanged(SlotRange slots) = 0;
+  // The shard has been installed for these slots, or sealed. It stands for OnChanged() too.
+  virtual void OnMembership(SlotRange slots, bool /*is_member*/) { OnChanged(slots); }
   // The coordinator should hear of something before the next regular report.
   virtual void OnNews() = 0;
 };

@@ -65,7 +65,7 @@ bool Replicas::SealBefore(const TabletRef& successor) {
     if (replica->touched_) std::erase(touched_, replica);
     replicas_.erase(slots.first);
     shared_.clear();
-    context_.events.OnChanged(slots);
+    context_.events.OnMembership(slots, false);
     sealed_any = true;
   }
   return sealed_any;

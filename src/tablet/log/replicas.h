@@ -59,7 +59,7 @@ class Replicas {
     replicas_[tablet.slots.first] = std::move(replica);
     shared_.clear();
     Touch(role);
-    context_.events.OnChanged(tablet.slots);
+    context_.events.OnMembership(tablet.slots, true);
     return role;
   }
 
