@@ -28,6 +28,14 @@ constexpr Duration kAbsenceWaitMax = 10min;
 // A real shift of the load is not followed meanwhile.
 constexpr Duration kRatesHeldMax = 30s;
 
+// An empty server would be given slots at once, and two dials take at most 3 s.
+bool AwaitsADial(const Context& context) {
+  const Addresses& addresses = context.detector.addresses();
+  return std::ranges::any_of(context.Willing(), [&](const ServerInfo* server) {
+    return addresses.IsUnproven(server->id) && !addresses.IsAccepted(server->id);
+  });
+}
+
 }  // namespace
 
 void Balancer::Trigger::Observe(const Levels& levels, Instant now) {
@@ -72,7 +80,7 @@ void Balancer::Review() {
     const Duration rest = kRestMin + kRestPerTablet * std::ssize(context_.map().tablets());
     next_round_ = std::min(next_round_, last_round_ + rest);
   }
-  if (now < next_round_ || context_.map().tablets().empty()) return;
+  if (now < next_round_ || context_.map().tablets().empty() || AwaitsADial(context_)) return;
   last_round_ = now;
   drain_obstacle_.clear();
   next_round_ = now + kRoundInterval;

@@ -177,6 +177,17 @@ TEST_F(Planning, AServerThatIsBackOwnsNothingUntilADialHasReachedIt) {
   EXPECT_TRUE(RunUntil([&] { return owner() == absentee.info.id; }));
 }
 
+TEST_F(Planning, TheBalancerGivesAServerNothingUntilADialHasReachedIt) {
+  Form(5);
+  Dial({});
+  SwitchOn();
+  AddServer("new");
+  Run(20s);
+  EXPECT_EQ(StatusOf("new").copies, 0);
+  Dial({});
+  EXPECT_TRUE(RunUntil([&] { return StatusOf("new").copies > 0; }, 20s));
+}
+
 TEST_F(Planning, ANewcomerLosesWhatARepairGaveItBeforeItsDialFailed) {
   Form(3);
   Kill("s1");

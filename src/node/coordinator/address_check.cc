@@ -9,7 +9,7 @@ namespace gimbal {
 namespace {
 
 constexpr Duration kLookInterval = 50ms;
-// It leaves time to repeat a lost packet, and ends before the balancer turns to a new server.
+// It leaves time to repeat a lost packet.
 constexpr Duration kAttemptMax = 1500ms;
 // Each takes a descriptor, or a thread that looks the name up.
 constexpr size_t kAttemptsMax = 32;
