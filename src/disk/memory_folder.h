@@ -5,6 +5,7 @@
 #include <limits>
 #include <map>
 #include <string>
+#include <utility>
 
 #include "disk/folder.h"
 
@@ -38,9 +39,14 @@ class MemoryFolder : public Folder {
       file.synced = file.bytes.size();
       visit(name, std::string_view(file.bytes));
     }
+    // Files are read only by a process that has just started.
+    was_never_synced_ = false;
   }
   absl::Status Create(const std::string& name) override {
-    return Change([&] { files[open_ = name] = {}; });
+    return Change([&] {
+      if (std::exchange(was_never_synced_, true)) files.erase(open_);
+      files[open_ = name] = {};
+    });
   }
   absl::Status Append(std::span<const std::string_view> pieces) override {
     absl::Status status;
@@ -51,7 +57,10 @@ class MemoryFolder : public Folder {
     return status;
   }
   absl::Status Sync() override {
-    return Change([&] { files[open_].synced = files[open_].bytes.size(); });
+    return Change([&] {
+      files[open_].synced = files[open_].bytes.size();
+      was_never_synced_ = false;
+    });
   }
   size_t FreeBytes() override {
     if (capacity == kNever) return capacity;
@@ -80,6 +89,7 @@ class MemoryFolder : public Folder {
   }
 
   std::string open_;
+  bool was_never_synced_ = false;
 };
 
 }  // namespace gimbal

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "base/bytes.h"
@@ -129,18 +130,28 @@ absl::Status Scribe::BeginFile(const BlockHead& head) {
   if (!status.ok()) return status;
   files_.push_back({head.owner.server, head.stream, head.position});
   open_ = true;
-  return folder_.Create(files_.back().ToString());
+  status = folder_.Create(files_.back().ToString());
+  // That has removed the file of a failed try, if it was never synced.
+  if (!progress_.failure.empty() && files_.size() > 1 &&
+      folder_.Lacks(files_.end()[-2].ToString())) {
+    files_.erase(files_.end() - 2);
+  }
+  return status;
 }
 
 absl::Status Scribe::TakeOverFolder(const BlockHead& head) {
   const auto names = folder_.List();
   if (!names.ok()) return names.status();
+  std::vector<std::string> expected;
+  std::ranges::set_union(*names, std::exchange(names_at_start_, {}), std::back_inserter(expected));
   files_.clear();
-  for (const std::string& name : *names) {
+  for (const std::string& name : expected) {
     const auto file = LogFileName::Parse(name);
     if (!file || file->server != head.owner.server) continue;
     if (file->stream == head.stream) {
       files_.push_back(*file);
+    } else if (!std::ranges::binary_search(*names, name)) {
+      continue;
     } else if (absl::Status aside = folder_.SetAside(name); !aside.ok()) {
       return aside;
     }

@@ -20,7 +20,11 @@ class Scribe {
   using RoomsFound = std::atomic<uint64_t>;
 
   Scribe(Folder& folder, BlockQueue& queue, RoomsFound& rooms_found, size_t file_bytes = kFileBytes)
-      : folder_(folder), queue_(queue), rooms_found_(rooms_found), file_bytes_(file_bytes) {}
+      : folder_(folder),
+        queue_(queue),
+        rooms_found_(rooms_found),
+        file_bytes_(file_bytes),
+        names_at_start_(folder.List().value_or(std::vector<std::string>())) {}
 
   void WriteQueued();
 
@@ -45,6 +49,9 @@ class Scribe {
   // Its value at the last write that did not follow a failure, or the last look for room.
   uint64_t rooms_seen_ = 0;
   const size_t file_bytes_;
+  // The loaded copies count on these, so they are expected at the first write, however late that
+  // is.
+  std::vector<std::string> names_at_start_;
   BlockQueue::Progress progress_;
   // Oldest first.
   std::deque<LogFileName> files_;

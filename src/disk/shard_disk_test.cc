@@ -118,7 +118,13 @@ TEST(ShardDisk, WaitsForMoreRoomAfterAFailedRoundOnlyWhileTheWritesGoOn) {
   write_heavily();
   folder.capacity += 3 * data_bytes / 2;
   write_heavily();
-  const size_t taken = BytesIn(folder);
+  // The next try removes a file that was never synced.
+  const auto kept = [&] {
+    size_t bytes = 0;
+    for (const auto& [name, file] : folder.files) bytes += file.synced > 0 ? file.bytes.size() : 0;
+    return bytes;
+  };
+  const size_t taken = kept();
   ASSERT_GT(taken, 2 * data_bytes);
   folder.capacity = taken + 3 * data_bytes / 2;
   write_heavily();
