@@ -1,11 +1,14 @@
 """`gimbal recover` measures what it loses, and refuses disks that are more than seconds behind."""
 
+import http.server
+import json
 import signal
+import threading
 import time
 
 import pytest
 
-from harness import Connection, epochs, key_in, members, wait_until
+from harness import Connection, epochs, key_in, members, run_gimbal, wait_until
 from test_disk import crash, keep, put_back, start, values, wait_on_disk, wait_unavailable, write
 
 ALL = [[0, 16383]]
@@ -117,3 +120,28 @@ def test_a_write_that_only_a_lost_epoch_showed_is_taken_from_the_longest_log(new
     wait_until(lambda: cluster.gimbal("accept-loss", "0-16383").returncode == 0, "the recovery")
     cluster.wait_settled()
     assert cluster.client().call("GET", key) == "inherited"
+
+
+def test_a_recovery_that_is_cut_short_tells_what_it_gave_up():
+    cut = {"slots": ALL[0], "fate": "on_disks", "whole_as_of_ms": 1000, "noted_at_ms": 1000, "behind": False}
+    plan = {"slots": ALL, "dry_run": False, "cuts": [cut], "intact": [], "unknown": [], "lost": []}
+    lost_again = {"replicated": False, "servers": [], "tablets": [{"state": "unavailable"}]}
+
+    class Coordinator(http.server.BaseHTTPRequestHandler):
+        def answer(self, body):
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            text = json.dumps(body).encode()
+            self.wfile.write(b"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%b" % (len(text), text))
+
+        def do_GET(self):
+            self.answer(lost_again)
+
+        def do_POST(self):
+            self.answer(plan)
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Coordinator) as coordinator:
+        threading.Thread(target=coordinator.serve_forever).start()
+        done = run_gimbal("recover", "--at", f"127.0.0.1:{coordinator.server_port}")
+        coordinator.shutdown()
+    assert done.returncode == 1 and "unavailable again" in done.stderr
+    assert "Whole as of 1970-01-01 00:00:01.000 UTC: 0-16383" in done.stderr

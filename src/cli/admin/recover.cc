@@ -44,7 +44,6 @@ std::optional<double> ProgressOnFailingDisks(const Json& status) {
 }
 
 absl::Status AwaitThreeCopies(AdminClient& client) {
-  SayIfInterrupted("The recovery goes on; see `gimbal status`.");
   ProgressLine progress;
   bool lost_again = false;
   bool is_stuck = false;
@@ -94,7 +93,11 @@ absl::Status Run(const Flags& flags) {
   AdminClient client = flags.Client();
   const absl::StatusOr<Json> plan = client.Post("/v1/recover", {{"dry_run", flags.dry_run}});
   if (plan.ok() && !flags.dry_run) {
-    if (absl::Status done = AwaitThreeCopies(client); !done.ok()) return done;
+    // A later recovery knows nothing of what this one has given up, so every end must tell it.
+    const std::string cuts = "\nKeep this, since no later recovery tells it:" + DescribeCuts(*plan);
+    SayIfInterrupted("The recovery goes on; see `gimbal status`." + cuts);
+    if (const absl::Status done = AwaitThreeCopies(client); !done.ok())
+      return {done.code(), std::string(done.message()) + cuts};
   }
   return flags.Print(plan, Describe);
 }
