@@ -81,6 +81,7 @@ else()
           "a-server-that-is-cut-off-names-no-replaced-owner:sent to the owner that was replaced"
           "an-overrun-filler-stops-no-deletion:a deletion was refused"
           "chunks-that-come-out-of-order-are-not-wasted:most chunks were wasted"
+          "new-keys-make-way-for-the-deletions-behind-them:the member has not caught up"
           "old-disks-get-back-a-large-slot:a backup needs the slot twice"
           "the-halves-of-a-slot-meet-in-a-full-cluster:waited for memory until data was deleted")
     string(REPLACE ":" ";" known ${known})

@@ -36,3 +36,5 @@ That case [is fixed](bug-a-backups-loaded-copies-blocked-its-fill.md). The scrip
 
 **Since [a recovery became one decision](../a-recovery-is-one-decision.md),** copies from the disks are carried on, and get only the changes; `a-second-recovery-ends-after-many-writes` now passes. What is left is a slot that does not fit twice, on two disks that are too old for just the changes.
 `known/old-disks-get-back-a-large-slot` shows it, with 30 seeds of 30. With disks that are 2 s behind, and not 25 s, it passes.
+
+[Thinning](bug-a-restarted-server-has-no-room-for-its-changes.md) does not help here. No donor can tell these disks their changes, and only one member is whole.

@@ -24,7 +24,10 @@ Unfinished copies that were loaded from a disk are not passed over.
 Seed 10477 of `swarm-memory` did not heal: two returning members of a full cluster never finished 15 slots. It passes since this change and those that came with it. We did not check which of them mended it.
 
 **What is left.** The slot still stays at two complete copies, until data is deleted or a server is added, if the changes alone do not fit beside its old copy and no other server has room.
-A replacement's changes stop where a 16th of the budget is left for writes (`changes-that-do-not-fit-leave-room-for-writes`); a complete member's do not. The part that has come is not given back then, nor if clients fill the server while a slot comes whole. `tests/known/test_memory.py::test_a_large_slot_heals_after_a_member_missed_many_deletions` shows the first.
+A replacement's changes stop where a 16th of the budget is left for writes (`changes-that-do-not-fit-leave-room-for-writes`); a complete member's do not. The part that has come is not given back then, nor if clients fill the server while a slot comes whole.
+
+**Since [thinning](bug-a-restarted-server-has-no-room-for-its-changes.md),** overwrites, deletions and short-lived keys take no room, and `test_a_large_slot_heals_after_a_member_missed_many_deletions` has lost its mark.
+Only new keys do. The changes come in the order of the donor's log, so they still stop if those come before the deletions that made room for them: `known/new-keys-make-way-for-the-deletions-behind-them`. Sending the tombstones first would mend that.
 
 So it did if the member is stopped and restarted while it catches up, and then gets its changes from its replacement. Its disk has an unfinished copy above the complete one, which is therefore neither folded into nor freed.
 `story/a-member-that-is-restarted-while-it-catches-up-ends` showed it, and has passed since the redesign of recovery, with 8 seeds of 8; we did not trace which part of that mended it. We tried freeing that complete copy when the whole slot does not fit beside it, and the story then passed with five seeds.

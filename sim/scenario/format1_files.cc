@@ -65,6 +65,7 @@ class Format1Encoder {
   }
   void Add(const item::Dropped& dropped) { Put(uint8_t{kDropped}, dropped.copy); }
   void Add(const item::Abandoned& abandoned) { Put(uint8_t{kDropped}, abandoned.copy); }
+  void Add(const item::Thinned& /*thinned*/) {}
   void Add(const item::Tail& tail) {
     tails_[tail.copy] = tail.entries;
     PutClosed({.copies = kTail, .with_tails = {tail.copy}});

@@ -249,7 +249,9 @@ void AMemberThatMissedManyDeletionsGetsThemFromItsReplacement(Story& s) {
   s.See(s.BeginAt(away, "STRLEN record-90"), ":100000");
 }
 
-// The changes are too many for its memory, which it can find out only by pulling them.
+// The changes are too many for its memory, which it can find out only by pulling them. The new keys
+// come before the deletions that would make room for them.
+template <bool kExpectsAnEnd>
 void ChangesThatDoNotFitLeaveRoomForWrites(Story& s) {
   WriteRecords(s, 0, kLargeRecords, kLargeBytes);
   const NodeId away = s.tablet().members[1];
@@ -257,11 +259,9 @@ void ChangesThatDoNotFitLeaveRoomForWrites(Story& s) {
   auto stalled = s.Lose<SlotPull>([&](const Envelope& pull) { return pull.from != away; });
   s.Pause(away);
   s.AwaitEpochAfter(epoch);
-  // In between, the replacement learns that it lacks less, and reserves less.
-  for (const int first : {0, kLargeRecords / 2}) {
-    WriteRecords(s, first, kLargeRecords / 2, kLargeBytes, 'y');
-    s.RunFor(1100ms);
-  }
+  auto unmeasured = s.Lose<SizeReply>([&](const Envelope& size) { return size.to != away; });
+  WriteRecords(s, kLargeRecords, kLargeRecords * 3 / 4, kLargeBytes, 'y');
+  for (int i = 0; i < kLargeRecords; ++i) s.See(fmt::format("DEL record-{}", i), ":1");
   // Only its replacement is to send them.
   const Nodes stayed{s.tablet().members[0], s.tablet().members[1]};
   auto only = s.Lose<SlotPull>([&](const Envelope& pull) { return Includes(stayed, pull.to); });
@@ -269,6 +269,8 @@ void ChangesThatDoNotFitLeaveRoomForWrites(Story& s) {
   const MemoryPool& pool = s.ServerOf(away).pool();
   s.Await("many changes to come", [&] { return pool.Room() < kBudget / 10; });
   Expect(!s.RunUntil([&] { return pool.Room() < kBudget / 32; }, 3s), "the server has filled up");
+  Expect(!kExpectsAnEnd || (s.tablet().IsSettled() && Includes(s.tablet().members, away)),
+         "the member has not caught up");
 }
 
 // Only the new members have the changes, and they also have a part of the rest.
@@ -361,6 +363,12 @@ void FullFillersKeepTheWritesThatPausedMembersMissed(Story& s) {
 
 }  // namespace
 
+std::vector<Script> KnownProgressStories() {
+  return {{"new-keys-make-way-for-the-deletions-behind-them",
+           ChangesThatDoNotFitLeaveRoomForWrites<true>,
+           {.chunk_bytes = 32 * kKiB, .memory_budget = kBudget}}};
+}
+
 std::vector<Script> ProgressStories() {
   const Shape whole_chunks{.chunk_bytes = 1024 * 1024};
   const Shape small{.chunk_bytes = 32 * 1024, .memory_budget = kBudget};
@@ -382,8 +390,8 @@ std::vector<Script> ProgressStories() {
        AMemberCatchesUpALargeSlotInPlace<true>, small_with_disks},
       {"a-member-that-missed-many-deletions-gets-them-from-its-replacement",
        AMemberThatMissedManyDeletionsGetsThemFromItsReplacement, small},
-      {"changes-that-do-not-fit-leave-room-for-writes", ChangesThatDoNotFitLeaveRoomForWrites,
-       small},
+      {"changes-that-do-not-fit-leave-room-for-writes",
+       ChangesThatDoNotFitLeaveRoomForWrites<false>, small},
       {"a-large-slot-comes-back-from-new-backups", ALargeSlotComesBackFromNewBackups, small},
       {"a-large-slot-with-disks-comes-back-from-new-backups", ALargeSlotComesBackFromNewBackups,
        small_with_disks},

@@ -39,8 +39,10 @@ std::vector<Script> PlannedAbsenceStories();
 std::vector<Script> StandInStories();
 std::vector<Script> SweepStories();
 std::vector<Script> ThreadStories();
+std::vector<Script> CatchUpStories();
 std::vector<Script> TombstoneStories();
 std::vector<Script> KnownTombstoneStories();
+std::vector<Script> KnownProgressStories();
 std::vector<Script> UnattendedStories();
 
 std::vector<Case> Stories() {
@@ -67,12 +69,14 @@ std::vector<Case> Stories() {
   for (const Script& script : ClientStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : PlacingStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : TombstoneStories()) cases.push_back(CaseOf("story", script));
+  for (const Script& script : CatchUpStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : OverwriteStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : UnattendedStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : EvidenceStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : KnownStories()) cases.push_back(CaseOf("known", script));
   for (const Script& script : KnownClockStories()) cases.push_back(CaseOf("known", script));
   for (const Script& script : KnownTombstoneStories()) cases.push_back(CaseOf("known", script));
+  for (const Script& script : KnownProgressStories()) cases.push_back(CaseOf("known", script));
   return cases;
 }
 

@@ -16,6 +16,13 @@ constexpr size_t kSlotsPerSliceMax = 64;
 
 }  // namespace
 
+void ShedBurdensomeTombstones(Copy& copy) {
+  if (copy.horizon == Version{} || !copy.records->AreTombstonesABurden()) return;
+  copy.horizon = copy.through;
+  while (!copy.records->EraseTombstones(copy.horizon)) {
+  }
+}
+
 void SetHorizon(Version horizon, Copy& copy) {
   // No write has the first version, and a horizon of 0 means none.
   copy.horizon = std::max(horizon, Version{1});

@@ -14,6 +14,8 @@ inline constexpr Duration kHorizonAge = 10s;
 
 // Gives a complete copy that horizon. The copy must have every later tombstone, or none be due yet.
 void SetHorizon(Version horizon, Copy& copy);
+// For a load: what a running shard does too, but at once.
+void ShedBurdensomeTombstones(Copy& copy);
 
 // Goes round the members' copies, moves their horizons on, and erases the tombstones behind them.
 // Until a tablet has settled its horizons stand still, since a member that was away may need them.

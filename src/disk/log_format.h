@@ -71,8 +71,9 @@ struct Image {
   Version last_write{};
   Voids voids;
   WallMs as_of = 0;
+  Version thinned_through{};
   GIMBAL_FIELDS(copy, installed, since, through, record_count, swept, provisional, last_write,
-                voids, as_of)
+                voids, as_of, thinned_through)
 };
 
 // The next piece of the sweep that began last.
@@ -164,13 +165,25 @@ struct Abandoned {
   GIMBAL_FIELDS(copy)
 };
 
+// See Copy::Thin().
+struct Thinned {
+  static constexpr bool kSkippable = true;
+
+  CopyName copy;
+  Version through{};
+  std::string_view keys;
+  GIMBAL_FIELDS(copy, through, keys)
+
+  bool Valid() const { return IsValidRun(keys); }
+};
+
 }  // namespace item
 
 // On disk an item is a byte and then the struct. The byte is its place in this list, plus
 // kSkippableFlag if it is skippable. Such an item has tagged fields, and so begins with its length.
-using Item =
-    std::variant<item::Image, item::Swept, item::Applied, item::Advanced, item::Dropped, item::Tail,
-                 item::Closed, item::Committed, item::Kept, item::Horizon, item::Abandoned>;
+using Item = std::variant<item::Image, item::Swept, item::Applied, item::Advanced, item::Dropped,
+                          item::Tail, item::Closed, item::Committed, item::Kept, item::Horizon,
+                          item::Abandoned, item::Thinned>;
 inline constexpr uint8_t kSkippableFlag = 0x80;
 
 void EncodeItem(const Item& item, std::string& out);

@@ -47,14 +47,6 @@ void TakeState(const auto& state, Copy& copy) {
   AdvanceTo(state.through, copy);
 }
 
-// What a running shard does too, but at once.
-void ShedBurdensomeTombstones(Copy& copy) {
-  if (copy.horizon == Version{} || !copy.records->AreTombstonesABurden()) return;
-  copy.horizon = copy.through;
-  while (!copy.records->EraseTombstones(copy.horizon)) {
-  }
-}
-
 }  // namespace
 
 bool Replay::Take(std::span<const DecodedBlock::PlacedItem> items) {
@@ -246,6 +238,7 @@ bool Replay::On(const item::Image& image) {
   copy->id = image.copy.id;
   copy->since = image.since;
   copy->last_write = image.last_write;
+  copy->thinned_through = image.thinned_through;
   TakeState(image, *copy);
   copy->saved = {.run = run_,
                  .image_at = item_position_,
@@ -371,6 +364,13 @@ bool Replay::On(const item::Abandoned& abandoned) {
   if (BeingSwept(abandoned.copy) != nullptr) sweep_.reset();
   if (sweep_in_place_ && sweep_in_place_->copy == abandoned.copy) AbandonSweep();
   if (Copy* copy = Following(abandoned.copy)) copy->saved.run = 0;
+  return true;
+}
+
+bool Replay::On(const item::Thinned& thinned) {
+  for (Copy* copy : {Following(thinned.copy), BeingSwept(thinned.copy)}) {
+    if (copy != nullptr) copy->Thin(thinned.keys, thinned.through);
+  }
   return true;
 }
 

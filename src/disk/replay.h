@@ -103,6 +103,7 @@ class Replay {
   bool On(const item::Kept& kept);
   bool On(const item::Horizon& horizon);
   bool On(const item::Abandoned& abandoned);
+  bool On(const item::Thinned& thinned);
 
   // The copy's finished image, if that has missed nothing.
   Copy* Following(const CopyName& name) const;

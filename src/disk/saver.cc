@@ -103,7 +103,8 @@ void Saver::AddImage(const Copy& copy, bool swept) {
                                          !Planted("disk.saves_a_span_before_its_base"),
                           .last_write = copy.last_write,
                           .voids = copy.voids,
-                          .as_of = stream_.commit_points().TimeOf(copy)};
+                          .as_of = stream_.commit_points().TimeOf(copy),
+                          .thinned_through = copy.thinned_through};
   // What was logged of its pending entries goes with the files before this image.
   const size_t tail_bytes = AddWithTail(image, copy);
   images_.back().tail_bytes = tail_bytes;
@@ -142,6 +143,11 @@ void Saver::OnApplied(const Copy& copy, const Entry& entry) {
   }
   credit_ = std::min<int64_t>(credit_ + (stream_.position() - before), kCreditMax);
   history_.Note(context_.store.NeededBytes(), stream_.position());
+}
+
+// A load could not hold the whole old copy beside the new one either.
+void Saver::OnThinned(const Copy& copy, std::string_view keys) {
+  if (Follows(copy)) stream_.Add(item::Thinned{NameOf(copy), copy.thinned_through, keys});
 }
 
 void Saver::OnAdvanced(const Copy& copy) {

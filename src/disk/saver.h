@@ -27,6 +27,7 @@ class Saver final : public CopyWatcher {
 
   void OnStarted(Copy& copy) override;
   void OnApplied(const Copy& copy, const Entry& entry) override;
+  void OnThinned(const Copy& copy, std::string_view keys) override;
   void OnAdvanced(const Copy& copy) override;
   void OnCompleted(const Copy& copy, bool by_pulling) override;
   void OnDropped(const Copy& copy) override;

@@ -27,8 +27,8 @@ struct Span {
   bool has_whole_log = false;
   // It has gone past the cut of an earlier recovery.
   bool is_void = false;
-  // Only of a span that is partial or void, and has records: none of them that an earlier recovery
-  // has not given up is later than this.
+  // Only of a span that is partial, void or thinned, and has records: none of them that an earlier
+  // recovery has not given up is later than this.
   Version last_write{};
   // When it was at `through`, if it was loaded from a disk; otherwise 0.
   WallMs saved_at = 0;
@@ -37,8 +37,10 @@ struct Span {
   Voids unknown_voids;
   // If the pending entries are of several epochs, the last of the first of those; otherwise 0.
   Version first_epochs_end{};
+  // If set, it is whole only in a chain that goes that far; see tablet/fill/thinning.h.
+  Version thinned_through{};
   GIMBAL_FIELDS(slots, installed, since, through, reach, log_end, has_whole_log, is_void,
-                last_write, saved_at, unknown_voids, first_epochs_end)
+                last_write, saved_at, unknown_voids, first_epochs_end, thinned_through)
 
   bool Valid() const { return AreWithin(unknown_voids, kAllSlots, installed); }
   bool operator==(const Span&) const = default;

@@ -110,8 +110,7 @@ def put_on_the_other_servers(cluster, slot, tablet):
     assert not {*members(cluster.tablet(slot))} & {*members(tablet)}
 
 
-@pytest.mark.parametrize("deleted", [
-    50_000, case(100_000, "bug-catching-up-a-large-slot-fills-the-server")])
+@pytest.mark.parametrize("deleted", [50_000, 100_000])
 def test_a_large_slot_heals_after_a_member_missed_many_deletions(new_cluster, deleted):
     cluster = new_cluster(servers=6, disks=False, coordinator_flags=["--grace-ms", 1000])
     client, slot, other_slot = cluster.client(), slot_of("a"), slot_of("b")

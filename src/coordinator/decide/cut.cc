@@ -139,8 +139,10 @@ std::optional<LogName> LogOf(const Tablet& tablet, const HeldSpan& held, Slot sl
   return LogName{held.node, span.installed, span.through, tablet.slots.first};
 }
 
-// `spans` are those of one slot, in the order of their `since`.
-Cut ChooseCut(Slot slot, const Spans& spans, Epoch recovered, Epochs epochs) {
+// `spans` are those of one slot, in the order of their `since`. Those that were thinned beyond
+// `limit` are left out.
+Cut ChooseCut(Slot slot, const Spans& spans, Epoch recovered, Epochs epochs,
+              Version limit = Version{UINT64_MAX}) {
   Cut cut{.slots = {slot, slot}};
   Spans chain;
   Spans rest;
@@ -148,7 +150,7 @@ Cut ChooseCut(Slot slot, const Spans& spans, Epoch recovered, Epochs epochs) {
   for (const HeldSpan* held : spans) {
     const Span& span = held->span;
     const bool joins = span.since <= reach || Planted("loss.joins_copies_across_a_gap");
-    if (!joins || span.is_void) {
+    if (!joins || span.is_void || span.thinned_through > limit) {
       rest.push_back(held);
       continue;
     }
@@ -158,6 +160,12 @@ Cut ChooseCut(Slot slot, const Spans& spans, Epoch recovered, Epochs epochs) {
     cut.installed = std::max(cut.installed, span.installed);
   }
   AddPendingEntries(chain, epochs, cut);
+  const auto lacks_keys = [&](const HeldSpan* held) {
+    return held->span.thinned_through > cut.version;
+  };
+  if (std::ranges::any_of(chain, lacks_keys)) {
+    return ChooseCut(slot, spans, recovered, epochs, cut.version);
+  }
   cut.has_copy = !chain.empty();
 
   std::ranges::stable_sort(chain, std::greater(), [](const HeldSpan* held) {
@@ -181,7 +189,7 @@ Cut ChooseCut(Slot slot, const Spans& spans, Epoch recovered, Epochs epochs) {
     const Span& span = held->span;
     // The chain has all that the last recovery kept.
     if (span.is_void && cut.installed >= recovered) continue;
-    cut.has_gap |= !span.is_void;
+    cut.has_gap |= !span.is_void && span.thinned_through <= limit;
     if (span.last_write <= cut.version || Planted("loss.hides_fragments")) continue;
     AddOnce(held->node, cut.fragments);
     cut.last_write = std::max(cut.last_write, span.last_write);

@@ -41,6 +41,7 @@ class MemoryPool {
     const size_t taken = Taken();
     return taken - std::min(taken, garbage_.load(std::memory_order_relaxed));
   }
+  size_t Garbage() const { return garbage_.load(std::memory_order_relaxed); }
   // What copies that are being filled still need: those whose CopyReservation has been granted, and
   // those that wait for that.
   size_t Incoming() const { return incoming_.load(std::memory_order_relaxed); }

@@ -325,7 +325,7 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
     return true;
   }
   if (copy.older != nullptr && !MakeRoomBesideLoadedCopies(fill, pull, part)) return false;
-  if (copy.older != nullptr && !AdmitBesideOldCopy(pull, part)) {
+  if (copy.older != nullptr && !AdmitBesideOldCopy(fill, pull, part)) {
     PutOff(fill, pull, part);
     return false;
   }
@@ -346,8 +346,12 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
   const bool ended = part.status == SlotPart::Status::kEnd;
   if (ended && HasCaughtUp(task.slot, part.commit)) {
     sizes_.erase(task.slot);
-    fills_.Extend(fill, task.slot,
-                  Planted("fill.trusts_an_incomplete_donor") ? Version{} : part.version);
+    if (!task.lacks_tombstones || part.version == Version{}) {
+      fills_.Extend(fill, task.slot,
+                    Planted("fill.trusts_an_incomplete_donor") ? Version{} : part.version);
+    } else if (!fills_.TryToAbsorbOwnCopy(fill, task.slot, part.version)) {
+      fill.stuck.push_back({task.slot});
+    }
     pull.tasks.pop_front();
   } else {
     fills_.SetLost(fill, task.slot, false);

@@ -68,7 +68,8 @@ class BulkPuller {
   void GiveUp(Fill& fill, Slot slot);
   bool MakeRoomBesideLoadedCopies(Fill& fill, Pull& pull, const SlotPart& part);
   size_t BytesUntilReplaced(Slot slot) const;
-  bool AdmitBesideOldCopy(const Pull& pull, const SlotPart& part);
+  bool MakeRoomInPlace(const Fill& fill, SlotTask& task, const SlotPart& part);
+  bool AdmitBesideOldCopy(const Fill& fill, Pull& pull, const SlotPart& part);
   void PutOff(Fill& fill, Pull& pull, const SlotPart& part);
   bool Merge(Fill& fill, Pull& pull, const SlotPart& part);
   bool HasCaughtUp(Slot slot, Version donors_commit);

@@ -8,6 +8,7 @@
 
 #include "base/marks.h"
 #include "tablet/fill/bulk_puller.h"
+#include "tablet/fill/thinning.h"
 
 namespace gimbal {
 namespace {
@@ -16,6 +17,10 @@ namespace {
 // memory that a whole new copy would still need, and for as long as it could double and leave that
 // part of the budget free.
 constexpr size_t kFewChangesShare = 8;
+// An old copy is thinned once writes have less than this share of the budget left. That keeps ahead
+// of the changes, by this factor.
+constexpr size_t kThinningRoomShare = 12;
+constexpr size_t kThinningLead = 4;
 // A donor that is incomplete, or of an older format, never tells the size of a slot.
 constexpr Duration kSizeTimeout = 1s;
 // Slots that were put off have been asked for twice by then.
@@ -83,13 +88,32 @@ void BulkPuller::OnSize(const SizeReply& reply) {
   asked->second.bytes = std::min<uint64_t>(reply.bytes, context_.pool.Budget());
 }
 
+// Returns whether the changes can take the room of what they replace, and still leave some to
+// writes.
+bool BulkPuller::MakeRoomInPlace(const Fill& fill, SlotTask& task, const SlotPart& part) {
+  Copy& copy = *slots_[part.slot].copy;
+  if (part.next.after == Version{} || !fills_.MayAbsorb(fill) || !MayThin(context_, copy)) {
+    return false;
+  }
+  const MemoryPool& pool = context_.pool;
+  const size_t share = pool.Budget() / kThinningRoomShare;
+  // The few changes of a small slot are not worth it.
+  const bool is_worth_it = task.lacks_tombstones || copy.NeededBytes() > share / kFewChangesShare;
+  if (pool.Room() < share && is_worth_it) {
+    const size_t bytes = kThinningLead * std::max(part.records.size(), kDroppingStepBytes);
+    task.lacks_tombstones |= ThinOldCopy(context_, copy, bytes);
+  }
+  return pool.Room() + pool.Garbage() >= pool.Budget() / kFewChangesShare / 2;
+}
+
 // A slot that replaces an old copy gives its memory back only when it is complete. So its sweep
 // begins only if it and all those that have begun can end.
-bool BulkPuller::AdmitBesideOldCopy(const Pull& pull, const SlotPart& part) {
+bool BulkPuller::AdmitBesideOldCopy(const Fill& fill, Pull& pull, const SlotPart& part) {
   DropWhatEarlierFillsPulled(context_, *slots_[part.slot].copy, 2 * part.records.size());
   const auto remaining = [&](Slot slot) { return BytesUntilReplaced(slot); };
   std::erase_if(replacing_,
                 [&](Slot slot) { return slots_[slot].replica == nullptr || remaining(slot) == 0; });
+  if (MakeRoomInPlace(fill, pull.tasks.front(), part)) return true;
   if (WouldFillTheServer(context_, *slots_[part.slot].copy, pull.donor, part)) return false;
   const size_t room = context_.pool.RoomForCopies();
   // What was admitted as a sweep of only the changes may begin again as one of the whole slot.

@@ -149,7 +149,7 @@ SlotPart Donor::NextPart(SlotAsk& ask, size_t bytes, GatherList& records) {
       .record_count = static_cast<uint32_t>(after == Version{} ? copy->records->IndexSize() : 0),
       .slot = ask.slot,
       .from = from,
-      .commit = slots_[ask.slot].CommitOf(*copy)};
+      .commit = std::max(slots_[ask.slot].CommitOf(*copy), copy->thinned_through)};
 }
 
 void Donor::Work() {

@@ -171,8 +171,10 @@ bool Fills::CompleteFromOwnCopy(const Fill& fill, Slot slot) {
   return slots_.FoldIntoOlder(slot, is_the_only_way);
 }
 
-bool Fills::TryToAbsorbOwnCopy(Fill& fill, Slot slot) {
-  if (!OwnCopySuffices(slot) || !MayAbsorb(fill) || !slots_.BeginToAbsorbOlder(slot)) return false;
+bool Fills::TryToAbsorbOwnCopy(Fill& fill, Slot slot, Version since) {
+  if (since > KeptThrough(slot) || !MayAbsorb(fill) || !slots_.BeginToAbsorbOlder(slot, since)) {
+    return false;
+  }
   fill.counts.bytes += slots_[slot].copy->records->KeyValueBytes();
   fill.counts.records += slots_[slot].copy->records->RecordCount();
   SetLost(fill, slot, false);

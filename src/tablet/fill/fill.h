@@ -34,6 +34,8 @@ struct SlotTask {
   Nodes have_only_the_whole;
   // The copy's, when the sweep began.
   Version shrunk_to{};
+  // Thinning has erased some that were pulled, so this sweep must not lower the copy's `since`.
+  bool lacks_tombstones = false;
 };
 
 // What one replica still lacks.
@@ -166,7 +168,12 @@ class Fills {
   void Extend(Fill& fill, Slot slot, Version since);
   // For a slot with too many changes to fold, which needs nothing but what its old copy has. If
   // this returns true, the slot will be completed from that, and needs its task no more.
-  bool TryToAbsorbOwnCopy(Fill& fill, Slot slot);
+  bool TryToAbsorbOwnCopy(Fill& fill, Slot slot) {
+    return TryToAbsorbOwnCopy(fill, slot, slots_[slot].copy->since);
+  }
+  // The same after a sweep of the changes since then, whose tombstones need not have been kept.
+  bool TryToAbsorbOwnCopy(Fill& fill, Slot slot, Version since);
+  bool MayAbsorb(const Fill& fill) const;
   // A slice of that work; see SlotTable::IsAbsorbing().
   void AbsorbSome();
   // Brings the slots with the most misses to the front of each fill.
@@ -176,7 +183,6 @@ class Fills {
  private:
   int64_t OverdraftMax() const;
   bool FitsTwice(const Copy& copy) const;
-  bool MayAbsorb(const Fill& fill) const;
   bool CompleteFromOwnCopy(const Fill& fill, Slot slot);
   Nodes LiveHolders(const Fill& fill) const;
 

@@ -157,13 +157,13 @@ void FillReservations::OnReply(const SizeReply& reply) {
 }
 
 // An older copy counts, since it is either completed or freed when its slot has been filled. One
-// from the disk counts in full, since it makes way if it must.
+// from the disk counts in full, since it makes way if it must. So does one that is being thinned.
 uint64_t FillReservations::BytesHeld(SlotRange slots) const {
   uint64_t bytes = 0;
   for (const Slot slot : slots.Each()) {
     size_t largest = 0;
     for (const Copy* copy = slots_[slot].copy.get(); copy != nullptr; copy = copy->older.get()) {
-      if (copy->loaded) {
+      if (copy->loaded || copy->IsThinned()) {
         bytes += copy->NeededBytes();
       } else {
         largest = std::max(largest, copy->NeededBytes());

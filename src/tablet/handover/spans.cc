@@ -33,8 +33,9 @@ Span SpanOf(const SlotState& state, const Copy& copy, LogEnds ends) {
             .is_void = copy.IsVoid(),
             .saved_at = copy.loaded ? copy.as_of : 0,
             .first_epochs_end = ends.of_first_epoch};
+  if (copy.thinned_through > through) span.thinned_through = copy.thinned_through;
   const bool has_records = copy.records->IndexSize() > 0 || log_end != Version{};
-  if (has_records && (copy.MayLackKeys() || copy.IsVoid())) {
+  if (has_records && (copy.MayLackKeys() || copy.IsVoid() || span.thinned_through != Version{})) {
     span.last_write = std::max(copy.last_write, log_end);
     // A void that has shrunk no longer says where its cut was.
     if (copy.ceiling != Version{}) span.last_write = std::min(span.last_write, copy.ceiling);

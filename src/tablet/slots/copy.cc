@@ -56,6 +56,17 @@ void Copy::ShrinkToItsLastWrite() {
   has_needless_tombstones = true;
 }
 
+void Copy::Thin(std::string_view keys, Version commit) {
+  Mark("copy.was_thinned");
+  for (std::string_view run = keys; const auto record = TakeRecord(run);) {
+    records->Erase(record->key);
+  }
+  if (!Planted("copy.forgets_that_it_was_thinned")) {
+    thinned_through = std::max(thinned_through, commit);
+  }
+  if (watcher != nullptr) watcher->OnThinned(*this, keys);
+}
+
 void Copy::Store(const Entry& entry) {
   CHECK(records->Apply(entry.records));
   last_write = std::max(last_write, entry.version);

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "base/ids.h"
@@ -35,6 +36,7 @@ class CopyWatcher {
 
   virtual void OnStarted(Copy& copy) = 0;
   virtual void OnApplied(const Copy& copy, const Entry& entry) = 0;
+  virtual void OnThinned(const Copy& copy, std::string_view keys) = 0;
   // `installed` or `through` has changed.
   virtual void OnAdvanced(const Copy& copy) = 0;
   // Unless `by_pulling`, the watcher has been told of all that the copy holds.
@@ -107,6 +109,12 @@ struct alignas(kCacheLineBytes) Copy {
   // From then until a sweep brings others, the tombstones up to `since` may be erased.
   bool has_needless_tombstones = false;
 
+  // It may lack the records that writes up to this commit point have replaced. So it is whole only
+  // together with those writes; see tablet/fill/thinning.h.
+  Version thinned_through{};
+  // How far its log has been searched for such writes, to thin the copy below it.
+  LogCursor compared_through{};
+
   // Only while sealed.
   std::vector<Entry> pending;
   std::shared_ptr<const GivenPromises> promises;
@@ -123,9 +131,13 @@ struct alignas(kCacheLineBytes) Copy {
   LogCursor dropped_through{};
 
   bool IsComplete() const { return since == Version{}; }
-  // It has writes that were given up, so it is no donor and is never carried on. Only a ceiling of
-  // 0 leaves pending entries above it.
-  bool IsVoid() const { return through > ceiling || (ceiling == Version{} && !pending.empty()); }
+  bool IsThinned() const { return thinned_through > through; }
+  // It has writes that were given up, or was thinned for them, so it is no donor and is never
+  // carried on. Only a ceiling of 0 leaves pending entries above it.
+  bool IsVoid() const {
+    return std::max(through, thinned_through) > ceiling ||
+           (ceiling == Version{} && !pending.empty());
+  }
   // A key that it does not find may yet be at a donor.
   bool MayLackKeys() const { return !IsComplete() && absorbed == nullptr; }
   std::optional<Record> Find(const Key& key) const {
@@ -160,6 +172,9 @@ struct alignas(kCacheLineBytes) Copy {
   // For a member's incomplete copy: raises `since`, as if it had just joined and had pulled the
   // records that it has.
   void ShrinkToItsLastWrite();
+
+  // Erases the keys of that run, which writes up to `commit` have replaced.
+  void Thin(std::string_view keys, Version commit);
 
   // After `installed` or `through` has changed.
   void NoteAdvance() const {

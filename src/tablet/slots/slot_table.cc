@@ -140,10 +140,10 @@ bool SlotTable::FoldIntoOlder(Slot slot, bool is_the_only_way) {
   return true;
 }
 
-bool SlotTable::BeginToAbsorbOlder(Slot slot) {
+bool SlotTable::BeginToAbsorbOlder(Slot slot, Version since) {
   Copy& newer = *slots_[slot].copy;
   Copy& older = *newer.CompleteOlder();
-  if (!older.CatchUp(ProvenCommit::OfLog(newer.since), context_.events)) return false;
+  if (!older.CatchUp(ProvenCommit::OfLog(since), context_.events)) return false;
   Mark("copy.absorbed_an_older_one");
   newer.absorbed = std::move(older.records);
   FreeIf(newer.older, [id = older.id](const Copy& copy) { return copy.id == id; });

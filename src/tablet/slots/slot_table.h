@@ -78,8 +78,8 @@ class SlotTable {
 
   // The other way round, for changes of any size: the older copy leaves the table, and its records
   // move into the member's copy in slices, each freeing what it takes. False if the older copy does
-  // not reach `since`.
-  bool BeginToAbsorbOlder(Slot slot);
+  // not reach `since`, after which the member's copy has every change to it.
+  bool BeginToAbsorbOlder(Slot slot, Version since);
   bool IsAbsorbing() const { return !absorbing_.empty(); }
   // Returns a copy that now has all its records, for the caller to extend; mostly null.
   Copy* AbsorbSome();

@@ -1,0 +1,160 @@
+// A member comes back to a large slot, and what it has missed does not fit beside its old copy.
+
+#include <algorithm>
+
+#include "sim/stories/disk_steps.h"
+#include "sim/stories/room_steps.h"
+
+namespace gimbal::sim {
+namespace {
+
+// The slot takes three quarters of a server. While the member is away, a quarter of its keys is
+// deleted and a quarter overwritten, and as many again come and go. No other server gets the slot.
+class Absence {
+ public:
+  static constexpr size_t kKeys = 1200;
+
+  explicit Absence(Story& s)
+      : s_(s),
+        kept_(room::HideLackOfMemory(s)),
+        no_pulls_(s.Lose<SlotPull>([this](auto& pull) { return IsKeptEmpty(pull.from); })),
+        no_sizes_(s.Lose<SizeReply>([this](auto& size) { return IsKeptEmpty(size.to); })) {
+    for (size_t i = 0; i < kKeys; ++i) Send({"SET", Key(i), "old"}, "+OK");
+    s.RunFor(3s);
+    members = s.tablet().members;
+    const Epoch epoch = s.tablet().epoch;
+    if (s.cluster.shape().disks) {
+      ServerProcess& server = s.ServerOf(members[2]);
+      s.faults.Terminate(server, /*to_restart=*/true);
+      s.Await("the server to exit", [&] { return !server.alive(); });
+    } else {
+      s.Pause(members[2]);
+      s.AwaitEpochAfter(epoch);
+    }
+    stand_in = s.tablet().filling.front();
+    for (size_t i = 0; i < kKeys; i += 4) {
+      Send({"DEL", Key(i)}, ":1");
+      Send({"SET", Key(i + 1), "new"}, "+OK");
+      Send({"SET", Key(kKeys + i), "brief"}, "+OK");
+      Send({"DEL", Key(kKeys + i)}, ":1");
+      s.RunFor(4ms);
+    }
+    s.RunFor(2s);
+  }
+
+  static std::string Key(size_t i) { return KeyIn(Story::kSlot, fmt::format("{:k<10000}", i)); }
+
+  // The rest of the changes is held up for as long as the result lives.
+  Obstacle ComeBackHalfWay() {
+    s_.faults.EndAll();
+    Expect(s_.RunUntil([&] { return s_.HasReached("copy.was_thinned"); }, 20s), "it did not begin");
+    s_.RunFor(2ms);
+    return s_.Lose<SlotChunk>();
+  }
+
+  void AwaitTheEnd() {
+    const auto has_ended = [&] {
+      ExpectWithinBudgets(s_);
+      return s_.cluster.IsRunning(s_.tablet().Owner()) && s_.tablet().IsSettled();
+    };
+    Expect(s_.RunUntil(has_ended, 30s), "the tablet did not settle");
+    for (const NodeId member : Nodes(s_.tablet().members)) {
+      for (size_t i = 0; i < 2 * kKeys; i += i < kKeys ? 1 : 4) {
+        const bool is_gone = i % 4 == 0;
+        s_.See(s_.console.Send(Address::Of(member), {"GET", Key(i)}, /*read_only=*/true),
+               is_gone ? Story::kNil : (i % 4 == 1 ? "new" : "old"));
+      }
+    }
+  }
+
+  Nodes members{{}, {}, {}};
+  NodeId stand_in;
+  bool only_it_pulls = true;
+
+ private:
+  bool IsKeptEmpty(NodeId node) const {
+    return only_it_pulls && NumberOf(node) != NumberOf(members[2]);
+  }
+  void Send(const Command& command, std::string_view reply) {
+    s_.See(s_.console.Send(command), reply);
+  }
+
+  Story& s_;
+  Obstacle kept_;
+  Obstacle no_pulls_;
+  Obstacle no_sizes_;
+};
+
+void ChangesTakeTheRoomOfWhatTheyReplace(Story& s) {
+  Absence absence(s);
+  s.faults.EndAll();
+  absence.AwaitTheEnd();
+}
+
+void TwoCrashesInACatchUpLoseNothing(Story& s) {
+  Absence absence(s);
+  auto stalled = absence.ComeBackHalfWay();
+  s.Crash(absence.members[0]);
+  s.Crash(absence.members[1]);
+  s.RunFor(kRecoveryBound);
+  absence.only_it_pulls = false;
+  stalled.Lift();
+  absence.AwaitTheEnd();
+}
+
+template <bool kLosesPower>
+void ACatchUpGoesOnFromTheDisk(Story& s) {
+  Absence absence(s);
+  auto stalled = absence.ComeBackHalfWay();
+  LetTheDisksCatchUp(s);
+  kLosesPower ? CrashEveryServer(s) : ShutDown(s);
+  s.faults.EndAll();
+  stalled.Lift();
+  absence.only_it_pulls = false;
+  if (kLosesPower) Recover(s);
+  absence.AwaitTheEnd();
+}
+
+// The old copy is all that is left, and it lacks keys that it had when the member went away.
+void AThinnedCopyAloneIsOnlySalvaged(Story& s) {
+  Absence absence(s);
+  auto stalled = absence.ComeBackHalfWay();
+  s.losses = Losses::kBeyondPromise;
+  const Nodes lost{absence.members[0], absence.members[1], absence.stand_in};
+  if (s.cluster.shape().disks) {
+    LetTheDisksCatchUp(s);
+    CrashEveryServer(s);
+    for (const NodeId node : lost) s.cluster.disk(NumberOf(node)) = Disk(1);
+    s.faults.EndAll();
+  } else {
+    for (const NodeId node : lost) s.Crash(node);
+  }
+  s.RunFor(2 * kRecoveryBound);
+  absence.only_it_pulls = false;
+  stalled.Lift();
+  const RecoveryPlan plan = s.AcceptLoss();
+  const auto cut =
+      std::ranges::find_if(plan.cuts, [](auto& one) { return one.slots.Contains(Story::kSlot); });
+  Expect(cut != plan.cuts.end() && !cut->has_copy, "it passes for a whole copy");
+  Expect(s.salvage().find(Absence::Key(2)) != std::string::npos, "its keys were not salvaged");
+}
+
+}  // namespace
+
+std::vector<Script> CatchUpStories() {
+  const Shape small{.chunk_bytes = 64 * kKiB, .memory_budget = 16 * kMiB};
+  Shape disks = small;
+  disks.disks = true;
+  disks.backlog_bytes = 64 * kMiB;
+  return {
+      {"a-paused-member-makes-room-for-its-changes", ChangesTakeTheRoomOfWhatTheyReplace, small},
+      {"a-restarted-member-makes-room-for-its-changes", ChangesTakeTheRoomOfWhatTheyReplace, disks},
+      {"two-crashes-in-a-catch-up-lose-nothing", TwoCrashesInACatchUpLoseNothing, small},
+      {"two-crashes-in-a-catch-up-with-disks-lose-nothing", TwoCrashesInACatchUpLoseNothing, disks},
+      {"a-catch-up-goes-on-after-a-shutdown", ACatchUpGoesOnFromTheDisk<false>, disks},
+      {"a-catch-up-goes-on-after-a-loss-of-power", ACatchUpGoesOnFromTheDisk<true>, disks},
+      {"a-thinned-copy-alone-is-only-salvaged", AThinnedCopyAloneIsOnlySalvaged, small},
+      {"a-thinned-copy-on-a-disk-is-only-salvaged", AThinnedCopyAloneIsOnlySalvaged, disks}};
+}
+
+}  // namespace gimbal::sim
