@@ -83,6 +83,7 @@ else()
           "chunks-that-come-out-of-order-are-not-wasted:most chunks were wasted"
           "new-keys-make-way-for-the-deletions-behind-them:the member has not caught up"
           "old-disks-get-back-a-large-slot:a backup needs the slot twice"
+          "short-lived-keys-do-not-fill-a-small-stand-in:tombstones have filled it"
           "the-halves-of-a-slot-meet-in-a-full-cluster:waited for memory until data was deleted")
     string(REPLACE ":" ";" known ${known})
     list(GET known 0 story)

@@ -1,7 +1,7 @@
 # One busy writer stopped expiry in its tablet
 
 - Row: none
-- State: partly fixed
+- State: fixed
 - Found by: an independent tester
 - Cost: on a server that is over about 60% full, expiry can take more CPU time, and up to 16 steps of a saturated shard's turn; the effect on p99 is unmeasured
 
@@ -18,5 +18,8 @@ There were three causes.
 
 Each test fails without its part. The tester's script for the second cause now passes.
 
-**What stays open.** An expired key still holds its memory for up to a round. The first script passed at 85,000 writes a second, but at 135,000 it filled the server in 2 s, before any round had found a key.
-We did not hurry the rounds on every server that is short of memory, since most have no keys that expire. `tests/known/test_memory.py::test_keys_that_live_for_100_ms_do_not_fill_a_server` shows it with smaller servers.
+**Brief keys.** An expired key still held its memory for up to a round. The first script passed at 85,000 writes a second, but at 135,000 it filled the server in 2 s, before any round had found a key.
+We did not hurry the rounds on every server that is short of memory, since most have no keys that expire. `tests/known/test_memory.py::test_keys_that_live_for_100_ms_do_not_fill_a_server` showed it with smaller servers.
+
+A write whose key lives for under 3 s now notes its slot. While memory is short, those slots are looked at every 100 ms, ahead of the round. A key that lives longer holds its memory for at most as long again.
+That test then passed three times of three, and `BriefKeysDoNotWaitForTheRoundOnceMemoryIsShort` failed without it. Each write with an expiry makes one more comparison; that was not measured.

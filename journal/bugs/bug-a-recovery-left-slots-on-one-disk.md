@@ -20,3 +20,11 @@ which this change closes. That was not confirmed.
 
 `swarm-of-restarts` already cut the power again during a recovery, but with no stalled writes, no requests between the cuts and no shortage of memory. `swarm-of-power-cuts` now has all three.
 Its first 60 seeds lost nothing. We did not run it with this bug planted, so that does not explain the 402 keys either. [A later find](bug-a-recovery-on-slow-disks-left-a-slot-on-none.md) may.
+
+## The 402 keys, on today's recovery (J13)
+
+We ran the case 65 times with real processes, after [the redesign](../a-recovery-is-one-decision.md). Three servers of 32M held 16,000 keys of 1 KB, in all slots or in one, and were killed together under 15,000 to 95,000 overwrites.
+They were killed again up to 1 s after the recovery had begun to serve, mostly while it was still repairing. No key from before that round's load was lost or set back.
+Each round lost a few hundred to 2,568 writes, all from the last 0.11 s before the first cut, which is what a power cut may take.
+
+A fault that struck once in fifteen runs would have shown with a chance of 99%. And 402 is an ordinary count for those last moments, though we cannot tell whether they were the tester's. A kill keeps what was written and not yet synced; `swarm-of-power-cuts` covers that. The suspicion is closed.

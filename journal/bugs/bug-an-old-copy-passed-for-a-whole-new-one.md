@@ -41,3 +41,8 @@ With all servers at format 3, a tester also saw `gimbal recover` go on without t
 Four runs with servers of format 4 lost nothing.
 
 The rest went with [the redesign](../a-recovery-is-one-decision.md). Each copy now has its own time, and [the loss is measured](../measuring-a-loss.md). The stories that showed the open cases pass.
+
+## The end of a burst, on today's recovery (J15)
+
+We ran the case 15 times with real processes: a capped move to three new servers, a burst of 120 MB in 15,000 writes, a cancel, and a kill of every server 0.05 to 1.5 s later. With only the old members back, `gimbal recover` refused every time. With all back, it lost no write.
+A fault that struck three runs in ten would have shown with a chance of over 99%. A disk that is behind does lose the end of a burst, and one that is over a second behind is [J10](bug-a-power-cut-behind-three-alarms-loses-more.md). The suspicion is closed.

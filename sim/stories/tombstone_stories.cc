@@ -19,18 +19,22 @@ void SetAndDelete(Story& s, const std::string& key) {
   s.See(s.console.Send({"DEL", key}), ":1");
 }
 
+void StopForMaintenance(Story& s, NodeId node) {
+  const AbsenceRequest request{NameOf(NumberOf(node)), PlannedAbsence::kMaintenance, 1h};
+  const absl::Status planned = s.Insist([request](Admin& admin, Admin::Done done) {
+    admin.PlanAbsence(request, [done](const auto& servers) { done(servers.status()); });
+  });
+  Expect(planned.ok(), "maintenance was refused");
+  s.faults.Terminate(s.ServerOf(node));
+  s.Await("the server to exit", [&] { return !s.ServerOf(node).alive(); });
+}
+
 // Three times as many keys come and go as the stand-in has room for.
 void ShortLivedKeysDoNotFillAStandIn(Story& s) {
   s.See("SET kept 1", "+OK");
   s.See("SET gone 1", "+OK");
   const Nodes members = s.tablet().members;
-  const AbsenceRequest request{NameOf(NumberOf(members[2])), PlannedAbsence::kMaintenance, 1h};
-  const absl::Status planned = s.Insist([request](Admin& admin, Admin::Done done) {
-    admin.PlanAbsence(request, [done](const auto& servers) { done(servers.status()); });
-  });
-  Expect(planned.ok(), "maintenance was refused");
-  s.faults.Terminate(s.ServerOf(members[2]));
-  s.Await("the server to exit", [&] { return !s.ServerOf(members[2]).alive(); });
+  StopForMaintenance(s, members[2]);
   s.See("DEL gone", ":1");
   s.RunFor(2s);
   Expect(s.tablet().stand_ins.size() == 1, "one tombstone has ended the stand-in");
@@ -62,6 +66,32 @@ void WritesWaitForAMoveThatTheirTombstonesOutrun(Story& s) {
   }
   Expect(s.tablet().Owner() == target, "the move was sent elsewhere");
   s.Saw("owner.awaited_the_room_of_tombstones");
+}
+
+// Its server has room for the few keys that are alive at a time, but not for the tablet.
+template <bool kOthersHaveRoom>
+void ShortLivedKeysDoNotFillASmallStandIn(Story& s) {
+  for (int i = 0; i < 20; ++i) {
+    s.See(s.console.Send({"SET", LongKey(i), std::string(kBudget / 40, 'v')}), "+OK");
+  }
+  auto kept = room::HideLackOfMemory(s);
+  if (kOthersHaveRoom) kept.Lift();
+  StopForMaintenance(s, s.tablet().members[2]);
+  const NodeId stand_in = s.tablet().stand_ins.front();
+  const MemoryPool& pool = s.ServerOf(stand_in).pool();
+  for (const auto held = s.cluster.SharedMap(); const Tablet& tablet : held->tablets()) {
+    if (!Includes(tablet.members, stand_in) || !tablet.IsSettled()) continue;
+    for (int i = 0; pool.Room() > kBudget / 3; ++i) {
+      const std::string key = KeyIn(tablet.slots.last, std::to_string(i));
+      if (s.Await(s.console.Send({"SET", key, std::string(10'000, 'v')})) != "+OK\r\n") break;
+    }
+  }
+  for (int i = 100; i < 500; ++i) {
+    const std::string key = LongKey(i, kBudget / 400);
+    Expect(s.Await(s.console.Send({"SET", key, "1"})) == "+OK\r\n", "tombstones have filled it");
+    s.See(s.console.Send({"DEL", key}), ":1");
+    s.RunFor(40ms);
+  }
 }
 
 enum class Strike { kCrash, kReset, kPause };
@@ -187,19 +217,35 @@ void AnOverrunFillerLetsItsOwnKeysBeDeleted(Story& s) {
   filler.ballast->Delete(1);
 }
 
+enum class Meanwhile { kNothing, kTheRangeGrows, kATakeover };
+
 // Clients fill the target while only the first wave has begun.
+template <Meanwhile kMeanwhile>
 void AMoveInWavesKeepsItsRoom(Story& s) {
-  for (int i = 0; i < 400; ++i) {
-    const std::string key = KeyIn(Story::kSlot + i % Story::kSlots.Size(), std::to_string(i));
-    s.See(s.console.Send({"SET", key, std::string(4000, 'v')}), "+OK");
-  }
+  const auto write = [&](int first, int end) {
+    for (int i = first; i < end; ++i) {
+      const std::string key = KeyIn(Story::kSlot + i % Story::kSlots.Size(), std::to_string(i));
+      s.See(s.console.Send({"SET", key, std::string(4000, 'v')}), "+OK");
+    }
+  };
+  const int early = kMeanwhile == Meanwhile::kTheRangeGrows ? 32 : 400;
+  write(0, early);
   s.traffic.Hush();
   s.RunFor(3s);
   const ServerNumber target = s.Outsider();
   auto stalled = s.Lose<SlotPull>();
   s.Move({.slots = Story::kSlots, .to = NameOf(target), .waves = 4});
   s.RunFor(500ms);
+  write(early, 400);
+  if (kMeanwhile == Meanwhile::kTheRangeGrows) s.RunFor(3s);
+  auto unheard = s.Lose<LoadReport>([](auto&) { return kMeanwhile == Meanwhile::kATakeover; });
+  if (kMeanwhile == Meanwhile::kATakeover) {
+    s.faults.CrashEveryCoordinator();
+    s.cluster.StartCoordinator(0);
+    s.RunFor(3s);
+  }
   room::FillUp(s, s.tablet().Owner());
+  unheard.Lift();
   stalled.Lift();
   const auto has_arrived = [&] {
     return s.cluster.IsSettled() &&
@@ -256,6 +302,11 @@ void ChunksThatComeOutOfOrderAreNotWasted(Story& s) {
   Expect(sent < 2 * kKeys * 1000, "most chunks were wasted: {} bytes were sent", sent);
 }
 
+constexpr Shape kSmallWithDisks{.tablets_per_shard = 8,
+                                .chunk_bytes = 32 * kKiB,
+                                .memory_budget = kBudget,
+                                .disks = true,
+                                .backlog_bytes = 64 * kMiB};
 constexpr Shape kLarge{
     .tablets_per_shard = 8, .chunk_bytes = 256 * kKiB, .memory_budget = 56 * kMiB};
 
@@ -263,28 +314,34 @@ constexpr Shape kLarge{
 
 std::vector<Script> KnownTombstoneStories() {
   return {{"an-overrun-filler-stops-no-deletion", DeleteBesideAPausedMember<true>, kLarge},
+          {"short-lived-keys-do-not-fill-a-small-stand-in",
+           ShortLivedKeysDoNotFillASmallStandIn<false>, kSmallWithDisks},
           {"chunks-that-come-out-of-order-are-not-wasted", ChunksThatComeOutOfOrderAreNotWasted}};
 }
 
 std::vector<Script> TombstoneStories() {
   const Shape small{.tablets_per_shard = 8, .chunk_bytes = 32 * kKiB, .memory_budget = kBudget};
-  Shape with_disks = small;
-  with_disks.disks = true;
-  with_disks.backlog_bytes = 64 * kMiB;
-  return {{"short-lived-keys-do-not-fill-a-stand-in", ShortLivedKeysDoNotFillAStandIn, with_disks},
-          {"writes-wait-for-a-move-that-their-tombstones-outrun",
-           WritesWaitForAMoveThatTheirTombstonesOutrun, small},
-          {"deletions-leave-a-waiting-filler-within-its-memory",
-           DeletionsLeaveAWaitingFillerWithinItsMemory, small},
-          {"reset-connections-prove-no-crash", ResetConnectionsProveNoCrash, small},
-          {"an-overrun-filler-lets-its-own-keys-be-deleted", AnOverrunFillerLetsItsOwnKeysBeDeleted,
-           kLarge},
-          {"a-move-in-waves-keeps-its-room", AMoveInWavesKeepsItsRoom, small},
-          {"queued-waves-give-up-the-room-of-deleted-keys", QueuedWavesGiveUpTheRoomOfDeletedKeys,
-           small},
-          {"fillers-with-no-complete-member-reserve-at-once",
-           FillersWithNoCompleteMemberReserveAtOnce, small},
-          {"tombstones-that-must-stay-have-a-bound", DeleteBesideAPausedMember<false>, kLarge}};
+  return {
+      {"short-lived-keys-do-not-fill-a-stand-in", ShortLivedKeysDoNotFillAStandIn, kSmallWithDisks},
+      {"a-crowded-stand-in-gets-room-for-its-copy", ShortLivedKeysDoNotFillASmallStandIn<true>,
+       kSmallWithDisks},
+      {"writes-wait-for-a-move-that-their-tombstones-outrun",
+       WritesWaitForAMoveThatTheirTombstonesOutrun, small},
+      {"deletions-leave-a-waiting-filler-within-its-memory",
+       DeletionsLeaveAWaitingFillerWithinItsMemory, small},
+      {"reset-connections-prove-no-crash", ResetConnectionsProveNoCrash, small},
+      {"an-overrun-filler-lets-its-own-keys-be-deleted", AnOverrunFillerLetsItsOwnKeysBeDeleted,
+       kLarge},
+      {"a-move-in-waves-keeps-its-room", AMoveInWavesKeepsItsRoom<Meanwhile::kNothing>, small},
+      {"queued-waves-keep-room-for-new-keys", AMoveInWavesKeepsItsRoom<Meanwhile::kTheRangeGrows>,
+       small},
+      {"queued-waves-keep-their-room-in-a-takeover",
+       AMoveInWavesKeepsItsRoom<Meanwhile::kATakeover>, small},
+      {"queued-waves-give-up-the-room-of-deleted-keys", QueuedWavesGiveUpTheRoomOfDeletedKeys,
+       small},
+      {"fillers-with-no-complete-member-reserve-at-once", FillersWithNoCompleteMemberReserveAtOnce,
+       small},
+      {"tombstones-that-must-stay-have-a-bound", DeleteBesideAPausedMember<false>, kLarge}};
 }
 
 }  // namespace gimbal::sim

@@ -55,6 +55,8 @@ void Expirer::Advance(Instant now) {
   if (now <= finds_keys_until_ && IsMemoryShort()) {
     slots_due_ = std::max(slots_due_, kSlotsPerHurriedGrant);
   }
+  if (brief_.empty()) brief_ = tablets_.slots().brief_slots().Take();
+  if (!IsMemoryShort()) brief_.clear();
 }
 
 bool Expirer::IsMemoryShort() const { return context_.pool.Room() < context_.pool.Budget() / 3; }
@@ -71,6 +73,7 @@ void Expirer::Work() {
 void Expirer::Step() {
   if (HasHurriedWork()) ReviewAHurriedSlot();
   const WallMs now = context_.time.Now().value_or(ClusterClock::Time{}).earliest;
+  if (!brief_.empty()) ExpireInABriefSlot(now);
   for (size_t i = 0; i < kSlotsPerSlice && slots_due_ > 0; ++i) {
     const Slot slot = next_slot_;
     const SlotState& state = tablets_.slots()[slot];
@@ -83,6 +86,16 @@ void Expirer::Step() {
     --slots_due_;
     if (looked || reviewed) return;
   }
+}
+
+void Expirer::ExpireInABriefSlot(WallMs now) {
+  const Slot slot = brief_.back();
+  const SlotState& state = tablets_.slots()[slot];
+  // That is for the round's own slot.
+  const OutcomeFloor floor_wanted = floor_wanted_;
+  const bool looked = state.replica != nullptr && ExpireSome(slot, now);
+  floor_wanted_ = floor_wanted;
+  if (!looked || !state.copy->records->InRoundOfExpiry()) brief_.pop_back();
 }
 
 Owner* Expirer::OwnerOf(Slot slot) {

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <utility>
+#include <vector>
 
 #include "shard/log_ages.h"
 #include "shard/slot_transaction.h"
@@ -25,7 +26,7 @@ class Expirer {
   // Grants the slots to look at in the coming interval.
   void Advance(Instant now);
   void BeginTurn() { awaits_commit_ = false; }
-  bool HasWork() const { return slots_due_ > 0 || HasHurriedWork(); }
+  bool HasWork() const { return slots_due_ > 0 || !brief_.empty() || HasHurriedWork(); }
   // Memory is short, and the round lags because requests leave the shard no idle time.
   bool HasUrgentWork() const;
   void Work();
@@ -62,6 +63,7 @@ class Expirer {
   // Returns false if it needed a record that has not arrived, and so must be discarded.
   bool Review(Slot slot, const CollectionId& id, SlotTransaction::View view);
   void ReviewAHurriedSlot();
+  void ExpireInABriefSlot(WallMs now);
   // Returns whether the transaction has missed one.
   bool PullMissedKey(Slot slot);
   // Returns false if nothing can have expired.
@@ -83,6 +85,8 @@ class Expirer {
   Slot last_hurried_ = 0;
   // That slot had no room in its log. The next is tried in the shard's next turn.
   bool awaits_commit_ = false;
+  // While memory is short, these do not wait for the round; see BriefSlots.
+  std::vector<Slot> brief_;
   Slot next_slot_ = 0;
   // Covers the old outcomes that the round has met in that slot, and that its floor does not.
   OutcomeFloor floor_wanted_;

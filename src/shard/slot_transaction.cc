@@ -391,6 +391,9 @@ void SlotTransaction::AddPendingKeys(uint32_t from, size_t count, std::optional<
 void SlotTransaction::DoPut(const Key& key, ValueType type, std::string_view value,
                             WallMs expires_at, Growth growth) {
   stored_ |= key.space != KeySpace::kOnce && growth == Growth::kAny;
+  if (expires_at != 0 && time_ && expires_at < time_->latest + BriefSlots::kLifeMax) {
+    brief_slots_.Add(slot_);
+  }
   Write({key, value, WriteVersion(), type, expires_at});
 }
 

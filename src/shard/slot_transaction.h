@@ -35,6 +35,7 @@ class SlotTransaction final : public Transaction {
         hot_keys_(hot_keys),
         slots_(slots),
         deletions_(slots.deletions()),
+        brief_slots_(slots.brief_slots()),
         glimpses_(slots.glimpses()) {}
 
   void Begin(const Replica& replica, Slot slot, const Copy& copy, View view);
@@ -141,6 +142,7 @@ class SlotTransaction final : public Transaction {
   const HotKeys* hot_keys_;
   const SlotTable& slots_;
   DeletionCounts& deletions_;
+  BriefSlots& brief_slots_;
   const Glimpses& glimpses_;
   const Replica* replica_ = nullptr;
   const Copy* copy_ = nullptr;

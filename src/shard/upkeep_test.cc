@@ -61,10 +61,25 @@ TEST_F(ServingTest, KeysExpireSoonerOnceMemoryIsShort) {
   incoming.TryToGrant(1, 1);
   // The first key shows it that keys do expire.
   for (const Duration time : {4000ms, 1200ms, 1200ms}) {
-    ASSERT_EQ(Ask("SET {k}page v EX 1\r\n"), "+OK\r\n");
-    StepWallClocks(2s);
+    ASSERT_EQ(Ask("SET {k}page v EX 4\r\n"), "+OK\r\n");
+    StepWallClocks(5s);
     for (Duration passed{}; Ask("DBSIZE\r\n") != ":1\r\n"; passed += 10ms) {
       ASSERT_LT(passed, time);
+      Idle(10ms);
+      for (int slice = 0; slice < 4; ++slice) Background();
+    }
+  }
+}
+
+TEST_F(ServingTest, BriefKeysDoNotWaitForTheRoundOnceMemoryIsShort) {
+  CopyReservation incoming(pool());
+  incoming.Resize(pool().Room() - pool().Budget() / 10);
+  incoming.TryToGrant(1, 1);
+  for (int key = 0; key < 3; ++key) {
+    ASSERT_EQ(Ask("SET {k}page v PX 100\r\n"), "+OK\r\n");
+    StepWallClocks(2s);
+    for (Duration passed{}; Ask("DBSIZE\r\n") != ":1\r\n"; passed += 10ms) {
+      ASSERT_LT(passed, 300ms);
       Idle(10ms);
       for (int slice = 0; slice < 4; ++slice) Background();
     }

@@ -204,7 +204,6 @@ def test_tombstones_do_not_outrun_the_move_of_a_large_slot(new_cluster):
 
 
 @depends_on_speed
-@known_issue("journal/bugs/bug-a-busy-writer-stopped-expiry.md")
 def test_keys_that_live_for_100_ms_do_not_fill_a_server(new_cluster):
     client = new_cluster(servers=3, memory="64M", disks=False, **PATIENT).client()
     names, end = itertools.count(), time.monotonic() + 10
@@ -239,3 +238,20 @@ def test_writes_do_not_queue_for_the_last_of_the_memory(new_cluster):
         with starving(cluster[cluster.tablet(slot)["backups"][0]], 40, 2), repeating(*writes):
             time.sleep(4)
         promise(not any("too many requests" in reply for reply in replies), set(replies))
+
+
+def fill_up(client, slot):
+    for size in (100_000, 1000, 10):
+        names = (key_in(slot, f"ballast{size}.{number}") for number in itertools.count())
+        while client.call("SET", next(names), "v" * size) == "OK":
+            pass
+
+
+@known_issue("journal/bugs/bug-a-full-server-refuses-writes-that-add-nothing.md")
+def test_a_full_server_trims_half_of_a_long_list(new_cluster):
+    client = new_cluster(servers=3, memory="32M", disks=False, **PATIENT).client()
+    for _ in range(120):
+        assert isinstance(client.call("RPUSH", key_in(10), *["element" * 4] * 1000), int)
+    fill_up(client, 10)
+    reply = client.call("LTRIM", key_in(10), 0, 59_999)
+    promise(not errors([reply], "OOM"), reply)

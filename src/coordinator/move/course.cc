@@ -177,6 +177,12 @@ double LoadSharing::CostOf(const Tablet& tablet, SlotRange slots) const {
   return cost;
 }
 
+uint64_t BytesExpected(const Context& context, const Tablet& tablet, SlotRange slots) {
+  const uint64_t heard = context.load.Of(slots).memory_bytes;
+  if (context.load.HasHeardOf(slots)) return heard;
+  return std::max(heard, tablet.bytes_expected / tablet.slots.Size() * slots.Size());
+}
+
 void Departures::Add(const Operation& operation, const Leg& leg, Turn turn) {
   const Tablet& old = *context_.map().FindTablet(leg.slots.first);
   std::vector<Tablet> added;
@@ -192,7 +198,7 @@ void Departures::Add(const Operation& operation, const Leg& leg, Turn turn) {
     piece.operation = operation.id;
     piece.cause = operation.cause;
     piece.turn = turn;
-    piece.bytes_expected = context_.load.Of(piece.slots).memory_bytes;
+    piece.bytes_expected = BytesExpected(context_, old, piece.slots);
     pieces.insert(std::ranges::lower_bound(pieces, piece.slots, {}, &Tablet::slots), piece);
   }
 }

@@ -60,4 +60,8 @@ class Departures {
 std::vector<Tablet> Steer(const Context& context, const Leg& leg, const Tablet& tablet,
                           LoadSharing& sharing);
 
+// Tablet::bytes_expected for some of its slots. A new coordinator goes by the map until their owner
+// has reported.
+uint64_t BytesExpected(const Context& context, const Tablet& tablet, SlotRange slots);
+
 }  // namespace gimbal::coordination

@@ -136,17 +136,18 @@ std::optional<ServerId> DrainedBy(const Context& context, const Leg& leg) {
 }
 
 // The target keeps writes out of the room that it expects a queued wave to need.
-std::vector<Tablet> ShrunkWaves(const Context& context, const Operation& operation) {
+std::vector<Tablet> ResizedWaves(const Context& context, const Operation& operation) {
   constexpr uint64_t kBytesWorthAMap = uint64_t{64} * 1024;
-  std::vector<Tablet> shrunk;
+  std::vector<Tablet> resized;
   for (const Tablet* tablet : context.operations->TabletsOf(operation)) {
     if (!tablet->IsQueued() || !tablet->started) continue;
-    const uint64_t bytes = context.load.Of(tablet->slots).memory_bytes;
-    if (bytes + std::max(bytes / 8, kBytesWorthAMap) < tablet->bytes_expected) {
-      shrunk.emplace_back(*tablet).bytes_expected = bytes;
+    const uint64_t bytes = BytesExpected(context, *tablet, tablet->slots);
+    const auto [less, more] = std::minmax(bytes, tablet->bytes_expected);
+    if (less + std::max(less / 8, kBytesWorthAMap) < more) {
+      resized.emplace_back(*tablet).bytes_expected = bytes;
     }
   }
-  return shrunk;
+  return resized;
 }
 
 }  // namespace
@@ -223,8 +224,8 @@ void Moves::Advance(Operation& operation) {
   DropUnreachableTargets(operation);
   KeepOnCourse(operation);
   Write(operation, {BeginWaves(context_, operation, held_), Urgency::kOrdinary});
-  if (std::vector<Tablet> shrunk = ShrunkWaves(context_, operation); !shrunk.empty()) {
-    operations_.Write({std::move(shrunk), Urgency::kOrdinary});
+  if (std::vector<Tablet> resized = ResizedWaves(context_, operation); !resized.empty()) {
+    operations_.Write({std::move(resized), Urgency::kOrdinary});
   }
 }
 

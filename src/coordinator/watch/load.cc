@@ -81,6 +81,11 @@ Load Load::WithRatesOf(const Load& earlier) const {
   return mixed;
 }
 
+bool Load::HasHeardOf(SlotRange slots) const {
+  const auto is_reported = [&](Slot slot) { return slots_[slot].by.has_value(); };
+  return !slots_.empty() && std::ranges::all_of(slots.Each(), is_reported);
+}
+
 Usage Load::Of(SlotRange slots) const {
   Usage sum;
   if (slots_.empty()) return sum;

@@ -46,6 +46,8 @@ class Load {
   void Take(NodeId from, const LoadReport& report, const ClusterMap& map);
 
   Usage Of(SlotRange slots) const;
+  // Otherwise Of() leaves some of them out.
+  bool HasHeardOf(SlotRange slots) const;
   // The present sizes, with the rates of requests that `earlier` has.
   Load WithRatesOf(const Load& earlier) const;
 

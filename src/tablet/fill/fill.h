@@ -102,6 +102,8 @@ struct Fill {
   // For a stand-in: it asks for its size to judge them, and then they have made it begin.
   bool wants_its_size = false;
   bool stands_in_no_more = false;
+  // Or they crowd a server that has no room for the copy, so the coordinator is to find some.
+  bool is_crowded_out = false;
 
   Instant pulled_at;
 

@@ -59,6 +59,7 @@ bool MakesRoomForARepair(const ClusterMap& map, const Tablet& tablet) {
 // One that waits only to hear its size is not short of memory. Replacing it would begin that wait
 // again for every filler of the tablet.
 bool LacksMemory(const Context& context, const Fills& fills, const Fill& fill) {
+  if (fills.StandsIn(fill)) return fill.is_crowded_out;
   return (fill.waits_for_memory && fill.bytes_whole) ||
          context.clock.Now() < fills.lacked_room_at() + kShortOfMemoryFor;
 }

@@ -126,6 +126,7 @@ void TombstoneBound::Judge() {
   for (auto& [ref, fill] : fills_.all()) {
     const Tablet* tablet = fills_.Lineage(fill);
     fill.is_pressed = fill.bytes_lacking && IsPressed(pool, slots_, fill);
+    fill.is_crowded_out = false;
     if (fill.tombstone_bytes == 0 || tablet == nullptr) continue;
     if (fills_.StandsIn(fill)) {
       fill.wants_its_size = !AreNegligible(pool);
@@ -135,7 +136,8 @@ void TombstoneBound::Judge() {
           static_cast<double>(*fill.bytes_lacking) - static_cast<double>(fill.tombstone_bytes);
       const bool is_crowding = 3 * pool.TombstoneBytes() > pool.Room() &&
                                fill.tombstone_bytes > *fill.bytes_lacking / kManyTombstonesShare;
-      if (growth > 0 && (!is_crowding || growth > spare)) continue;
+      fill.is_crowded_out = is_crowding && growth > std::max(spare, 0.0);
+      if (growth > 0 && (!is_crowding || fill.is_crowded_out)) continue;
       Mark("fill.stopped_standing_in");
       spare -= std::max(growth, 0.0);
       fill.stands_in_no_more = true;

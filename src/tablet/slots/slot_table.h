@@ -10,6 +10,7 @@
 #include "base/slot.h"
 #include "tablet/context.h"
 #include "tablet/slots/absent_keys.h"
+#include "tablet/slots/brief_slots.h"
 #include "tablet/slots/copy.h"
 #include "tablet/slots/deletion_counts.h"
 #include "tablet/slots/glimpses.h"
@@ -56,6 +57,7 @@ class SlotTable {
   Glimpses& glimpses() { return glimpses_; }
   AbsentKeys& absent_keys() { return absent_keys_; }
   const AbsentKeys& absent_keys() const { return absent_keys_; }
+  BriefSlots& brief_slots() { return brief_slots_; }
   DeletionCounts& deletions() { return deletions_; }
 
   // An empty copy that follows the log from `commit`, and so has every write after the last one
@@ -130,6 +132,7 @@ class SlotTable {
   Context& context_;
   std::vector<SlotState> slots_;
   DeletionCounts deletions_;
+  BriefSlots brief_slots_;
   Glimpses glimpses_;
   AbsentKeys absent_keys_;
   Instant recovered_at_;
