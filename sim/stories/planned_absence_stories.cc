@@ -87,6 +87,31 @@ void TwoCrashesInARestartLoseNothing(Story& s) {
   data.ExpectAllAt(s.tablet().Owner());
 }
 
+template <bool kComesBack>
+void ASlotThatAwaitsARestartIsNotCalledLost(Story& s) {
+  s.See("SET k v", "+OK");
+  const Nodes members = s.tablet().members;
+  StopFor(PlannedAbsence::kRestart, s, members[1]);
+  s.losses = Losses::kBeyondPromise;
+  s.Crash(members[0]);
+  s.Crash(members[2]);
+  s.RunFor(kRecoveryBound);
+  const auto read = [&] { return s.Await(s.BeginAt(s.tablet().Owner(), "GET k")); };
+  s.See(s.BeginAt(s.tablet().Owner(), "GET k"), "-TRYAGAIN");
+  if (!kComesBack) {
+    s.traffic.Hush();
+    s.RunFor(1min);
+    s.See(s.BeginAt(s.tablet().Owner(), "GET k"), "-CLUSTERDOWN");
+  }
+  s.cluster.StartServer(NumberOf(members[1]));
+  const Instant end = s.world.now() + 20s;
+  for (std::string reply; reply != "$1\r\nv\r\n"; reply = read()) {
+    Expect(s.world.now() < end, "the slot does not come back");
+    Expect(!kComesBack || !reply.starts_with("-CLUSTERDOWN"), "the slot is called lost");
+    s.RunFor(1ms);
+  }
+}
+
 void ARestartWithAFailingDiskHandsItsCopiesOver(Story& s) {
   RestingData data(s);
   const Nodes members = s.tablet().members;
@@ -228,6 +253,10 @@ std::vector<Script> PlannedAbsenceStories() {
        kDisks},
       {"an-order-makes-a-server-restart", AnOrderMakesAServerRestart, kDisks},
       {"two-crashes-in-a-restart-lose-nothing", TwoCrashesInARestartLoseNothing, kDisks},
+      {"a-slot-that-awaits-a-restart-is-not-called-lost",
+       ASlotThatAwaitsARestartIsNotCalledLost<true>, kDisks},
+      {"a-slot-is-called-lost-once-a-restart-is-overdue",
+       ASlotThatAwaitsARestartIsNotCalledLost<false>, kDisks},
       {"without-disks-two-crashes-in-a-restart-lose-nothing", TwoCrashesInARestartLoseNothing},
       {"a-restart-with-a-failing-disk-hands-its-copies-over",
        ARestartWithAFailingDiskHandsItsCopiesOver, kDisks},

@@ -75,6 +75,7 @@ std::vector<Case> Stories() {
   for (const Script& script : EvidenceStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : KnownStories()) cases.push_back(CaseOf("known", script));
   for (const Script& script : KnownClockStories()) cases.push_back(CaseOf("known", script));
+  for (const Script& script : KnownSilenceStories()) cases.push_back(CaseOf("known", script));
   for (const Script& script : KnownTombstoneStories()) cases.push_back(CaseOf("known", script));
   for (const Script& script : KnownProgressStories()) cases.push_back(CaseOf("known", script));
   return cases;

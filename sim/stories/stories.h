@@ -40,6 +40,7 @@ std::vector<Script> DepartureStories();
 // They show open bugs, and are expected to fail.
 std::vector<Script> KnownStories();
 std::vector<Script> KnownClockStories();
+std::vector<Script> KnownSilenceStories();
 
 // Those as known/NAME, and all the others as story/NAME.
 std::vector<Case> Stories();

@@ -86,6 +86,19 @@ bool HasLostItsLog(const ClusterMap& map, const Tablet& tablet, Slot slot) {
          });
 }
 
+// One of its holders has saved its copy for a restart, and is not overdue yet.
+bool AwaitsARestart(const ClusterMap& map, const Tablet& tablet) {
+  const auto any_restarts = [&](const Nodes& nodes) {
+    return std::ranges::any_of(nodes, [&](NodeId node) {
+      const ServerInfo* server = map.FindServer(node.server);
+      return server != nullptr && server->absence == PlannedAbsence::kRestart &&
+             server->state == ServerState::kDown && !server->has_died;
+    });
+  };
+  return any_restarts(tablet.members) || any_restarts(tablet.donors) ||
+         std::ranges::any_of(tablet.history, any_restarts, &Membership::members);
+}
+
 // A process that had this server's address is dead, though the map may not say so yet.
 bool IsPredecessor(const ServerInfo& other, const ServerInfo& self) {
   return other.id != self.id && other.AddressForClients() == self.AddressForClients();
@@ -407,6 +420,8 @@ Executor::Result Executor::FinishRead(Replica& replica, const Call& call, bool m
 // that have rightly freed their copies since.
 Executor::Result Executor::ReplyLost(Slot slot, Instant noticed_at, Reply& reply) {
   if (!map_follower_.IsCurrent(noticed_at) && !Planted("loss.trusts_an_old_map")) return Hold(slot);
+  const Tablet* tablet = context_.map.FindTablet(slot);
+  if (tablet != nullptr && AwaitsARestart(context_.map, *tablet)) return Hold(slot);
   Mark("request.cluster_down");
   reply.Error(fmt::format("CLUSTERDOWN too many copies of slot {} are out of reach", slot));
   return {};
