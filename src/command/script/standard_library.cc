@@ -188,9 +188,10 @@ void OpenString(lua_State* lua) {
   lua_pop(lua, 2);
 }
 
+// The sum's last place is worth 1, so its low word is the rounded number modulo 2^32. Beyond 2^51
+// it is not, but hashes such as FNV get there, and must come out as in Redis.
 uint32_t BitsArgument(lua_State* lua, int index) {
-  const double wrapped = std::fmod(std::nearbyint(luaL_checknumber(lua, index)), 0x1p32);
-  return std::isnan(wrapped) ? 0 : static_cast<uint32_t>(static_cast<int64_t>(wrapped));
+  return static_cast<uint32_t>(std::bit_cast<uint64_t>(luaL_checknumber(lua, index) + 0x1.8p52));
 }
 
 int PushBits(lua_State* lua, uint32_t bits) {
@@ -203,7 +204,6 @@ int Fold(lua_State* lua) {
   ChargeArguments(lua);
   uint32_t bits = BitsArgument(lua, 1);
   for (int i = 2; i <= lua_gettop(lua); ++i) {
-    // The remainder of a huge number takes microseconds.
     Sandbox::Of(lua).Charge(kWorkPerArgument);
     bits = Operation{}(bits, BitsArgument(lua, i));
   }
