@@ -76,6 +76,7 @@ class Executor {
   Duration CutOffFor(Instant now) const { return tablets_.peers().CutOffFor(now); }
 
   const SlotTable& slots() const { return tablets_.slots(); }
+  const ClusterMap& map() const { return context_.map; }
 
   static Result ReplyOverloaded(Reply& reply);
 

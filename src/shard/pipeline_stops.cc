@@ -11,8 +11,6 @@ namespace {
 
 // TRYAGAIN asks for 50 ms, and a client's timer may be early.
 constexpr Duration kRest = 40ms;
-// A client that keeps its connection full never pauses, and must not lose a slot for good.
-constexpr Duration kStopMax = 10s;
 
 // Of its start, so that refusing a large request stays cheap.
 uint64_t HashOf(Args args) {
@@ -112,6 +110,15 @@ bool PipelineStops::Stop(const Asked& request, Instant now, std::string& out) {
     return true;
   }
   return false;
+}
+
+void PipelineStops::Widen(const Asked& whole, Instant now) {
+  const std::lock_guard lock(mutex_);
+  for (const uint64_t subject : whole.subjects) {
+    const auto found = refusals_.find(Subject{subject, whole.writes});
+    if (found != refusals_.end() && found->second.last == whole.place.number)
+      return Keep(whole, found->second, now);
+  }
 }
 
 bool PipelineStops::ClaimRepeat(const Asked& refused, Instant now) {

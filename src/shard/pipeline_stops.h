@@ -33,6 +33,9 @@ struct InputPlace {
   uint64_t answered_before_rest = 0;
   // The sum of those pauses.
   Duration silence{};
+
+  // It came before the reply to the one before it had left.
+  bool IsPipelined() const { return answered + 1 < number; }
 };
 
 // Follows one connection's input. That pauses when all that has come has been taken, and ends with
@@ -62,6 +65,8 @@ class PipelineStops {
  public:
   // Longer than a lost packet holds a pipeline up, and shorter than redis-py's repeats last.
   static constexpr Duration kPipelinePause = 300ms;
+  // A client that keeps its connection full never pauses, and must not lose a slot for good.
+  static constexpr Duration kStopMax = 10s;
 
   struct Asked {
     // Its slot, or the hashes of its keys.
@@ -80,6 +85,9 @@ class PipelineStops {
   bool empty() const { return size_.load(std::memory_order_relaxed) == 0; }
   // Returns whether the request is stopped, and then appends its reply.
   bool Stop(const Asked& request, Instant now, std::string& out);
+  // For a read that was run in parts, which have all ended. If one was refused, the whole will be
+  // repeated, so its stop is for all the subjects.
+  void Widen(const Asked& whole, Instant now);
   // For a refused request of a client that repeats in any order. Of those that depend on each
   // other, only the first to ask may be repeated.
   bool ClaimRepeat(const Asked& refused, Instant now);

@@ -1,5 +1,7 @@
 // Where a request goes while its slot changes hands.
 
+#include <absl/strings/str_split.h>
+
 #include "shard/serving_testing.h"
 
 namespace gimbal {
@@ -41,6 +43,80 @@ TEST_F(RestartedShardTest, HoldsARequestInsteadOfRedirectingItToItsOwnAddress) {
   EXPECT_EQ(client.output, "");
   MakeOwner(2);
   EXPECT_EQ(client.output, "-MOVED 7629 h1:7100\r\n");
+}
+
+class RedirectedPipelineTest : public ServingTest {
+ protected:
+  RedirectedPipelineTest() { MakeOwner(4); }
+
+  // Each server's port is its number. The test's shard is server 1.
+  void MakeOwner(uint16_t owner, uint16_t down = 0) {
+    const MapVersion from = version_++;
+    const Nodes members{{ServerId{owner}}, {ServerId{2}}, {ServerId{3}}};
+    MapUpdate map{.cluster = 1,
+                  .from = from,
+                  .to = version_,
+                  .tablets = {{kAllSlots, static_cast<Epoch>(version_), members, true}}};
+    for (const uint16_t server : {4, 5}) {
+      map.servers.push_back({.id = ServerId{server},
+                             .host = "h",
+                             .port = server,
+                             .state = server == down ? ServerState::kDown : ServerState::kUp});
+    }
+    Publish(map);
+    Turns(3);
+  }
+
+  // The servers that the replies name.
+  std::string Targets(std::string_view requests) {
+    client_.Send(requests);
+    Turns(3);
+    std::string targets;
+    for (const auto line : absl::StrSplit(client_.output, "\r\n", absl::SkipEmpty())) {
+      targets += line.back();
+    }
+    client_.output.clear();
+    return targets;
+  }
+
+  MapVersion version_ = 1;
+  Client& client_ = ConnectToNeighbour("");
+};
+
+TEST_F(RedirectedPipelineTest, GoesToOneServerThoughItsSlotMovesOn) {
+  EXPECT_EQ(Targets("GET k\r\nGET k\r\n"), "44");
+  MakeOwner(5);
+  for (int part = 0; part < 3; ++part) {
+    Turns(20, 10ms);
+    EXPECT_EQ(Targets("GET k\r\nSET k 1\r\n"), "44");
+  }
+  EXPECT_EQ(Targets("SET other 1\r\n"), "5");
+  EXPECT_EQ(Targets("SET k 2\r\n"), "4");
+  Turns(30, 10ms);
+  EXPECT_EQ(Targets("SET k 3\r\n"), "5");
+}
+
+TEST_F(RedirectedPipelineTest, MayBeReadOneRequestAtATime) {
+  EXPECT_EQ(Targets("SET k 1\r\n"), "4");
+  MakeOwner(5);
+  Turns(20, 10ms);
+  EXPECT_EQ(Targets("SET k 2\r\n"), "4");
+  Turns(10, 10ms);
+  EXPECT_EQ(Targets("SET k 3\r\n"), "5");
+}
+
+TEST_F(RedirectedPipelineTest, IsNotSentToAServerThatIsDown) {
+  EXPECT_EQ(Targets("SET k 1\r\nSET k 2\r\n"), "44");
+  MakeOwner(5, /*down=*/4);
+  EXPECT_EQ(Targets("SET k 3\r\n"), "5");
+}
+
+// Server 4 may be sending pipelines here.
+TEST_F(RedirectedPipelineTest, IsNotSentBackToAnOwnerFromBeforeThisServer) {
+  EXPECT_EQ(Targets("SET k 1\r\nSET k 2\r\n"), "44");
+  MakeOwner(1);
+  MakeOwner(5);
+  EXPECT_EQ(Targets("SET k 3\r\n"), "5");
 }
 
 TEST_F(ServingTest, AShardAnswersUntilTheSiblingThatIsToOwnItsSlotsHasSealedIt) {

@@ -101,6 +101,7 @@ size_t Session::Receive(std::string_view input) {
   if (offered > 0) {
     places_.BeginInput(services_.meters.input_arrived.value_or(now), replies_.replies());
     if (HasStops() && in_flight_.IsIdle()) address_->stops.ForgetBefore(places_.last());
+    if (!redirects_.empty() && in_flight_.IsIdle()) redirects_.ForgetBefore(places_.last());
   }
   if (client_.multiplexed && offered >= kFullReadBytes) services_.run_queue.ExpectMoreInput();
   if (Ready() && !services_.run_queue.BeginSlice()) Yield(Lane::kReady);

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "command/command.h"
+#include "shard/redirect_targets.h"
 #include "shard/reply_queue.h"
 #include "shard/request.h"
 #include "shard/request_deadlines.h"
@@ -110,7 +111,8 @@ class Session final : private Requester, private RunQueue::Task {
   // All that it has allocated, but for the link's output.
   size_t MemoryBytes() const {
     return parser_.MemoryBytes() + ClientBytes() + replies_.MemoryBytes() +
-           in_flight_.MemoryBytes() + (address_ ? address_->stops.MemoryBytes() : 0);
+           in_flight_.MemoryBytes() + redirects_.MemoryBytes() +
+           (address_ ? address_->stops.MemoryBytes() : 0);
   }
   void ReleaseSpareMemory();
   bool HasOpenTransaction() const { return client_.multi.bytes > 0; }
@@ -171,6 +173,7 @@ class Session final : private Requester, private RunQueue::Task {
   RequestsInFlight in_flight_;
   RequestDeadlines deadlines_;
   InputPlaces places_;
+  RedirectTargets redirects_;
   Instant received_at_;
   WritePace pace_;
   uint64_t writes_ = 0;

@@ -2,6 +2,7 @@
 
 #include "base/error_codes.h"
 #include "command/node/libraries.h"
+#include "shard/executor.h"
 #include "shard/session.h"
 
 namespace gimbal {
@@ -29,6 +30,11 @@ void Session::NoteReply(const Call& call, const InputPlace& place, Args args, st
   if (InvitesARepeatWithoutWatches(route, std::string_view(out).substr(begin))) {
     out.resize(begin);
     Reply(out, call.protocol).NilArray();
+  } else if (HasCode(std::string_view(out).substr(begin), "-MOVED") && call.MayBeStopped()) {
+    const uint16_t handovers = services_.group.directory().Handovers(*route.slot);
+    out.replace(begin, std::string::npos,
+                redirects_.Steer({*route.slot, place, handovers}, out.substr(begin),
+                                 services_.executor.map(), services_.clock.Now()));
   } else if (HasStops() &&
              MayBeRepeatedOutOfTurn(call, std::string_view(out).substr(begin), client_) &&
              !address_->stops.ClaimRepeat(call.AsAsked(place, args), services_.clock.Now())) {

@@ -28,6 +28,9 @@ class SlotDirectory {
     return entry == 0 ? asker : entry - 1;
   }
 
+  // How often the server has become the slot's owner, or ceased to be. It wraps around.
+  uint16_t Handovers(Slot slot) const { return handovers_[slot].load(std::memory_order_relaxed); }
+
   // `changed` has at least the tablets that differ from the caller's last map.
   void Follow(MapVersion version, std::span<const Tablet> changed, ServerId server) {
     const std::lock_guard lock(mutex_);
@@ -35,6 +38,7 @@ class SlotDirectory {
     version_ = version;
     for (const Tablet& tablet : changed) {
       const auto* member = std::ranges::find(tablet.members, server, &NodeId::server);
+      CountHandovers(tablet.slots, tablet.Owner().server == server);
       if (member == tablet.members.end() || member->shard >= shards_) continue;
       for (const Slot slot : tablet.slots.Each()) {
         mapped_[slot] = member->shard + 1;
@@ -52,6 +56,13 @@ class SlotDirectory {
   }
 
  private:
+  void CountHandovers(SlotRange slots, bool is_owner) {
+    for (const Slot slot : slots.Each()) {
+      const bool was_owner = Handovers(slot) % 2 == 1;
+      if (was_owner != is_owner) handovers_[slot].fetch_add(1, std::memory_order_relaxed);
+    }
+  }
+
   void Update(Slot slot) {
     entries_[slot].store(installed_[slot] != 0 ? installed_[slot] : mapped_[slot],
                          std::memory_order_relaxed);
@@ -61,6 +72,7 @@ class SlotDirectory {
   std::array<std::atomic<uint16_t>, kSlotCount> entries_{};
   std::array<uint16_t, kSlotCount> mapped_{};
   std::array<uint16_t, kSlotCount> installed_{};
+  std::array<std::atomic<uint16_t>, kSlotCount> handovers_{};
   const size_t shards_;
   std::mutex mutex_;
   MapVersion version_ = 0;
