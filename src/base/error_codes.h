@@ -2,6 +2,7 @@
 
 // The first words of errors. Any other is a script's own, and promises nothing.
 
+#include <algorithm>
 #include <array>
 #include <string_view>
 
@@ -26,6 +27,13 @@ inline constexpr std::string_view kWatchedSlotIsLost =
 constexpr bool HasCode(std::string_view error, std::string_view code) {
   return error.starts_with(code) &&
          (error.size() == code.size() || error[code.size()] == ' ' || error[code.size()] == '\r');
+}
+
+// For the error of a script, without its '-'.
+constexpr bool IsAScriptsOwn(std::string_view error) {
+  const auto is_its_code = [&](std::string_view code) { return HasCode(error, code); };
+  return std::ranges::none_of(kClustersErrorCodes, is_its_code) &&
+         std::ranges::none_of(kRefusalCodes, is_its_code);
 }
 
 }  // namespace gimbal

@@ -4,7 +4,6 @@
 #include <list>
 #include <utility>
 
-#include "base/error_codes.h"
 #include "base/once.h"
 #include "client/command_kinds.h"
 #include "client/disk_waits.h"
@@ -36,18 +35,6 @@ struct Gathering {
     std::exchange(done, nullptr)(results);
   }
 };
-
-Client::Callback TellingScriptErrorsApart(Client::Callback done) {
-  return [done = std::move(done)](Result result) {
-    const auto is_its_code = [&](std::string_view code) { return HasCode(result.error, code); };
-    if (result.outcome == Outcome::kRefused && result.reply != nullptr &&
-        std::ranges::none_of(kClustersErrorCodes, is_its_code) &&
-        std::ranges::none_of(kRefusalCodes, is_its_code)) {
-      result.outcome = Outcome::kScriptError;
-    }
-    done(result);
-  };
-}
 
 }  // namespace
 
@@ -145,7 +132,6 @@ bool Client::Call(Words command, Callback done, Timeout timeout, HasRoom has_roo
     case CommandKind::kWrite:
       // Without a key it is malformed, and the server can say so best without ONCE around it.
       if (command.size() > 1) operation.verb = Verb::kWrite;
-      if (IsAWritingScript(command)) done = TellingScriptErrorsApart(std::move(done));
       break;
     case CommandKind::kKeyless:
       break;

@@ -132,8 +132,7 @@ bool Request::DropNameAfter(std::string_view error) {
 
 bool Request::RedateAfter(std::string_view error) {
   const std::optional<WallMs> date = DateOfferedIn(error);
-  const bool is_in_doubt = progress.maybe_applied || !awaited.empty();
-  if (!date || !progress.is_named || (is_in_doubt && !Planted("client.redates_in_doubt")))
+  if (!date || !progress.is_named || (IsInDoubt() && !Planted("client.redates_in_doubt")))
     return false;
   Redate(*date, encoded);
   return true;
@@ -155,6 +154,8 @@ bool StillWanted(Request& request, Remote& answered, ObjectPool<Request>& pool) 
 
 Result Request::Interpret(const RespValue& reply) const {
   using Type = RespValue::Type;
+  if (reply.type == Type::kError && progress.is_a_writing_script && IsAScriptsOwn(reply.text))
+    return {.outcome = Outcome::kScriptError, .error = reply.text, .reply = &reply};
   if (reply.type == Type::kError) return InterpretError(reply);
   if (verb >= Verb::kRead) {
     return {.outcome = reply.type == Type::kNil ? Outcome::kNotFound : Outcome::kOk,

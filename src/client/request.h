@@ -91,6 +91,8 @@ struct Request {
   bool IsWrite() const {
     return verb == Verb::kSet || verb == Verb::kDelete || verb == Verb::kWrite;
   }
+  // An attempt without an answer may have been applied, or may yet be.
+  bool IsInDoubt() const { return progress.maybe_applied || !awaited.empty(); }
   bool Awaits(const Remote* remote) const { return std::ranges::count(awaited, remote) > 0; }
 
   // What the reply means, given that it is neither a redirect nor a reason to retry.
@@ -135,6 +137,7 @@ struct Request {
     bool is_unrepeatable = false;
     // A name of the caller's still lacks its date.
     bool has_bare_name = false;
+    bool is_a_writing_script = false;
     // Environment::forks() at its start.
     uint64_t forks = 0;
     // If it `settles`: no server runs its latest attempt after the first time, or any attempt that

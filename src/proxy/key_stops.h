@@ -23,6 +23,10 @@ class KeyStops {
     const bool is_stopped = of_all_.Stop(OnAllKeys(request), now, unused);
     return of_keys_.Stop(OnItsKeys(request), now, unused) || is_stopped;
   }
+  void Widen(const RelayedRequest& whole, Instant now) {
+    std::string unused;
+    if (!of_keys_.Stop(OnItsKeys(whole), now, unused)) of_keys_.Widen(OnItsKeys(whole), now);
+  }
   void ForgetBefore(const InputPlace& place) {
     of_keys_.ForgetBefore(place);
     of_all_.ForgetBefore(place);

@@ -29,6 +29,7 @@ struct RelayedRequest {
     kElement,  // One key of an MGET that spans slots, as a GET.
     kPart,     // One slot's keys of any other command that spans slots.
     kLastPart,
+    kWhole,  // Not sent, and has no reply. It follows the parts of a read, and has all their keys.
     kWatch,  // Sent as STAMP.
     kExec,   // Sent as TRANSACT.
     kWait,   // Not sent: a write that has been answered is on all its copies.

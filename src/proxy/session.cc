@@ -316,6 +316,7 @@ bool Session::MaySend() const {
 }
 
 void Session::Send(RelayedRequest& request) {
+  if (request.form == Form::kWhole) return FinishWhole(request);
   // The library dates a bare name by the end of its timeout.
   if (request.repeat_by != Instant::max()) {
     const Instant repeat_by = now_ + (request.repeat_by - services_.FullTime(now_));

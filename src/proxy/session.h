@@ -168,6 +168,8 @@ class Session {
   void NoteThatItOnlyReads(RelayedRequest& request) const;
   void BeginSpreading(const Command& command, Args args);
   void Spread();
+  void EnqueueWhole();
+  void FinishWhole(RelayedRequest& whole);
   void JoinLastElements();
   void Answer(std::string_view reply);
 

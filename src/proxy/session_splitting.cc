@@ -28,8 +28,27 @@ void Session::Spread() {
     RelayedRequest& request = Enqueue(form, part, command.access == Access::kRead);
     AddKeys(command, part, request, order_);
     Admit(request);
+    if (form == Form::kLastPart && request.is_read) EnqueueWhole();
   }
   if (!IsSpreading()) split_.Clear();
+}
+
+// A read that is refused in one part is repeated in all. So nothing on any of its keys may run
+// until every part has ended. A write that has run in part is UNCERTAIN, and is not repeated.
+void Session::EnqueueWhole() {
+  // Its repeat is known by its first key.
+  RelayedRequest& whole = Enqueue(Form::kWhole, split_.words().first(1), /*is_read=*/true);
+  whole.may_share_result = false;
+  for (const std::string_view key : split_.words()) order_.Add(whole, key);
+  Admit(whole);
+}
+
+void Session::FinishWhole(RelayedRequest& whole) {
+  if (!stops_.empty()) stops_.Widen(whole, now_);
+  whole.state = RelayedRequest::State::kAnswered;
+  --unanswered_;
+  order_.Remove(whole, [&](RelayedRequest& follower) { unblocked_.push_back(&follower); });
+  Recount(whole);
 }
 
 // Behind a late key, the places of the others would take far more room than their values.

@@ -21,6 +21,7 @@ class SplitRequest {
   Args TakePart();
   void Clear();
 
+  Args words() const { return words_.args(); }
   const Command& command() const { return *command_; }
   size_t MemoryBytes() const {
     return words_.MemoryBytes() + part_.capacity() * sizeof(std::string_view);

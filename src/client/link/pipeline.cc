@@ -275,8 +275,10 @@ bool Pipeline::IsWorthKeeping(const Attempt& answered, size_t reply_bytes, Insta
 bool Pipeline::MayBeBelieved(Kind kind) {
   if (kind == Kind::kCluster) {
     is_unproven_ = reply_.type != RespValue::Type::kInteger || reply_.integer != settings_.cluster;
-  } else if (kind == Kind::kHistory && reply_.type == RespValue::Type::kError) {
-    is_unproven_ |= reply_.text.starts_with(kWrongCluster);
+  } else if (kind == Kind::kHistory) {
+    const bool is_error = reply_.type == RespValue::Type::kError;
+    remote_.NoteWhetherItKnowsHistories(!is_error);
+    is_unproven_ |= is_error && reply_.text.starts_with(kWrongCluster);
   }
   if (!is_unproven_ || (reply_.type == RespValue::Type::kError && HasCode(reply_.text, "NOAUTH"))) {
     return true;

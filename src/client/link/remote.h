@@ -92,6 +92,9 @@ class Remote {
   bool Send(Request& request, bool asking, Instant now);
   void Probe(Instant now);
 
+  // Whether a script's own error is an outcome of ONCE there, even with no write. Not in 0.2.0.
+  bool keeps_script_errors() const { return knows_histories_; }
+
   Speed& speed() { return speed_; }
   // Whether it has just failed, or has left a read unanswered for this long.
   bool Unresponsive(Instant now, Duration patience) const {
@@ -106,6 +109,7 @@ class Remote {
   Remotes& all() { return all_; }
   Stream::Target Target() const;
   void NoteBroken(std::string refusal);
+  void NoteWhetherItKnowsHistories(bool knows) { knows_histories_ = knows; }
 
  private:
   Pipeline::Takes MainConnectionsTake() const;
@@ -119,6 +123,7 @@ class Remote {
   Instant down_until_;
   const uint32_t id_;
   bool is_near_ = false;
+  bool knows_histories_ = false;
 
   Environment& environment_;
   Remotes& all_;

@@ -9,6 +9,7 @@
 
 #include "base/marks.h"
 #include "base/once.h"
+#include "client/command_kinds.h"
 #include "client/login.h"
 #include "client/names.h"
 #include "client/resp_writer.h"
@@ -121,6 +122,7 @@ Request& Router::Start(const Operation& operation, Instant now) {
   request.progress = {.is_unrepeatable = operation.repeats == Repeats::kNever &&
                                          !Planted("client.repeats_an_unnamed_write"),
                       .has_bare_name = may_be_a_repeat && policy_->names_writes(),
+                      .is_a_writing_script = request.IsWrite() && IsAWritingScript(operation.words),
                       .forks = environment_.forks()};
   request.encoded.clear();
   policy_->Prepare(operation, routes_, time().At(now), request);
@@ -232,7 +234,12 @@ void Router::OnReply(Request& request, Remote& from, const RespValue& reply, Dur
     return;
   }
   if (reply.type == RespValue::Type::kError && HandleError(request, from, reply.text)) return;
-  Finish(request, request.Interpret(reply));
+  Result result = request.Interpret(reply);
+  // Unless the error is kept under the name, another attempt may yet run, and end otherwise.
+  const bool is_kept = request.progress.is_named && from.keeps_script_errors();
+  if (result.outcome == Outcome::kScriptError && request.IsInDoubt() && !is_kept)
+    result.outcome = Outcome::kUncertain;
+  Finish(request, result);
 }
 
 void Router::OnBroken(Request& request, Remote& from, bool sent) {
@@ -340,7 +347,7 @@ void Router::Finish(Request& request, Result result) {
   request.alarm.Cancel();
   request.progress.finished = true;
   if (request.IsWrite()) {
-    const bool in_doubt = request.progress.maybe_applied || !request.awaited.empty();
+    const bool in_doubt = request.IsInDoubt();
     const bool failed = result.outcome == Outcome::kRefused || result.outcome == Outcome::kTimedOut;
     if (in_doubt && failed) result.outcome = Outcome::kUncertain;
     result.may_repeat = in_doubt && !policy_->names_writes();

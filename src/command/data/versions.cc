@@ -147,6 +147,12 @@ bool IsOutcome(std::string_view reply) {
          (HasCode(reply, "-CONFLICT") && !Planted("once.conflict_is_not_logged"));
 }
 
+// The library takes it for the outcome, even after a lost attempt. So that one must not run later.
+bool IsAScriptsErrorForTheLibrary(OnceId name, Args request, std::string_view error) {
+  return once::IsPrivate(name[1]) && FindCommand(request[0])->carries == Carries::kScript &&
+         IsAScriptsOwn(error.substr(1));
+}
+
 // Runs `write`, which replies, unless the request has an outcome already. The outcome commits
 // together with the write. It is in RESP2, which a repeat on any connection can read.
 template <typename Write>
@@ -174,7 +180,10 @@ void RunOnce(Args request, const WriteOptions& options, Transaction& transaction
   // A script may write and then return an error.
   const bool wrote =
       transaction.Savepoint() > savepoint && !Planted("once.forgets_a_scripts_error");
-  if (!wrote && !IsOutcome(outcome.Written())) return;
+  if (!wrote && !IsOutcome(outcome.Written()) &&
+      !IsAScriptsErrorForTheLibrary(*options.once, request, outcome.Written())) {
+    return;
+  }
   StoreOutcome(key, options.born.value_or(0), outcome.Written(), print, transaction);
 }
 

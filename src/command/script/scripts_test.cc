@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/once.h"
 #include "command/fake_node.h"
 #include "command/script/processor_clock_testing.h"
 #include "crypto/secrets.h"
@@ -53,6 +54,22 @@ TEST_F(ScriptTest, AnErrorThatItReturnsKeepsItsWrites) {
     EXPECT_EQ(Run({"once", "1", "1", "0", "eval", limiter, "1", "k"}), "-LIMIT 2\r\n");
   }
   EXPECT_EQ(node_("get k"), "$1\r\n2\r\n");
+}
+
+TEST_F(ScriptTest, ItsOwnErrorIsAnOutcomeForTheLibraryEvenWithoutAWrite) {
+  const std::string gate = "return redis.call('getdel', 'k') or redis.error_reply(ARGV[1])";
+  const auto attempt = [&](uint64_t sequence, const std::string& error) {
+    return Run({"once", "1", std::to_string(sequence), "0", "eval", gate, "1", "k", error});
+  };
+  const auto runs_again = [&](uint64_t sequence, const std::string& error) {
+    node_("del k");
+    const std::string first = attempt(sequence, error);
+    node_("set k open");
+    return attempt(sequence, error) != first;
+  };
+  EXPECT_FALSE(runs_again(once::kPrivateSequencesFrom, "SHUT now"));
+  EXPECT_TRUE(runs_again(once::kPrivateSequencesFrom + 1, "ERR shut"));
+  EXPECT_TRUE(runs_again(1, "SHUT now"));
 }
 
 TEST_F(ScriptTest, AnErrorThatComesWithWritesDoesNotSayThatNothingWasApplied) {
