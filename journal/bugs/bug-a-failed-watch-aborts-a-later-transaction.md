@@ -1,7 +1,7 @@
 # A failed WATCH aborts a later transaction on its connection
 
 - Row: none
-- State: fixed
+- State: partly fixed
 - Found by: an independent tester
 - Cost: a `WATCH` no longer says that its slot is in trouble; the next read does
 
@@ -21,9 +21,8 @@ Only a request that is itself wrong still gets an error. The next `EXEC` in its 
 
 The tests are `test_a_failed_watch_aborts_no_later_transaction` and `AWatchThatTimesOutStopsOnlyItsOwnTransaction`.
 
-## In a lost slot
+## What is left
 
-Taking that `WATCH` with a nil for its `EXEC` [made clients spin](bug-a-watch-hid-a-lost-slot.md), so for a while it got `CLUSTERDOWN` again, and the bug was back there.
-
-It is now taken, and its `EXEC` gets an `EXECABORT` that names the loss. A library ends the watch that it knows of, a loop sees an error, and no library repeats after that code. An `EXEC` whose slot is lost after its `WATCH` still gets nil.
-The checker takes that reply as `CLUSTERDOWN`. The test is `test_disks_of_an_earlier_clean_stop_are_kept_but_never_served_unasked`.
+Taking a `WATCH` in a lost slot [made clients spin](bug-a-watch-hid-a-lost-slot.md), so it gets `CLUSTERDOWN`, and the bug remains there. `watch_in_a_lost_slot_aborts_a_later_transaction.py` shows it.
+6ab40475 took that `WATCH` too, and gave its `EXEC` an `EXECABORT` that named the loss. It worked, and was undone: an `EXEC` that cannot run after a `WATCH` is promised nil.
+With nil, a `WATCH` that gets `OK` makes clients spin, and one that gets an error leaves a watch that the library does not know of. Not keeping that watch would let a pipelined `EXEC` run unwatched. So each way gives something up.

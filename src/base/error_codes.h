@@ -18,11 +18,6 @@ inline constexpr std::array<std::string_view, 11> kClustersErrorCodes = {
 inline constexpr std::array<std::string_view, 6> kRefusalCodes = {
     "ERR", "WRONGTYPE", "CROSSSLOT", "NOPERM", "EXECABORT", "WRONGPASS"};
 
-// For an EXEC whose WATCH found no live member. A client would repeat it after CLUSTERDOWN, without
-// the watch.
-inline constexpr std::string_view kWatchedSlotIsLost =
-    "EXECABORT Transaction discarded because WATCH found its slot lost (CLUSTERDOWN).";
-
 // Whether that is its whole first word. For a reply in RESP, `code` begins with '-' too.
 constexpr bool HasCode(std::string_view error, std::string_view code) {
   return error.starts_with(code) &&

@@ -165,7 +165,7 @@ constexpr Command kTransactions[] = {
               "One whose work is estimated at over 30 ms, such as seven passes over a hash of "
               "90,000 fields, gets an error and has no effect. MOVED and OOM come here, not as "
               "commands are queued; after WATCH, nil comes instead of MOVED, TRYAGAIN and "
-              "CLUSTERDOWN. If WATCH itself found the slot lost, EXECABORT says so."))),
+              "CLUSTERDOWN."))),
     After(InMulti::kRunsAtOnce,
           OfAConnection(Node(
               "discard", 1, h::Discard, "Forgets the queued commands and the watches.",

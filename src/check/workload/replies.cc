@@ -7,7 +7,6 @@
 #include <span>
 #include <vector>
 
-#include "base/error_codes.h"
 #include "check/workload/commands.h"
 #include "check/workload/values.h"
 
@@ -180,7 +179,6 @@ Outcome InterpretWatched(Replies replies, bool plain, Operation& op) {
   const RespValue& read_before = replies[1];
   const RespValue& exec = replies.back();
   if (!AreQueued(replies.subspan(2, replies.size() - 3))) return Outcome::kMalformed;
-  if (IsOk(watch) && IsError(exec) && exec.text == kWatchedSlotIsLost) return Outcome::kClusterDown;
   if (IsError(exec)) return InterpretError(exec.text, plain, op);
   // After a redirect nothing is watched. After any other failure nothing may be written.
   if (!IsOk(watch) && !watch.text.starts_with("MOVED")) {

@@ -104,7 +104,8 @@ Route PrepareExec(const Command& exec, MultiState& multi, std::vector<std::strin
   } else if (ended.cross_slot) {
     reply.Error(kCrossSlot);
   } else if (ended.LacksAWatch()) {
-    ended.watch_error.empty() ? reply.NilArray() : reply.Error(ended.watch_error);
+    ended.watch_refused ? reply.Error("EXECABORT Transaction discarded because WATCH was refused.")
+                        : reply.NilArray();
   } else if (!ended.slot) {
     reply.Array(ended.queued_count);
     ForEachQueued(ended.queued, [&](Args args) {

@@ -4,7 +4,6 @@
 #include <cstddef>
 #include <optional>
 #include <string>
-#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -24,9 +23,8 @@ struct MultiState {
   // Those in which a WATCH failed. This many stand for all.
   static constexpr size_t kFailedSlotsMax = 64;
   std::vector<Slot> failed_slots;
-  // Set if it would fail again at once. EXEC then gets this, since nil would have the client start
-  // over for ever.
-  std::string_view watch_error;
+  // It would fail again, so EXEC gets an error: nil would have the client start over for ever.
+  bool watch_refused = false;
 
   // Of the keys watched and queued.
   std::optional<Slot> slot;
@@ -56,7 +54,7 @@ struct MultiState {
   }
   void NoteRefusedWatch(Slot of) {
     NoteFailedWatch(of);
-    watch_error = "EXECABORT Transaction discarded because WATCH was refused.";
+    watch_refused = true;
   }
   // Whether EXEC must behave as if a key had changed. No watch can guard a transaction of another
   // slot, so such a one comes from the connection's next user, as in a pool.

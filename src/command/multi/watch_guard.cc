@@ -24,11 +24,9 @@ std::string_view RefusalOfWatch(const ClientState& client) {
 }
 
 void EndFailedWatch(Slot slot, MultiState& multi, Reply& reply) {
-  if (HasCode(reply.Written(), "-CLUSTERDOWN")) {
-    multi.watch_error = kWatchedSlotIsLost;
-  } else if (!HasCode(reply.Written(), "-TRYAGAIN")) {
-    return multi.NoteRefusedWatch(slot);
-  }
+  // It comes at once and may last, so a client that only saw nil would spin.
+  if (HasCode(reply.Written(), "-CLUSTERDOWN")) return multi.NoteFailedWatch(slot);
+  if (!HasCode(reply.Written(), "-TRYAGAIN")) return multi.NoteRefusedWatch(slot);
   multi.NoteFailedWatch(slot);
   multi.AddSlot(slot);
   reply.Discard();

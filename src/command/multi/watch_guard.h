@@ -14,8 +14,9 @@ namespace gimbal {
 std::string_view RefusalOfWatch(const ClientState& client);
 
 // For a WATCH that has no stamps, and an error in `reply`. Its EXEC may be on the way, and must not
-// run. If the fault is its slot's, the WATCH is taken, as one that has failed: a client that got
-// the error would not UNWATCH, and would leave that EXEC's failure to the connection's next user.
+// run. If it has only timed out, the WATCH is taken, as one whose key has changed: a client that
+// got the error would not UNWATCH, and would leave that EXEC's failure to the connection's next
+// user.
 void EndFailedWatch(Slot slot, MultiState& multi, Reply& reply);
 
 // For a request that has failed its checks. If it is a WATCH, its EXEC may be on the way.
