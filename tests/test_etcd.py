@@ -162,8 +162,8 @@ def test_a_slow_election_is_reported_with_the_remedy(new_cluster):
     assert re.search(r'^gimbal_etcd_calls_total{outcome="unanswered"} [1-9]', metrics, re.M)
 
 
-def restore_a_snapshot(etcd, *login):
-    """It is left stopped."""
+def restore_a_snapshot(etcd, *login, of=None):
+    """Its own, unless it is `of` another. It is left stopped."""
     def flags(*names):
         return [f"{name}={etcd.command[etcd.command.index(name) + 1]}" for name in names]
 
@@ -172,7 +172,7 @@ def restore_a_snapshot(etcd, *login):
                        capture_output=True, env={**os.environ, "ETCDCTL_API": "3"})
 
     data = etcd.command[etcd.command.index("--data-dir") + 1]
-    etcdctl("save", f"{data}.snapshot", f"--endpoints={etcd.address}", *login)
+    etcdctl("save", f"{data}.snapshot", f"--endpoints={(of or etcd).address}", *login)
     etcd.kill()
     shutil.rmtree(data)
     etcdctl("restore", f"{data}.snapshot",
@@ -231,6 +231,33 @@ def test_a_restored_etcd_awaits_servers_that_may_be_serving_under_the_old_one(ne
         server.resume()
     cluster.wait_healthy()
     assert_fails_over(cluster)
+
+
+def test_a_half_started_clone_leaves_its_running_original_alone(new_cluster):
+    original, clone = new_cluster(servers=5, disks=False), only_etcd(new_cluster)
+    records = load(original.client(), (0, 16383), 100)
+    original.wait_healthy()
+    restore_a_snapshot(clone["etcd1"], of=original["etcd1"])
+    clone["etcd1"].start()
+    clone.disks = False
+    clone.add_coordinator()
+    for _ in range(3):
+        clone.add_server()
+
+    def has_given_the_original_up():
+        try:
+            with clone.connect("s3") as link:
+                shown = str([link.call("CLUSTER", "NODES"), link.call("GET", "k")])
+        except ConnectionRefusedError:
+            return False
+        assert not any(server.address in shown for server in original.servers)
+        result = clone.gimbal("status", "--json")
+        up = result.returncode == 0 and servers_up(json.loads(result.stdout))
+        return up == {"s1", "s2", "s3"}
+
+    wait_until(has_given_the_original_up, "the clone to count only on its own servers")
+    original.wait_healthy()
+    assert_holds(original.client(), records)
 
 
 @known_issue("journal/bugs/bug-two-etcds-gave-a-slot-two-owners.md")

@@ -44,9 +44,7 @@ class Coordinator::Parts {
     senses.detector.Take(from, report);
     if (!term || !term->amnesia().empty()) return;
 
-    if (report.map_version <= map().version()) {
-      term->publisher().CatchUp(from, report.map_version);
-    }
+    if (report.map_version <= map().version()) term->CatchUp(from, report.map_version);
     // An empty update tells a server that is waiting to exit that its handover is being seen to.
     if (report.leaving && term->ledger().Confirmed()) {
       outbox.Send(from, MapUpdate{map().cluster(), report.map_version, report.map_version});

@@ -13,6 +13,7 @@
 #include "coordinator/decide/upkeep.h"
 #include "coordinator/move/progress.h"
 #include "coordinator/status.h"
+#include "coordinator/watch/amnesia.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -47,9 +48,14 @@ Term::Term(const CoordinatorConfig& config, Senses& senses, Outbox& outbox, Meta
   for (const auto& [id, server] : senses.reports.servers()) {
     if (!senses.reports.Hears(id) || IsForeign(server, recorded.map)) continue;
     for (uint16_t shard = 0; shard < server.shards.size(); ++shard) {
-      publisher_.CatchUp({id, shard}, server.shards[shard].report.map_version);
+      CatchUp({id, shard}, server.shards[shard].report.map_version);
     }
   }
+}
+
+void Term::CatchUp(NodeId shard, MapVersion version) {
+  if (version == 0 && HasOnlyNewProcesses(context_.reports, ledger_.map())) return;
+  publisher_.CatchUp(shard, version);
 }
 
 void Term::Decide() {

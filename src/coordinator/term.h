@@ -33,9 +33,10 @@ class Term : public Admin {
   const Ledger& ledger() const { return ledger_; }
   const ClusterMap& draft_map() const { return draft_.map(); }
   CommitNotes& commit_notes() { return commit_notes_; }
-  Publisher& publisher() { return publisher_; }
   Survey& survey() { return survey_; }
 
+  // Sends the shard what it lacks of the map.
+  void CatchUp(NodeId shard, MapVersion version);
   // The term began from a coordinator's memory, and the store has none of it.
   void WriteBack(const Notes& stale) { draft_.RecordAgain(ledger_.notes(), stale); }
   void Decide();

@@ -451,7 +451,7 @@ Executor::Result Executor::RedirectTo(NodeId owner, const Call& call, Reply& rep
   const Slot slot = *call.route.slot;
   // The server's directory sent the request here, so another shard has a newer map than this one.
   if (owner.server == self_.id) return Hold(slot);
-  if (!context_.map.IsLive(owner.server)) return Hold(slot);
+  if (!context_.map.IsShown(owner.server)) return Hold(slot);
   const ServerInfo& server = *context_.map.FindServer(owner.server);
   if (IsPredecessor(server, self_)) return Hold(slot);
   if (call.may_be_relayed) return {{Wait::For::kRelay}};

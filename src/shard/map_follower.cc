@@ -32,14 +32,27 @@ void MapFollower::OnPeerVersion(NodeId peer, MapVersion version) {
   if (!behind_since_) behind_since_ = now;
   // Pings are periodic, so the same peer's always comes first, and that peer may be deaf.
   const bool asked_before = Includes(asked_, peer);
+  const bool is_unlisted = map_.version() != 0 && map_.FindServer(peer.server) == nullptr;
   const Duration tolerated =
       std::max<Duration>(kLagTolerated, kLagToleratedPerTablet * map_.tablets().size());
-  if (now - *behind_since_ < tolerated + (asked_before ? kPingInterval : 0ms)) return;
+  if (now - *behind_since_ < tolerated + (asked_before || is_unlisted ? kPingInterval : 0ms))
+    return;
+  behind_since_ = now;
+  if (is_unlisted) return AskTheNextServer();
   if (asked_before) asked_.clear();
   asked_.push_back(peer);
   Mark("map.asked_of_a_peer");
-  behind_since_ = now;
   outbox_.Send(peer, MapWanted{map_.version()});
+}
+
+void MapFollower::AskTheNextServer() {
+  auto next = map_.servers().upper_bound(asked_in_turn_);
+  for (size_t left = map_.servers().size(); left > 0; --left, ++next) {
+    if (next == map_.servers().end()) next = map_.servers().begin();
+    if (next->first == server_ || !map_.IsLive(next->first)) continue;
+    asked_in_turn_ = next->first;
+    return outbox_.Send({next->first}, MapWanted{map_.version()});
+  }
 }
 
 void MapFollower::OnWanted(NodeId peer, const MapWanted& wanted) {

@@ -27,6 +27,7 @@ class MapFollower {
 
   // Returns whether the map changed.
   bool Apply(const MapUpdate& update);
+  // A peer that the map does not list is never asked. Those that it lists are, in turn.
   void OnPeerVersion(NodeId peer, MapVersion version);
   void OnWanted(NodeId peer, const MapWanted& wanted);
 
@@ -42,6 +43,8 @@ class MapFollower {
   void OnStandstill(Duration length);
 
  private:
+  void AskTheNextServer();
+
   const ServerId server_;
   const Clock& clock_;
   Outbox& outbox_;
@@ -51,6 +54,7 @@ class MapFollower {
   std::optional<Instant> behind_since_;
   // Those that have not answered.
   Nodes asked_;
+  ServerId asked_in_turn_{};
 
   Instant current_at_ = Instant::min();
   Instant stood_still_at_ = Instant::min();

@@ -122,7 +122,13 @@ void Shard::OnMessage(NodeId from, const Message& message) {
                      (FollowsTheMap() && std::holds_alternative<MapUpdate>(message));
   const bool donates = CannotSave() && IsForADonor(message) && !Planted("departure.gives_nothing");
   if (!heeds && !donates) return;
+  if (!lobby_.Admits(from)) {
+    const auto* ping = std::get_if<Ping>(&message);
+    if (ping != nullptr) map_follower_.OnPeerVersion(from, ping->map_version);
+    return lobby_.Hold(from, message);
+  }
   served_a_peer_ |= IsOnBehalfOfAClient(message);
+  const MapVersion version = map().version();
   std::visit(
       [this, from](const auto& body) {
         // What neither takes is meant for coordinators.
@@ -133,6 +139,8 @@ void Shard::OnMessage(NodeId from, const Message& message) {
         }
       },
       message);
+  if (map().version() == version) return;
+  lobby_.OnMapChanged([this](NodeId sender, const Message& held) { OnMessage(sender, held); });
 }
 
 void Shard::On(NodeId from, const MapUpdate& update) {

@@ -17,6 +17,7 @@
 #include "shard/executor.h"
 #include "shard/expirer.h"
 #include "shard/forwarder.h"
+#include "shard/lobby.h"
 #include "shard/map_confirmer.h"
 #include "shard/map_follower.h"
 #include "shard/overdue_reads.h"
@@ -190,6 +191,7 @@ class Shard : private TabletEvents, private NodeView {
   const std::shared_ptr<ShardGroup> group_;
   Instant started_at_;
   MapFollower map_follower_;
+  Lobby lobby_{options_.server.id, map()};
   Store store_;
   Context context_;
   ClientMemory client_memory_;

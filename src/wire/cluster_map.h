@@ -63,8 +63,12 @@ struct ServerInfo {
   bool drains_but_stays = false;
   // It was told to stop, and has closed its disk with everything saved.
   bool has_saved = false;
+  // A coordinator has found only new processes running. This one is dead, or else the map is a
+  // clone's, and it runs in the original. So it is not dialled, and no client is sent there.
+  bool is_unproven = false;
   GIMBAL_FIELDS(id, name, host, zone, port, shards, memory_budget, state, may_free_loaded, version,
-                has_died, announced, has_tls, absence, expected_by, drains_but_stays, has_saved)
+                has_died, announced, has_tls, absence, expected_by, drains_but_stays, has_saved,
+                is_unproven)
 
   bool Valid() const {
     return id != ServerId{} && shards > 0 && absence <= PlannedAbsence::kMaintenance;
@@ -271,6 +275,12 @@ class ClusterMap {
   const ServerInfo* FindServer(ServerId id) const;
   // Known, and not down.
   bool IsLive(ServerId id) const;
+  const ServerInfo* FindDialable(ServerId id) const {
+    const ServerInfo* server = FindServer(id);
+    return server == nullptr || server->is_unproven ? nullptr : server;
+  }
+  // Clients may be told its address.
+  bool IsShown(ServerId id) const { return IsLive(id) && FindDialable(id) != nullptr; }
   bool HasDied(ServerId id) const {
     const ServerInfo* server = FindServer(id);
     return server != nullptr && server->has_died;

@@ -18,7 +18,7 @@ void WriteShardAddress(const ServerInfo& server, uint16_t shard, Reply& reply) {
 }
 
 void WriteGimbalTablet(const Tablet& tablet, const ClusterMap& map, Reply& reply) {
-  const auto is_live = [&](NodeId node) { return map.IsLive(node.server); };
+  const auto is_live = [&](NodeId node) { return map.IsShown(node.server); };
   reply.Array(5);
   reply.Integer(tablet.slots.first);
   reply.Integer(tablet.slots.last);
@@ -35,9 +35,9 @@ void WriteGimbalTablet(const Tablet& tablet, const ClusterMap& map, Reply& reply
 
 void WriteLiveServers(const ClusterMap& map, bool with_zones, Reply& reply) {
   reply.Array(std::ranges::count_if(map.servers(),
-                                    [&](const auto& entry) { return map.IsLive(entry.first); }));
+                                    [&](const auto& entry) { return map.IsShown(entry.first); }));
   for (const auto& [id, server] : map.servers()) {
-    if (!map.IsLive(id)) continue;
+    if (!map.IsShown(id)) continue;
     reply.Array(with_zones ? 4 : 3);
     WriteShardAddress(server, 0, reply);
     reply.Integer(server.shards);

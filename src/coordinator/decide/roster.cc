@@ -9,6 +9,7 @@
 #include "coordinator/decide/operations.h"
 #include "coordinator/decide/proposal.h"
 #include "coordinator/decide/refusal.h"
+#include "coordinator/watch/amnesia.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -93,6 +94,7 @@ Roster::Roster(const Context& context, const Notes& notes)
 std::set<ServerId> Roster::NewcomersIn(const Notes& notes) { return IdsIn(notes, kNewcomersNote); }
 
 void Roster::Review() {
+  ReviewTheUnproven();
   AwaitTheStopped();
   RecordTheSaved();
   RecordTheDead();
@@ -102,6 +104,19 @@ void Roster::Review() {
   RemoveTheForgotten();
   RecordTheNewcomers();
   fencing_.Review();
+}
+
+// One of them that is heard after all shows that this is their cluster.
+void Roster::ReviewTheUnproven() {
+  const ClusterMap& map = context_.map();
+  const bool doubts = HasOnlyNewProcesses(context_.reports, map);
+  const auto is_proof = [&](const auto& entry) {
+    return entry.second.is_unproven && context_.reports.Find(entry.first) != nullptr;
+  };
+  if (!doubts && std::ranges::none_of(map.servers(), is_proof)) return;
+  for (auto [id, server] : std::map(map.servers())) {
+    if (std::exchange(server.is_unproven, doubts) != doubts) context_.draft.PutServer(server);
+  }
 }
 
 void Roster::RecordTheNewcomers() {

@@ -49,6 +49,7 @@ class Roster {
   bool IsRegrouping() const { return awaits_stopped_ || context_.clock.Now() < regrouping_until_; }
 
  private:
+  void ReviewTheUnproven();
   void AwaitTheStopped();
   // Empty if it is not, or not yet, to be declared so.
   std::string_view WhyDown(const ServerInfo& server) const;

@@ -119,5 +119,33 @@ TEST_F(Copies, ARestoredEtcdAwaitsNoServerThatHasBeenRestarted) {
   EXPECT_FALSE(map().IsLive(server("s2").info.id));
 }
 
+// To a clone's coordinator the original's servers are ones that it has never heard.
+TEST_F(Copies, ACloneNeverShowsItsClientsAServerOfTheOriginal) {
+  Form(5);
+  Silence({"s1", "s2", "s3", "s4", "s5"});
+  ReplaceTheCoordinator(3);
+  const Server& first = AddServer("s1");
+  const auto shows_the_original = [&] {
+    return std::ranges::any_of(first.map.Primaries(), [&](ServerId id) {
+      return id != first.info.id && first.map.IsShown(id);
+    });
+  };
+  EXPECT_FALSE(RunUntil(shows_the_original, 3s));
+  EXPECT_THAT(first.map.Primaries(),
+              testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(first.info.id)));
+}
+
+TEST_F(Copies, OneServerThatIsHeardAgainProvesThemAll) {
+  Form(5);
+  Silence({"s1", "s2", "s3", "s4", "s5"});
+  ReplaceTheCoordinator(3);
+  AddServer("s6");
+  Run(200ms);
+  const auto is_dialled = [&] { return map().FindDialable(server("s2").info.id) != nullptr; };
+  EXPECT_FALSE(is_dialled());
+  server("s1").running = true;
+  EXPECT_TRUE(RunUntil(is_dialled, 200ms));
+}
+
 }  // namespace
 }  // namespace gimbal::coordination

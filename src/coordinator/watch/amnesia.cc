@@ -68,6 +68,15 @@ std::string FindAnotherSide(const Reports& reports, const ClusterMap& map) {
       awaited, unheard.size() - 1, kWayBack);
 }
 
+bool HasOnlyNewProcesses(const Reports& reports, const ClusterMap& map) {
+  const auto is_listed = [&](const auto& at) { return map.FindServer(at.first) != nullptr; };
+  const auto may_join = [&](const auto& at) { return !IsForeign(at.second, map); };
+  const auto is_trusted = [](const auto& at) { return !at.second.is_unproven; };
+  return std::ranges::none_of(reports.servers(), is_listed) &&
+         std::ranges::any_of(reports.servers(), may_join) &&
+         std::ranges::any_of(map.servers(), is_trusted);
+}
+
 // No later epoch can have started without sealing a member of this map's.
 bool IsBorneOut(const Reports& reports, const ClusterMap& map) {
   if (map.tablets().empty()) return false;

@@ -21,6 +21,10 @@ std::string FindAmnesia(const Reports& reports, const ClusterMap& map);
 // tablet under the old one. Empty if there are not.
 std::string FindAnotherSide(const Reports& reports, const ClusterMap& map);
 
+// Servers run, but none that the map lists has ever been heard: the whole cluster is being started,
+// or cloned. It is false again once the map has them all as unproven.
+bool HasOnlyNewProcesses(const Reports& reports, const ClusterMap& map);
+
 // Whether its own servers bear out that no later map has had any effect. Every server that it has
 // as live must be heard.
 bool IsBorneOut(const Reports& reports, const ClusterMap& map);

@@ -207,13 +207,13 @@ void ShardThread::OnMessage(NodeId from, const Message& message) {
 
 void ShardThread::Send(NodeId to, const Message& message) {
   if (LaneOf(message) == Lane::kUrgent) return mesh_.Send(to, message);
-  if (const ServerInfo* server = shard_.map().FindServer(to.server)) {
+  if (const ServerInfo* server = shard_.map().FindDialable(to.server)) {
     bulk_.Send(to, {server->host, server->BulkPort()}, message);
   }
 }
 
 void ShardThread::SendChunk(NodeId to, ListedChunk&& listed) {
-  if (const ServerInfo* server = shard_.map().FindServer(to.server)) {
+  if (const ServerInfo* server = shard_.map().FindDialable(to.server)) {
     bulk_.SendChunk(to, {server->host, server->BulkPort()}, std::move(listed), shard_.store());
   }
 }
@@ -229,7 +229,7 @@ void ShardThread::FollowMap() {
 
 std::optional<Address> ShardThread::Locate(NodeId peer) {
   if (peer.IsCoordinator()) return coordinators_.Find(peer.shard, loop_.Now());
-  const ServerInfo* server = shard_.map().FindServer(peer.server);
+  const ServerInfo* server = shard_.map().FindDialable(peer.server);
   if (server == nullptr) return std::nullopt;
   return resolver_.Find({server->host, server->PeerPort(peer.shard)});
 }
