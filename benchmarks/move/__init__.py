@@ -5,6 +5,7 @@ A case is a kind and then any other words, joined by slashes: long/gimbal/disk/b
 kinds      short   many whole moves of 100 MB, back and forth between two equal servers
            long    moves of 2 GB, paused after each wave so that they can be interleaved too
            whole   moves of 2 GB without a pause: the true speed, but few periods
+           each    30 whole moves of 500 MB in a row (moves=N), each judged by itself
            drain   a server that holds 500 MB is drained
            grow    an empty server is given 500 MB by a rebalance
 load       busy=60 finds the rate at which the hottest shard is that busy; rate=650K fixes it

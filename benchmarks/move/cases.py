@@ -8,14 +8,14 @@ from ..rig.generator import size
 from ..rig.workloads import WORKLOADS
 
 # Each kind, and the megabytes that one of its moves takes unless the case says otherwise.
-KINDS = {"short": 100, "long": 2000, "whole": 2000, "drain": 500, "grow": 500}
+KINDS = {"short": 100, "long": 2000, "whole": 2000, "each": 500, "drain": 500, "grow": 500}
 CHOICES = {
     "workload": tuple(WORKLOADS),
     "client": ("stock", "gimbal", "proxy"),
     "way": ("ownership-first", "copy-first", "through-backups"),
 }
 SWITCHES = ("disk", "tls", "cold", "new-backups")
-NUMBERS = ("rate", "busy", "mb", "cap", "waves", "ranges", "maps", "link")
+NUMBERS = ("rate", "busy", "mb", "cap", "waves", "ranges", "maps", "link", "moves")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -39,6 +39,8 @@ class Case:
     waves: int = 0
     ranges: int = 1
     maps: int = 48
+    # How many of the kind `each` must count.
+    moves: int = 30
     # Megabytes a second to and from each server, or 0 for loopback.
     link: int = 0
 

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from harness import Cluster, Process, SecureCluster
 
-from ..rig.api import Api, poll_until
+from ..rig.api import Api
 from ..rig.cores import Cores, confined_to, cpus_flag
 from ..rig.generator import Generator
 from ..rig.gimbal import budget_for, gimbal_cluster, with_disks
@@ -26,6 +26,7 @@ from .gauges import Gauges
 from .movers import Mover, make_mover
 from .periods import Kind, Periods
 from .rate import Rate, first_rate
+from .series import figures, run_series, sham
 from .verdict import WINDOW_SECONDS, judge
 
 # A sham or a rest is as long as the mean step of the mover, within these limits.
@@ -88,11 +89,10 @@ def _interleave(seconds: float, api: Api, mover: Mover, periods: Periods, rate: 
                 continue
             mean_step = periods.seconds_moving / steps
             length = min(max(mean_step, PERIOD_SECONDS_MIN), PERIOD_SECONDS_MAX)
-            end = time.monotonic() + length
-            periods.begin(kind)
             if kind is Kind.SHAM:
-                poll_until(lambda: api.tablets() and time.monotonic() > end, "a sham")
+                sham(api, periods, length)
             else:
+                periods.begin(kind)
                 time.sleep(length)
         rate.correct(periods.latest_rest())
         random.shuffle(order)
@@ -116,11 +116,17 @@ def measure(args: argparse.Namespace, cores: Cores, folder: Path, case: Case) ->
                 "--save", folder / f"{name}.run") as tell:
             rate, periods = Rate(case, tell), Periods(tell, gauges)
             rate.find(gauges)
-            _interleave(args.seconds, target.api, mover, periods, rate, warm_pages)
+            if case.kind == "each":
+                run_series(case, target.api, mover, periods)
+            else:
+                _interleave(args.seconds, target.api, mover, periods, rate, warm_pages)
         if args.at:
             mover.put_back()
     recording = Recording(folder / f"{name}.run")
-    row = judge(periods.cut(recording), periods.bytes_moved, recording)
+    cut = periods.cut(recording)
+    row = judge(cut, periods.bytes_moved, recording)
+    if case.kind == "each":
+        row |= figures(case, cut)
     if warm_pages:
         row["fresh pages, MB/s"] = warm_pages.fault_bytes_per_second / 1e6
     return {"case": case.name, **row}

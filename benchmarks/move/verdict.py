@@ -44,6 +44,12 @@ def _worst(figures: Figures, reference: Figures) -> float:
     return max(_known(_over(figures, reference)))
 
 
+def worst_ratio(tally: Tally, reference: Tally) -> tuple[float, str]:
+    """The highest of the four, and its series."""
+    ratios = zip(_over(_p99s(tally), _p99s(reference)), JUDGED)
+    return max((each for each in ratios if not math.isnan(each[0])), default=(math.nan, ""))
+
+
 def _seconds(periods: Iterable[Period]) -> float:
     return sum(period.span.end - period.span.start for period in periods)
 
@@ -125,7 +131,7 @@ def judge(periods: Sequence[Period], bytes_moved: Sequence[int], recording: Reco
 
 
 def summarize(row: dict) -> str:
-    """Three lines."""
+    """Three lines, and one more for a series."""
     def figure(start: str) -> str:
         value = next(value for name, value in row.items() if name.startswith(start))
         return show(value).replace(" ", "")
@@ -136,6 +142,10 @@ def summarize(row: dict) -> str:
     sham = max(_known(row["shams, median period"]), key=lambda ratio: max(ratio, 1 / ratio))
     extras = "".join(f", {name} {figure(name)}"
                      for name in ("over rest on all servers", "fresh pages, MB/s") if name in row)
+    series = ""
+    if "each move" in row:
+        series = (f"\n each move: {row['each move']}; within/over/void {figure('moves: within')}:"
+                  f" {row['sham [move] sham']}")
     return (
         f"{row['case']}: {figure('MB/s')} MB/s at {figure('ratio')}x, {row['verdict']}; "
         f"{row['keys a second'] / 1e3:.0f}K keys/s, {figure('hottest')}% busy{extras}\n"
@@ -143,4 +153,5 @@ def summarize(row: dict) -> str:
         f"({worst('shams, pooled')}) freeing {worst('freeing, pooled')} whole {figure('whole')}"
         f" n {figure('rounds')}\n"
         f" p99 {figure('p99, us')} inside {figure('p99 inside')} lag {figure('p99 of')}"
-        f" late% {figure('late')} CPUs {figure('servers')} steal% {row['CPU time stolen, %']:.1f}")
+        f" late% {figure('late')} CPUs {figure('servers')} steal% {row['CPU time stolen, %']:.1f}"
+        f"{series}")
