@@ -99,3 +99,11 @@ def test_the_cost_of_a_write_is_measured_at_the_rate_asked_for(tmp_path):
     for row in (auctions, lone):
         assert 700 < row["writes/s"][0] < 1300
     assert lone["busy us"][0] > 0 and lone["p99 us"][0] >= lone["p50 us"][0] > 0
+
+
+def test_a_series_shows_every_move_between_its_shams(cluster, tmp_path):
+    row, = benchmark(tmp_path, "move", "each/mb=1/moves=2/rate=4000/maps=2", "--at", cluster.at,
+                     *SMALL_MOVES)
+    assert sum(row["moves: within / over / void"]) == 2
+    assert row["sham [move] sham"].count("[") == 2
+    assert row["wrong answers / failed requests"] == [0, 0]

@@ -125,6 +125,7 @@ class Shuttle:
     def _finish(self, periods: Periods) -> None:
         periods.begin(Kind.FREEING)
         time.sleep(self._freeing_seconds)
+        periods.ways.update(move.get("way", "") for move in self._moves())
         # A move counts the bytes of every member that fills.
         periods.bytes_moved.append(self._turn_around() // (COPIES if self._case.new_backups else 1))
 

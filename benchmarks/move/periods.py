@@ -46,6 +46,7 @@ class Periods:
         self._began_at = self.seconds_moving = 0.0
         # Of each whole move.
         self.bytes_moved: list[int] = []
+        self.ways: set[str] = set()
 
     def begin(self, kind: Kind) -> None:
         self._tell(f"event {kind.name}")

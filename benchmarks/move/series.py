@@ -54,8 +54,8 @@ class Judged:
 
     @property
     def is_void(self) -> bool:
-        """The machine missed the bound with nothing moving."""
-        return max(self.shams) > BOUND
+        """With nothing moving, a sham or a rest was off by more than the bound."""
+        return not all(1 / BOUND <= each <= BOUND for each in self.shams)
 
     @property
     def misses(self) -> bool:
@@ -71,20 +71,22 @@ def judge_each(periods: Sequence[Period]) -> list[Judged]:
     for at, move in enumerate(periods):
         if move.kind is not Kind.MOVE:
             continue
-        rest, before, _, _, after, next_rest = (each.span for each in periods[at - 2 : at + 4])
+        # The freeing comes straight after the move.
+        rest, before, after, next_rest = (periods[at + step].span for step in (-2, -1, 2, 3))
         reference = Tally([rest.tally, next_rest.tally])
         shams = worst_ratio(before.tally, reference)[0], worst_ratio(after.tally, reference)[0]
         judged.append(Judged(*worst_ratio(move.span.tally, reference), shams))
     return judged
 
 
-def figures(case: Case, periods: Sequence[Period]) -> dict:
+def figures(case: Case, periods: Sequence[Period], ways: set[str]) -> dict:
     judged = judge_each(periods)
     void, missed = sum(each.is_void for each in judged), sum(each.misses for each in judged)
     kept = len(judged) - void - missed
     verdict = "MISSED" if missed else "kept" if kept >= case.moves else "TOO FEW COUNT"
     return {
         "each move": verdict,
+        "ways": ", ".join(sorted(ways)),
         "moves: within / over / void": (kept, missed, void),
         "sham [move] sham": "; ".join(map(str, judged)),
     }

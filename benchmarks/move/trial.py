@@ -126,7 +126,7 @@ def measure(args: argparse.Namespace, cores: Cores, folder: Path, case: Case) ->
     cut = periods.cut(recording)
     row = judge(cut, periods.bytes_moved, recording)
     if case.kind == "each":
-        row |= figures(case, cut)
+        row |= figures(case, cut, periods.ways)
     if warm_pages:
         row["fresh pages, MB/s"] = warm_pages.fault_bytes_per_second / 1e6
     return {"case": case.name, **row}

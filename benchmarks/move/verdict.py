@@ -144,8 +144,8 @@ def summarize(row: dict) -> str:
                      for name in ("over rest on all servers", "fresh pages, MB/s") if name in row)
     series = ""
     if "each move" in row:
-        series = (f"\n each move: {row['each move']}; within/over/void {figure('moves: within')}:"
-                  f" {row['sham [move] sham']}")
+        series = (f"\n each move ({row['ways']}): {row['each move']}; within/over/void"
+                  f" {figure('moves: within')}: {row['sham [move] sham']}")
     return (
         f"{row['case']}: {figure('MB/s')} MB/s at {figure('ratio')}x, {row['verdict']}; "
         f"{row['keys a second'] / 1e3:.0f}K keys/s, {figure('hottest')}% busy{extras}\n"

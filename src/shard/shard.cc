@@ -303,12 +303,20 @@ void Shard::FinishTurn(std::optional<Instant> input_found_at, absl::FunctionRef<
   send();
 }
 
+// A shard that does the I/O too spends ten times as long on each byte, and is slow enough. Nor are
+// those held up who wait for memory to be freed, or for the copies of a finished fill to be saved.
+bool Shard::MayTakeItsTimeOverBulkData() {
+  if (does_bulk_io_ || context_.pool.Awaited() > 0) return false;
+  return disk_ == nullptr || !disk_->IsSavingPulledCopies() || tablets_.fills().AnyIncomplete();
+}
+
 void Shard::Advance() {
   standstills_.Check(context_.clock.Now());
   served_a_peer_ |= forwarder_.Receive();
   if (inbox().HasTasks()) RunPostedTasks();
   const Instant now = context_.clock.Now();
   scheduler_.SetRepairing(tablets_.IsRepairing());
+  scheduler_.SetUnhurried(MayTakeItsTimeOverBulkData());
   commands_.sweep_relay().Advance(now);
   if (!stopped_) tablets_.Advance(now);
   expiry_waits_.Advance(now);

@@ -107,6 +107,7 @@ class Shard : private TabletEvents, private NodeView {
   ShardDisk* disk() { return disk_.get(); }
 
   void SetChunkBytes(size_t bytes) { tablets_.donor().SetChunkBytes(bytes); }
+  void SetDoesBulkIo(bool does) { does_bulk_io_ = does; }
   // To borrow blocks from, for bulk data on its way in.
   Store& store() { return store_; }
 
@@ -130,6 +131,7 @@ class Shard : private TabletEvents, private NodeView {
   bool FollowsTheMap() const;
   KeyCounts CountKeyLookups() const;
   void AddBackgroundTasks();
+  bool MayTakeItsTimeOverBulkData();
   void Advance();
   void RunPostedTasks();
   bool IsInALoss(const MapUpdate& update) const;
@@ -228,6 +230,7 @@ class Shard : private TabletEvents, private NodeView {
   // When this turn began, if it had queued requests.
   std::optional<Instant> found_queued_at_;
   bool stopped_ = false;
+  bool does_bulk_io_ = false;
 };
 
 }  // namespace gimbal

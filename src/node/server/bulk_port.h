@@ -15,6 +15,7 @@ class BulkPort final {
 
   // To be called in each turn.
   void FollowRelay(bool is_crowded);
+  bool steps_relay() const { return steps_relay_; }
   size_t ChunkBytes() const;
 
   void Send(NodeId to, const Endpoint& port, const Message& message);

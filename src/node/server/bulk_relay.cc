@@ -16,6 +16,9 @@ constexpr Duration kIdleWait = 1s;
 // It sleeps between polls, since the pager and the disk's threads need its core.
 constexpr Duration kPollInterval = 100us;
 constexpr Duration kPollingTime = 5 * kPollInterval;
+// Longer than the gaps in a move: on a virtual machine, a shard that wakes a sleeping core can lose
+// its own for milliseconds. See journal/bugs/bug-p99-rises-in-a-move.md.
+constexpr Duration kPollingTimeOnItsOwnCore = 50ms;
 constexpr Duration kCrowdedWait = 50ms;
 
 }  // namespace
@@ -28,8 +31,9 @@ void Parcel::Pack(const Message& message) {
 }
 
 BulkRelay::BulkRelay(const ServerInfo& server, Socket listener, PeerSecurity security,
-                     Resolver& resolver, bool own_thread)
-    : has_own_thread_(own_thread),
+                     Resolver& resolver, SpareCore spare)
+    : has_own_thread_(spare != SpareCore::kNone),
+      polling_time_(spare == SpareCore::kReserved ? kPollingTimeOnItsOwnCore : kPollingTime),
       resolver_(resolver),
       docks_(server.shards),
       mesh_(loop_, {server.id}, std::move(listener), *this, std::move(security), Lane::kBulk) {
@@ -37,7 +41,7 @@ BulkRelay::BulkRelay(const ServerInfo& server, Socket listener, PeerSecurity sec
     dock.outbound.WakeUp(loop_);
     dock.to_fill.WakeUp(loop_);
   }
-  if (own_thread) thread_ = std::thread(&BulkRelay::Run, this);
+  if (has_own_thread_) thread_ = std::thread(&BulkRelay::Run, this);
 }
 
 BulkRelay::~BulkRelay() { StopThread(); }
@@ -85,7 +89,7 @@ bool BulkRelay::Turn(Instant deadline) {
   const bool filled = FillDeliveries();
   const bool sent = SendParcels();
   mesh_.Flush();
-  if (filled || sent) polls_until_ = loop_.Now() + kPollingTime;
+  if (filled || sent) polls_until_ = loop_.Now() + polling_time_;
   return sent || mesh_.HasOwn() || loop_.Behind();
 }
 

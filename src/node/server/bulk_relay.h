@@ -10,6 +10,7 @@
 #include "io/loop/conveyor.h"
 #include "io/net/resolver.h"
 #include "io/peer/mesh.h"
+#include "node/server/cpus.h"
 #include "node/server/delivery.h"
 
 namespace gimbal {
@@ -47,7 +48,7 @@ class BulkRelay final : private Mesh::Node {
   };
 
   BulkRelay(const ServerInfo& server, Socket listener, PeerSecurity security, Resolver& resolver,
-            bool own_thread);
+            SpareCore spare);
   ~BulkRelay() override;
 
   // Its thread then no longer touches any shard's memory.
@@ -76,6 +77,7 @@ class BulkRelay final : private Mesh::Node {
   void OnDialFailed(const Address& address) override { resolver_.PassOver(address); }
 
   std::atomic<bool> has_own_thread_;
+  const Duration polling_time_;
   Resolver& resolver_;
   std::deque<Dock> docks_;
   EventLoop loop_;

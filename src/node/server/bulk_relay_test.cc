@@ -5,6 +5,9 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <fstream>
+#include <thread>
+
 #include "node/server/bulk_port.h"
 
 namespace gimbal {
@@ -17,7 +20,8 @@ class RelayedShard final : private Mesh::Node {
   RelayedShard(uint64_t id, Socket listener = *Socket::Listen({"127.0.0.1", 0}))
       : id_{ServerId{id}},
         address_{"127.0.0.1", listener.LocalPort()},
-        relay_({.id = id_.server, .shards = 1}, std::move(listener), {}, resolver_, true) {}
+        relay_({.id = id_.server, .shards = 1}, std::move(listener), {}, resolver_,
+               SpareCore::kReserved) {}
   ~RelayedShard() override { relay_.StopThread(); }
 
   void Meet(RelayedShard& peer) { peer_ = &peer; }
@@ -109,6 +113,40 @@ TEST(BulkRelay, CopiesASlotUnderWritesWhileItsWorkPassesBetweenItsThreadAndTheSh
       }
     }
     ASSERT_EQ(filler.slot().Digest(), donor.slot().Digest());
+  }
+}
+
+// Negative if the kernel does not count them.
+long WriteCallsOfThisThread() {
+  std::ifstream counts("/proc/thread-self/io");
+  long count = 0;
+  for (std::string name; counts >> name >> count;) {
+    if (name == "syscw:") return count;
+  }
+  return -1;
+}
+
+// A busy machine can stretch any gap, so this may take several attempts.
+TEST(BulkRelay, NeedNotBeWokenAfterAGapInAMove) {
+  if (WriteCallsOfThisThread() < 0) GTEST_SKIP();
+  RelayedShard donor(1);
+  RelayedShard filler(2);
+  donor.Meet(filler);
+  filler.Meet(donor);
+  donor.slot().Apply(WriteOfVersion(1));
+  const SystemClock clock;
+  const Instant deadline = clock.Now() + 60s;
+  for (int quiet_pulls = 0; quiet_pulls < 5;) {
+    std::this_thread::sleep_for(3ms);
+    const long before = WriteCallsOfThisThread();
+    filler.StartOver();
+    quiet_pulls = WriteCallsOfThisThread() == before ? quiet_pulls + 1 : 0;
+    while (!filler.has_all()) {
+      ASSERT_LT(clock.Now(), deadline);
+      donor.Turn(false);
+      filler.Turn(false);
+      std::this_thread::yield();
+    }
   }
 }
 

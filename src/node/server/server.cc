@@ -268,7 +268,7 @@ absl::Status Server::StartShards(std::vector<ShardThread::Setup> setups,
 Server::Server(const ServerInfo& info, Socket bulk_listener, const PeerSecurity& security,
                SpareCore spare, size_t spare_cores)
     : pool_(info.memory_budget, MemoryPool::Backing::kMapped, PagingWith(spare)),
-      relay_(info, std::move(bulk_listener), security, resolver_, spare != SpareCore::kNone),
+      relay_(info, std::move(bulk_listener), security, resolver_, spare),
       handshaker_(security.tls, spare_cores, pool_) {}
 
 absl::StatusOr<Checkup> Server::CheckUp(const std::string& name) const {

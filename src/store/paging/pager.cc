@@ -29,6 +29,9 @@ constexpr auto kBulkLinger = 500ms;
 constexpr size_t kBulkBytesMax = 256 * kMiB;
 // With less than this ready, a few slow faults would hold the data up.
 constexpr size_t kBulkLeadMin = 2 * kBulkBytes;
+// On a core of its own it looks this often meanwhile, and is not woken: on a virtual machine that
+// can cost a shard milliseconds. See journal/bugs/bug-p99-rises-in-a-move.md.
+constexpr Duration kPollInterval = 2ms;
 
 // On a machine with no idle core, waiting for this thread would stop a move for good.
 constexpr auto kColdMax = 100ms;
@@ -75,7 +78,7 @@ bool Pager::Warm(Region& region, size_t bytes, size_t bytes_to_come) {
 }
 
 void Pager::Wake() {
-  if (!woken_ && !woken_.exchange(true)) sem_post(&wakeup_);
+  if (!polls_ && !woken_ && !woken_.exchange(true)) sem_post(&wakeup_);
 }
 
 void Pager::Run() {
@@ -85,6 +88,9 @@ void Pager::Run() {
     const Time now = std::chrono::steady_clock::now();
     cold_since_ = Time{};
     const bool demand = SizeReserves(now);
+    const bool polls = options_.has_own_cpu && ExpectsBulkData(now);
+    // A call to Wake() may have been passed over just before it stops polling.
+    const bool looks_soon = polls_.exchange(polls) || polls;
     const bool keeps = KeepFreedPages(now);
     const PageSize::Need need = NeedOfBulkData(now);
     bool faulted = false;
@@ -97,8 +103,15 @@ void Pager::Run() {
       has_surplus |= region.SurplusBytes() > 0;
       faulted |= page_size_.Fault(need, [&] { return region.FaultStep(crew_); });
     });
-    if (!faulted) Sleep(has_surplus ? next_release_ - now : demand ? kTick : kRestingTick);
+    if (faulted) continue;
+    const Duration pause = has_surplus ? next_release_ - now : demand ? kTick : kRestingTick;
+    Sleep(looks_soon ? std::min(pause, kPollInterval) : pause);
   }
+}
+
+bool Pager::ExpectsBulkData(Time now) const {
+  return std::ranges::any_of(demands_,
+                             [&](const auto& each) { return now < each.second.bulk_until; });
 }
 
 PageSize::Need Pager::NeedOfBulkData(Time now) const {

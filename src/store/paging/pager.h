@@ -55,6 +55,7 @@ class Pager {
   size_t ReserveMax() const;
   // Returns whether the budget has room for the pages that were freed lately.
   bool KeepFreedPages(Time now);
+  bool ExpectsBulkData(Time now) const;
   PageSize::Need NeedOfBulkData(Time now) const;
 
   const RegionList& regions_;
@@ -63,6 +64,8 @@ class Pager {
   std::function<void()> on_tick_;
   sem_t wakeup_{};
   std::atomic<bool> woken_ = false;
+  // It will look again soon by itself.
+  std::atomic<bool> polls_ = false;
   std::atomic<bool> stopping_ = false;
   std::atomic<Time> cold_since_ = Time{};
 

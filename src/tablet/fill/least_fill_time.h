@@ -14,12 +14,14 @@ namespace gimbal {
 inline Duration LeastFillTime(const Tablet& tablet) {
   // A trifle is not drawn out: its move is only the pause.
   constexpr uint64_t kBytesPerMs = 50'000;
-  constexpr uint64_t kMsForOneTabletMax = 200;
+  // An operator's move may be this tablet alone. Its pauses, and any stall of the machine that
+  // falls into it, are then spread over nothing else.
+  const uint64_t ms_max = tablet.cause == Cause::kOperator ? 2000 : 200;
   // A drain or a rebalance has many tablets under way, and begins the next as soon as one has
   // ended. The more slots they have, the more auctions meet each pause.
   constexpr uint64_t kMsPerSlotInAStep = 2;
   constexpr uint64_t kMsForAStepMax = 750;
-  const uint64_t alone = std::min(tablet.bytes_expected / kBytesPerMs, kMsForOneTabletMax);
+  const uint64_t alone = std::min(tablet.bytes_expected / kBytesPerMs, ms_max);
   const uint64_t among_many = std::min(kMsPerSlotInAStep * tablet.slots.Size(), kMsForAStepMax);
   return std::chrono::milliseconds(std::max(alone, tablet.IsBalancing() ? among_many : 0));
 }
