@@ -61,3 +61,7 @@ None was kept. The cause lay earlier: [fillers heard their size 750 ms late](bug
 That swarm has therefore lost its allowance for donors. The swarms with faults keep theirs, and were not tried without it. All still delete data while three copies would pass the limit for writes.
 
 **What is left** is the slot whose halves fit together nowhere after a cancel: `known/the-halves-of-a-slot-meet-in-a-full-cluster`.
+
+**Since [thinning](bug-a-restarted-server-has-no-room-for-its-changes.md),** a full server takes the later half in place of the records that it overwrote: `story/full-servers-take-back-a-rewritten-slot`.
+The known story, which only overwrote, then healed with 22 seeds of 24, and with 16 of 16 with disks. In the other two, two of the old members did not catch up; we did not find out why.
+It now also writes new keys, for which thinning makes no room, and still fails.

@@ -139,6 +139,31 @@ void AThinnedCopyAloneIsOnlySalvaged(Story& s) {
   Expect(s.salvage().find(Absence::Key(2)) != std::string::npos, "its keys were not salvaged");
 }
 
+// No member is complete: the old ones have the slot as it was, and the new ones every later write.
+void FullServersTakeBackARewrittenSlot(Story& s) {
+  const auto key = [](int i) { return KeyIn(Story::kSlot, std::to_string(i)); };
+  const auto write_all = [&](const std::string& value) {
+    for (int i = 0; i < 800; ++i) s.See(s.console.Send({"SET", key(i), value}), "+OK");
+  };
+  write_all(std::string(2000, 'x'));
+  s.RunFor(2s);
+  const Tablet before = s.tablet();
+  auto stalled = s.Lose<SlotChunk>();
+  s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(s.Outsider()), .new_backups = true});
+  s.AwaitEpochAfter(before.epoch);
+  const std::string later(2000, 'y');
+  write_all(later);
+  for (const NodeId member : before.members) room::FillUp(s, member);
+  const auto kept = room::HideLackOfMemory(s);
+  const Epoch moved = s.tablet().epoch;
+  s.OrderCancel();
+  s.AwaitEpochAfter(moved);
+  stalled.Lift();
+  Expect(s.RunUntil([&] { return s.tablet().IsSettled(); }, 40s), "the tablet did not settle");
+  ExpectWithinBudgets(s);
+  for (int i = 0; i < 800; ++i) s.See(s.console.Send({"GET", key(i)}), later);
+}
+
 }  // namespace
 
 std::vector<Script> CatchUpStories() {
@@ -153,6 +178,9 @@ std::vector<Script> CatchUpStories() {
       {"two-crashes-in-a-catch-up-with-disks-lose-nothing", TwoCrashesInACatchUpLoseNothing, disks},
       {"a-catch-up-goes-on-after-a-shutdown", ACatchUpGoesOnFromTheDisk<false>, disks},
       {"a-catch-up-goes-on-after-a-loss-of-power", ACatchUpGoesOnFromTheDisk<true>, disks},
+      {"full-servers-take-back-a-rewritten-slot",
+       FullServersTakeBackARewrittenSlot,
+       {.tablets_per_shard = 8, .chunk_bytes = 16 * kKiB, .memory_budget = room::kBudget}},
       {"a-thinned-copy-alone-is-only-salvaged", AThinnedCopyAloneIsOnlySalvaged, small},
       {"a-thinned-copy-on-a-disk-is-only-salvaged", AThinnedCopyAloneIsOnlySalvaged, disks}};
 }

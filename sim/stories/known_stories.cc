@@ -67,7 +67,8 @@ void TheHalvesOfASlotMeetInAFullCluster(Story& s) {
   auto stalled = s.Lose<SlotChunk>();
   s.Move({.slots = {Story::kSlot, Story::kSlot}, .to = NameOf(s.Outsider()), .new_backups = true});
   s.AwaitEpochAfter(before.epoch);
-  WriteNumberedKeys(s, kRecords, kBytes);
+  // The new keys among them take no old record's room.
+  WriteNumberedKeys(s, kRecords + kRecords / 4, kBytes);
   for (const NodeId member : before.members) room::FillUp(s, member);
   const Epoch moved = s.tablet().epoch;
   s.OrderCancel();

@@ -21,6 +21,8 @@ constexpr size_t kFewChangesShare = 8;
 // of the changes, by this factor.
 constexpr size_t kThinningRoomShare = 12;
 constexpr size_t kThinningLead = 4;
+// Changes of this share of the budget fit even on a server that is full for writes.
+constexpr size_t kNegligibleChangesShare = 256;
 // A donor that is incomplete, or of an older format, never tells the size of a slot.
 constexpr Duration kSizeTimeout = 1s;
 // Slots that were put off have been asked for twice by then.
@@ -88,22 +90,24 @@ void BulkPuller::OnSize(const SizeReply& reply) {
   asked->second.bytes = std::min<uint64_t>(reply.bytes, context_.pool.Budget());
 }
 
-// Returns whether the changes can take the room of what they replace, and still leave some to
-// writes.
+// Returns whether the changes can take the room of what they replace: they leave some to writes, or
+// have taken none.
 bool BulkPuller::MakeRoomInPlace(const Fill& fill, SlotTask& task, const SlotPart& part) {
   Copy& copy = *slots_[part.slot].copy;
   if (part.next.after == Version{} || !fills_.MayAbsorb(fill) || !MayThin(context_, copy)) {
     return false;
   }
   const MemoryPool& pool = context_.pool;
-  const size_t share = pool.Budget() / kThinningRoomShare;
-  // The few changes of a small slot are not worth it.
-  const bool is_worth_it = task.lacks_tombstones || copy.NeededBytes() > share / kFewChangesShare;
-  if (pool.Room() < share && is_worth_it) {
+  const size_t negligible = pool.Budget() / kNegligibleChangesShare;
+  const auto both = [&] { return copy.NeededBytes() + copy.CompleteOlder()->NeededBytes(); };
+  if (copy.bytes_with_the_old == 0) copy.bytes_with_the_old = both();
+  const bool is_worth_it = task.lacks_tombstones || copy.NeededBytes() > negligible;
+  if (pool.Room() < pool.Budget() / kThinningRoomShare && is_worth_it) {
     const size_t bytes = kThinningLead * std::max(part.records.size(), kDroppingStepBytes);
     task.lacks_tombstones |= ThinOldCopy(context_, copy, bytes);
   }
-  return pool.Room() + pool.Garbage() >= pool.Budget() / kFewChangesShare / 2;
+  return pool.Room() + pool.Garbage() >= pool.Budget() / kFewChangesShare / 2 ||
+         both() <= copy.bytes_with_the_old + negligible;
 }
 
 // A slot that replaces an old copy gives its memory back only when it is complete. So its sweep

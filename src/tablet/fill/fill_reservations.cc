@@ -101,9 +101,12 @@ void FillReservations::OnQuery(NodeId from, const SizeQuery& query) {
   SizeReply reply{query.tablet};
   for (const Slot slot : query.tablet.slots.Each()) {
     const Copy* copy = slots_[slot].copy.get();
-    while (copy != nullptr && (!copy->IsComplete() || copy->IsVoid())) copy = copy->older.get();
+    size_t later_bytes = 0;
+    for (; copy != nullptr && (!copy->IsComplete() || copy->IsVoid()); copy = copy->older.get()) {
+      later_bytes += copy->NeededBytes();
+    }
     if (copy == nullptr) return;
-    reply.bytes += copy->records->NeededBytes();
+    reply.bytes += copy->records->NeededBytes() + (copy->IsThinned() ? later_bytes : 0);
     reply.keys += copy->records->RecordCount();
     reply.expiring_keys += copy->records->ExpiringRecordCount();
   }

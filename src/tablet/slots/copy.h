@@ -114,6 +114,8 @@ struct alignas(kCacheLineBytes) Copy {
   Version thinned_through{};
   // How far its log has been searched for such writes, to thin the copy below it.
   LogCursor compared_through{};
+  // What the two needed together when the first changes came; 0 until then.
+  size_t bytes_with_the_old = 0;
 
   // Only while sealed.
   std::vector<Entry> pending;
