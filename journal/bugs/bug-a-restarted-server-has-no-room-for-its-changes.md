@@ -21,3 +21,6 @@ The tester's script then settled 1 s after the start.
 
 **Tests.** `a-restarted-member-makes-room-for-its-changes` failed without the fix. The other stories of `sim/stories/catch_up_stories.cc` strike half way: two crashes, three, a shutdown and a loss of power.
 `copy.forgets_that_it_was_thinned` is the planted bug.
+
+**A leak that it caused.** A collection's pages are deleted once the store has seen its head replaced. A head that was thinned away was not there to be replaced by the fold, so the pages stayed.
+Seed 28 of `swarm-crowded-moves` showed it. Thinning now lists the collection: `ACollectionWhoseHeadWasThinnedIsReviewedAfterAFold`.

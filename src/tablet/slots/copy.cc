@@ -59,6 +59,9 @@ void Copy::ShrinkToItsLastWrite() {
 void Copy::Thin(std::string_view keys, Version commit) {
   Mark("copy.was_thinned");
   for (std::string_view run = keys; const auto record = TakeRecord(run);) {
+    // A fold will not find what its changes replace, and so cannot list a head that has gone.
+    if (const auto old = records->Find(record->key))
+      records->review_list().OnReplaced(*old, *record);
     records->Erase(record->key);
   }
   if (!Planted("copy.forgets_that_it_was_thinned")) {

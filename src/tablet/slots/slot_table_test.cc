@@ -69,6 +69,19 @@ class OverlappingCopies : public testing::Test, Clock, Outbox, TabletEvents {
   SlotTable slots_{context_};
 };
 
+TEST_F(OverlappingCopies, ACollectionWhoseHeadWasThinnedIsReviewedAfterAFold) {
+  std::string head(2 + sizeof(CollectionId), 'i');
+  head[1] = kPagedFlag;
+  Copy& old = *newest().older;
+  old.records->Merge({{"hash"}, head, Version{1}, ValueType::kCollection});
+  records().Merge({{"hash"}, "string", Version{15000}});
+  std::string keys;
+  AppendRecord({.key = {"hash"}, .version = Version{15000}, .type = ValueType::kTombstone}, keys);
+  old.Thin(keys, Version{15000});
+  ASSERT_TRUE(Fold());
+  EXPECT_FALSE(records().review_list().IsEmpty());
+}
+
 TEST_F(OverlappingCopies, AreFoldedIfTheNewOneReplacesThatWrite) {
   records().Merge({{"k"}, "", Version{10003}, ValueType::kTombstone});
   ASSERT_TRUE(Fold());
