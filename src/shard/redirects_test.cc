@@ -119,6 +119,24 @@ TEST_F(RedirectedPipelineTest, IsNotSentBackToAnOwnerFromBeforeThisServer) {
   EXPECT_EQ(Targets("SET k 3\r\n"), "5");
 }
 
+// As a server does that goes on after a pause, and finds both maps in its socket.
+TEST_F(RestartedShardTest, KeepsAnOrderToRestartThatEndsInTheSameTurn) {
+  const auto publish = [&](ServerState state, PlannedAbsence absence) {
+    const MapVersion version = version_++;
+    shard_.OnMessage(
+        NodeId::Coordinator(0),
+        MapUpdate{.cluster = 1,
+                  .from = version,
+                  .to = version_,
+                  .servers = {{.id = ServerId{9}, .state = state, .absence = absence}}});
+  };
+  publish(ServerState::kUp, PlannedAbsence::kRestart);
+  publish(ServerState::kDown, PlannedAbsence::kNone);
+  EXPECT_TRUE(shard_.IsToldToRestart());
+  publish(ServerState::kStopping, PlannedAbsence::kNone);
+  EXPECT_FALSE(shard_.IsToldToRestart());
+}
+
 TEST_F(ServingTest, AShardAnswersUntilTheSiblingThatIsToOwnItsSlotsHasSealedIt) {
   ASSERT_EQ(Ask("SET k v\r\n"), "+OK\r\n");
   is_cut_off_ = true;

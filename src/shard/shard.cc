@@ -147,6 +147,7 @@ void Shard::On(NodeId from, const MapUpdate& update) {
   if (departure_ && from.IsCoordinator()) departure_->OnCoordinatorHeard(context_.clock.Now());
   if (!map_follower_.Apply(update)) return;
   group_->directory().Follow(map().version(), update.tablets, options_.server.id);
+  NoteOrderToRestart();
   map_confirmer_.OnMapChanged();
   commands_.sweep_relay().WakeAll();
   if (stopped_) {
@@ -266,9 +267,11 @@ bool Shard::IsShuttingDown() const {
   return self != nullptr && self->state == ServerState::kStopping;
 }
 
-bool Shard::IsToldToRestart() const {
+// The coordinator ends the plan of a server that falls silent, which must still come back.
+void Shard::NoteOrderToRestart() {
   const ServerInfo* self = map().FindServer(options_.server.id);
-  return self != nullptr && self->absence == PlannedAbsence::kRestart && !IsShuttingDown();
+  is_told_to_restart_ |= self != nullptr && self->absence == PlannedAbsence::kRestart;
+  is_told_to_restart_ &= !IsShuttingDown();
 }
 
 void Shard::Stop() {

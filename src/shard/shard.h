@@ -102,7 +102,7 @@ class Shard : private TabletEvents, private NodeView {
   // The map says that the whole cluster is being stopped.
   bool IsShuttingDown() const;
   // The map says so. It leaves by itself then, and its process should start again.
-  bool IsToldToRestart() const;
+  bool IsToldToRestart() const { return is_told_to_restart_; }
   // Null without one.
   ShardDisk* disk() { return disk_.get(); }
 
@@ -135,6 +135,7 @@ class Shard : private TabletEvents, private NodeView {
   void Advance();
   void RunPostedTasks();
   bool IsInALoss(const MapUpdate& update) const;
+  void NoteOrderToRestart();
 
   void On(NodeId from, const MapUpdate& update);
   void On(NodeId from, const MapWanted& wanted) { map_follower_.OnWanted(from, wanted); }
@@ -231,6 +232,7 @@ class Shard : private TabletEvents, private NodeView {
   std::optional<Instant> found_queued_at_;
   bool stopped_ = false;
   bool does_bulk_io_ = false;
+  bool is_told_to_restart_ = false;
 };
 
 }  // namespace gimbal

@@ -98,9 +98,7 @@ void ShardThread::StopToLeave() {
 
 void ShardThread::FollowDeparture() {
   const Departure& departure = *shard_.departure();
-  // The coordinator ends the plan of a server that falls silent, which must still come back.
-  is_told_to_restart_ =
-      shard_.IsToldToRestart() || (is_told_to_restart_ && !shard_.IsShuttingDown());
+  is_told_to_restart_ = shard_.IsToldToRestart();
   if (is_told_to_restart_) StopTheProcess("it is being restarted");
   if (std::exchange(stage_logged_, departure.stage()) == departure.stage()) return;
   if (departure.stage() == Departure::Stage::kCannotSave) {
