@@ -139,6 +139,30 @@ void BothGiversAreWaitedOut(Story& s) {
   ExpectNoStaleReadAfterAFailover(s, Tablet(s.tablet()), members[2]);
 }
 
+void AMoveAcrossTwoBrokenLinksWaitsForNoPromise(Story& s) {
+  const Nodes members = SetAndReadAtABackup(s);
+  const ServerNumber target = s.Outsider();
+  const auto joins = [&](NodeId one, NodeId other) {
+    return NumberOf(one) == target && (other == members[1] || other == members[2]);
+  };
+  const Obstacle cut(
+      s.world.network,
+      [&](const Envelope& e) { return joins(e.from, e.to) || joins(e.to, e.from); }, Duration{});
+  const auto news = s.Lose<MapUpdate>(
+      [&](const Envelope& e) { return e.to == members[1] || e.to == members[2]; });
+  std::optional<Instant> sealed_at;
+  const auto watch = s.Watch<Seal>([&](const Envelope&, const Seal& seal) {
+    if (!sealed_at && seal.proposal.slots.Contains(Story::kSlot)) sealed_at = s.world.now();
+  });
+  // All of it, or the handover of the rest would seal them.
+  const Tablet before = s.tablet();
+  s.Move({.slots = before.slots, .to = NameOf(target), .new_backups = true});
+  s.See(s.BeginAt(s.AwaitEpochAfter(before.epoch), "SET k new"), "+OK");
+  const Duration pause = s.world.now() - sealed_at.value();
+  Expect(s.Await(s.BeginAt(members[1], "GET k")).find("old") == std::string::npos, "a stale read");
+  Expect(pause < kPromise, "writes stopped for {} ms", pause / 1ms);
+}
+
 void AnOwnerDoesNotReadPastAGuardedEntry(Story& s) {
   s.traffic.Hush();
   const Nodes members = SetAndReadAtABackup(s);
@@ -300,6 +324,8 @@ std::vector<Script> SilenceStories() {
           {"frequent-stalls-cost-no-epochs", FrequentStallsCostNoEpochs},
           {"two-members-on-an-island-are-waited-out", TwoMembersOnAnIslandAreWaitedOut},
           {"both-givers-are-waited-out", BothGiversAreWaitedOut},
+          {"a-move-across-two-broken-links-waits-for-no-promise",
+           AMoveAcrossTwoBrokenLinksWaitsForNoPromise},
           {"an-owner-does-not-read-past-a-guarded-entry", AnOwnerDoesNotReadPastAGuardedEntry},
           {"a-count-waits-for-guarded-entries", ACountWaitsForGuardedEntries},
           {"dbsize-waits-for-guarded-entries", DbSizeWaitsForGuardedEntries},

@@ -27,9 +27,14 @@ bool HasReached(const ClusterMap& map, const TabletRef& proposal) {
   return known != nullptr && known->epoch >= proposal.epoch;
 }
 
+void PassOn(Context& context, NodeId to, const Message& message) {
+  const ServerInfo* server = context.map.FindServer(to.server);
+  if (server != nullptr && to.shard < server->shards) context.outbox.Send(to, message);
+}
+
 Sealed AnswerTo(const Seal& seal, const SlotTable& table) {
   const SlotRange slots = seal.proposal.slots;
-  return {seal.proposal, table.Tails(slots), table.LastWritesOf(slots)};
+  return {seal.proposal, table.Tails(slots), table.LastWritesOf(slots), seal.detour};
 }
 
 }  // namespace
@@ -112,6 +117,10 @@ void Tablets::On(NodeId from, const CommitQuery& query) {
 }
 
 void Tablets::On(NodeId from, const Seal& seal) {
+  if (seal.detour && seal.detour->member != context_.self &&
+      !Planted("seal.relay_answers_for_another")) {
+    return PassOn(context_, seal.detour->member, seal);
+  }
   // A shard that has moved on may have freed its copy, and would seem never to have been installed.
   if (!replicas_.MayInstall(seal.proposal)) return;
   SealBefore(seal.proposal);
@@ -121,6 +130,7 @@ void Tablets::On(NodeId from, const Seal& seal) {
 
 // The fence no longer tells which proposals are out of date, so only the map's own is answered.
 void Tablets::AnswerAfterSealingAll(NodeId from, const Seal& seal) {
+  if (seal.detour && seal.detour->member != context_.self) return;
   const Tablet* known = context_.map.FindTablet(seal.proposal.slots.first);
   if (known == nullptr || known->started || TabletRef{known->slots, known->epoch} != seal.proposal)
     return;
@@ -128,8 +138,12 @@ void Tablets::AnswerAfterSealingAll(NodeId from, const Seal& seal) {
 }
 
 void Tablets::On(NodeId from, const Sealed& sealed) {
+  if (sealed.detour && sealed.detour->owner != context_.self) {
+    return PassOn(context_, sealed.detour->owner, sealed);
+  }
   const auto handover = handovers_.find(sealed.proposal);
-  if (handover != handovers_.end()) handover->second.OnSealed(from, sealed);
+  if (handover == handovers_.end()) return;
+  handover->second.OnSealed(sealed.detour ? sealed.detour->member : from, sealed);
 }
 
 void Tablets::On(NodeId from, const Install& install) {

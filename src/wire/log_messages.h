@@ -170,10 +170,19 @@ struct Pong {
   bool Valid() const { return term > Duration{} && term <= kPromise; }
 };
 
+// The two ends of a seal and its answer, if another member passes them on. A program of format 6
+// does not: it answers such a seal as if it had no detour.
+struct Detour {
+  NodeId owner;
+  NodeId member;
+  GIMBAL_FIELDS(owner, member)
+};
+
 // Owner of a proposal to the earlier members: serve no epoch before this one in these slots.
 struct Seal {
   TabletRef proposal;
-  GIMBAL_FIELDS(proposal)
+  std::optional<Detour> detour;
+  GIMBAL_FIELDS(proposal, detour)
 };
 
 // A time for which a former member may still be answering reads.
@@ -229,7 +238,8 @@ struct Sealed {
   TabletRef proposal;
   std::vector<LogTail> tails;
   LastWrites last_writes;
-  GIMBAL_FIELDS(proposal, tails, last_writes)
+  std::optional<Detour> detour;
+  GIMBAL_FIELDS(proposal, tails, last_writes, detour)
 
   bool Valid() const { return Cover(tails, proposal.slots) && Fit(last_writes, proposal.slots); }
 };

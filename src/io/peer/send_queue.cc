@@ -12,11 +12,14 @@ std::optional<SendQueue::Subject> SendQueue::SubjectOf(const Message& message) {
   if (const auto* install = std::get_if<Install>(&message)) {
     return Subject(message.index(), install->tablet, {}, 0);
   }
+  const auto whose = [](const std::optional<Detour>& detour) {
+    return detour ? static_cast<size_t>(detour->member.server) : 0;
+  };
   if (const auto* seal = std::get_if<Seal>(&message)) {
-    return Subject(message.index(), seal->proposal, {}, 0);
+    return Subject(message.index(), seal->proposal, {}, whose(seal->detour));
   }
   if (const auto* sealed = std::get_if<Sealed>(&message)) {
-    return Subject(message.index(), sealed->proposal, {}, 0);
+    return Subject(message.index(), sealed->proposal, {}, whose(sealed->detour));
   }
   const auto* append = std::get_if<Append>(&message);
   if (append == nullptr || append->entries.empty()) return std::nullopt;

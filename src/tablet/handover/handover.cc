@@ -1,6 +1,7 @@
 #include "tablet/handover/handover.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/marks.h"
@@ -10,6 +11,8 @@ namespace gimbal {
 namespace {
 
 constexpr Duration kSealPatience = 10ms;
+// Reads wait for these, though writes would have to wait anyway.
+constexpr int kDetourAttemptsMax = 3;
 
 // A move's target faults its first pages in before the requests come: the burst in which it does
 // can hold up the whole process for milliseconds. A repair does not wait.
@@ -44,6 +47,7 @@ void Handover::OnSealed(NodeId from, const Sealed& sealed) {
   if (!Includes(earlier_, from)) return;
   CountDownPromises(context_.clock.Now());
   const bool is_first = answers_.emplace(from, sealed.tails).second;
+  if (answers_.size() == earlier_.size()) awaits_detours_until_ = {};
   if (is_first && !sealed.last_writes.empty() && !proposal_.filling.empty()) {
     last_writes_.emplace(from, sealed.last_writes);
   }
@@ -101,6 +105,31 @@ bool Handover::WorthWaitingFor(NodeId earlier) const {
          peers_.HasAnswered(earlier, context_.clock.Now() - 2 * kPingInterval);
 }
 
+// With only one member sealed, its promises to the others must run out wholly. But if those are
+// recent it hears the others, and can pass a seal on. Returns whether it has been asked to.
+bool Handover::TryDetours(const std::vector<LogTail>& chosen, Instant now) {
+  if (detour_attempts_ == kDetourAttemptsMax) return false;
+  std::set<NodeId> holders;
+  for (const LogTail& tail : chosen) {
+    for (const OpenPromise& promise : tail.promises) {
+      if (promise.remaining > kPromise + kPromiseMargin && Includes(earlier_, promise.holder)) {
+        holders.insert(promise.holder);
+      }
+    }
+  }
+  for (const NodeId holder : holders) {
+    for (const auto& [sealed, tails] : answers_) {
+      if (sealed == context_.self) continue;
+      Mark("handover.took_a_detour");
+      context_.outbox.Send(sealed, Seal{ref(), Detour{context_.self, holder}});
+      awaits_detours_until_ = now + kPingInterval;
+    }
+  }
+  if (now >= awaits_detours_until_) return false;
+  ++detour_attempts_;
+  return true;
+}
+
 std::optional<Install> Handover::Advance(Instant now) {
   if (!sealing_began_) {
     warming_ = NeedsWarming(now);
@@ -111,12 +140,14 @@ std::optional<Install> Handover::Advance(Instant now) {
     sealed_at_ = time ? time->earliest : context_.clock.WallNow();
   }
   SendSeals(now);
-  if (std::ranges::any_of(earlier_, [&](NodeId member) { return WorthWaitingFor(member); })) {
+  const auto is_awaited = [&](NodeId member) { return WorthWaitingFor(member); };
+  if (detour_attempts_ == 0 ? std::ranges::any_of(earlier_, is_awaited)
+                            : now < awaits_detours_until_) {
     return std::nullopt;
   }
   CountDownPromises(now);
   auto tails = ChooseLog(proposal_, answers_);
-  if (!tails) return std::nullopt;
+  if (!tails || TryDetours(*tails, now)) return std::nullopt;
   Mark("handover.chose_a_log");
   LastWrites last_writes = ChooseLastWrites(*tails, answers_, last_writes_);
   return Install{ref(),           proposal_.members, std::move(*tails), std::move(last_writes),

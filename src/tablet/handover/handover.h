@@ -34,6 +34,7 @@ class Handover {
   bool MaySeal() const;
   void CountDownPromises(Instant now);
   void SendSeals(Instant now);
+  bool TryDetours(const std::vector<LogTail>& chosen, Instant now);
   bool WorthWaitingFor(NodeId earlier) const;
 
   Context& context_;
@@ -45,6 +46,8 @@ class Handover {
   std::optional<Instant> sealing_began_;
   WallMs sealed_at_ = 0;
   std::map<NodeId, Instant> seals_sent_at_;
+  int detour_attempts_ = 0;
+  Instant awaits_detours_until_;
   SealAnswers answers_;
   // Of the answers that have any, and only if some member is new.
   std::map<NodeId, LastWrites> last_writes_;
