@@ -1,5 +1,7 @@
 #include "coordinator/decide/repair.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <map>
 #include <ranges>
@@ -174,6 +176,18 @@ std::vector<Tablet> RelieveOfMemory(const Context& context, Placement& placement
   return {Propose(tablet, tablet.slots, BestThree(context.map(), OwnedBy(heir, tablet.members)))};
 }
 
+// Both ways, between the members of epochs that have started.
+absl::flat_hash_set<std::pair<ServerId, ServerId>> LinksInUse(const ClusterMap& map) {
+  absl::flat_hash_set<std::pair<ServerId, ServerId>> links;
+  for (const Tablet& tablet : map.tablets()) {
+    if (!tablet.started) continue;
+    for (const NodeId one : tablet.members) {
+      for (const NodeId other : tablet.members) links.emplace(one.server, other.server);
+    }
+  }
+  return links;
+}
+
 // Nothing of the frozen tablet's past counts any more but the cuts, and those who have their
 // chains.
 Tablet ProposeFromCuts(const Tablet& frozen, const Nodes& members, std::span<const Cut> cuts) {
@@ -335,20 +349,27 @@ void Repair::ReplaceLimpers() {
   }
   if (cases.empty()) return;
   Placement placement(context_);
+  const auto tried = LinksInUse(context_.map());
   for (const Tablet& tablet : cases) {
     const auto found = std::ranges::find_if(tablet.members, limps);
     const NodeId limper = found == tablet.members.end() ? tablet.Owner() : *found;
     const Nodes kept = KeptWithout(context_, placement.census(), tablet, limper);
     std::optional<Nodes> members =
         placement.Complete(tablet, tablet.slots, kept, Placement::Need::kOptional, tablet.members);
-    if (!limps(limper) || !members || std::ranges::any_of(NotIn(kept, *members), limps) ||
-        IsOnFewerMachines(context_, *members, tablet.members)) {
-      const NodeId heir = kept.front();
-      if (limper != tablet.Owner() || must_not_own(heir) || Includes(tablet.filling, heir) ||
-          !context_.detector.Reaches(heir.server, AllInTheLog(tablet))) {
-        continue;
-      }
+    const bool stays = !limps(limper) || !members ||
+                       std::ranges::any_of(NotIn(kept, *members), limps) ||
+                       IsOnFewerMachines(context_, *members, tablet.members);
+    const NodeId heir = kept.front();
+    const bool has_heir = limper == tablet.Owner() && !must_not_own(heir) &&
+                          !Includes(tablet.filling, heir) &&
+                          context_.detector.Reaches(heir.server, AllInTheLog(tablet));
+    // A new owner holds every request until it has reached its recruit, while one that stays goes
+    // on serving. So if their link is untried, the heir first changes places with the limper.
+    if (has_heir && (stays || (tablet.members.size() == kCopies &&
+                               !tried.contains({heir.server, members->back().server})))) {
       members = OwnedBy(heir, tablet.members);
+    } else if (stays) {
+      continue;
     }
     const bool is_limping = context_.detector.IsLimping(limper.server);
     const bool may_return = is_limping || Includes(*members, limper);

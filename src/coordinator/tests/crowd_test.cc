@@ -157,6 +157,23 @@ TEST_P(ScaleIn, ByHalfLeavesFailoversAndDrainsAsTheyWere) {
   ExpectReplacedWithin({"s2"}, 400ms);
 }
 
+// A new owner would hold every request for as long as it could not reach its recruit.
+TEST_F(Crowd, ALimpersHeirOwnsItsTabletBeforeItTriesAStranger) {
+  pings_ = true;
+  Form(3);
+  AddServer("s4");
+  Run(1s);
+  server("s1").limps = true;
+  const auto tries_as_a_new_owner = [](const Tablet& tablet) {
+    return !tablet.started && !tablet.filling.empty() &&
+           tablet.Owner() != tablet.history.back().members.front();
+  };
+  const auto is_seated = [&] { return StatusOf("s4").copies > 0; };
+  ASSERT_TRUE(RunUntil(is_seated, 5s));
+  EXPECT_TRUE(std::ranges::none_of(map().tablets(), tries_as_a_new_owner));
+  EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s1"}); }, 500ms));
+}
+
 TEST_F(Crowd, AShardThatHasLostItsCoreIsWaitedForWhileAnotherReports) {
   shards_ = 2;
   Form(5);
