@@ -37,6 +37,8 @@ Its expected failures for M3, M5, V7, F8, F10, H1, O1, O2, C3, C6 and C11 came o
 
 ## Left there
 
+F14 has since been [brought over](bugs/bug-a-handover-waited-for-members-in-its-peers-reach.md), and so has [J116](bugs/bug-a-limpers-heir-held-requests-for-its-recruit.md), in part. F17 was [mended another way](bugs/bug-an-overload-got-sound-members-replaced.md).
+
 | id | bug | its fix there | its test there | why it was left |
 |---|---|---|---|---|
 | F17 | An overload that fills the links gets members replaced | `coordinator/watch/`; `full-links-are-not-broken.md` | `an-overload-of-many-links-changes-no-member` | Suspect: it changes the verdict on slow links, and the test of a capped link failed there more than once. It also makes five real cuts wait 30 s. |

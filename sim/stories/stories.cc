@@ -30,6 +30,7 @@ std::vector<Script> RefusalStories();
 std::vector<Script> RerunStories();
 std::vector<Script> SalvageStories();
 std::vector<Script> DeathStories();
+std::vector<Script> OverloadStories();
 std::vector<Script> OverwriteStories();
 std::vector<Script> PaceStories();
 std::vector<Script> PlacingStories();
@@ -70,6 +71,7 @@ std::vector<Case> Stories() {
   for (const Script& script : PlacingStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : TombstoneStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : CatchUpStories()) cases.push_back(CaseOf("story", script));
+  for (const Script& script : OverloadStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : OverwriteStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : UnattendedStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : EvidenceStories()) cases.push_back(CaseOf("story", script));

@@ -1,0 +1,19 @@
+# An overload that filled the links got sound members replaced
+
+- Row: F17
+- State: fixed
+- Found by: a run at full size, in [the refused feature work](../the-refused-feature-work.md)
+- Cost: a link that is really cut while most are full is replaced after 30 s, where it was after 5. For ten minutes after such an overload, a cut is found up to 0.3 s later, and one slow link after 30 s
+
+The servers' reports are small and have connections of their own, so they went on arriving while the links between servers stalled. The detector knew congestion only as a crowd of unheard servers.
+It gave each link 5 s, or 0.2 s among five servers, and then replaced one end of it. The recruit's links were just as full.
+
+The refused work counted silent links, which made five real cuts wait 30 s, and did not help fewer than ten servers. But a cut link answers nothing, and a full one answers late. The round trips that find a limp already show that:
+
+- If the typical server's typical round trip is over 180 ms in three of seven half-seconds, the network is congested. One period would not do, since the pings that waited behind a cut are all late when it is mended.
+- In congestion a link's silence counts from its last answer, however late that was.
+- Until then the links get a disruption's 5 s unless two places explain them. `CountFaults` could never find more than two faults among five servers.
+
+An overload that begins with a few links can still get those replaced, as two slow links would be. With links that filled one by one over 2 s, two seeds of four did so among seven servers. That remains as [F2](bug-legal-requests-made-a-link-look-broken.md).
+
+The tests are the stories in `sim/stories/overload_stories.cc`.
