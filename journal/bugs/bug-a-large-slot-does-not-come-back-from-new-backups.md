@@ -21,3 +21,5 @@ It had four causes.
 
 **What is left.** With disks, a slot that took more than 16 MiB of writes during the move still does not come back. To absorb on all three old members at once would leave it on no disk.
 `tests/known/test_memory.py::test_a_cancelled_move_of_a_large_slot_to_new_backups_goes_back` shows that. Let such a move finish, and then move the slot back.
+
+[Thinning](bug-a-restarted-server-has-no-room-for-its-changes.md) does not help here, for the same reason: with all three old copies thinned, a power cut before the later writes are synced would leave no state to go back to.

@@ -65,3 +65,5 @@ That swarm has therefore lost its allowance for donors. The swarms with faults k
 **Since [thinning](bug-a-restarted-server-has-no-room-for-its-changes.md),** a full server takes the later half in place of the records that it overwrote: `story/full-servers-take-back-a-rewritten-slot`.
 The known story, which only overwrote, then healed with 22 seeds of 24, and with 16 of 16 with disks. In the other two, two of the old members did not catch up; we did not find out why.
 It now also writes new keys, for which thinning makes no room, and still fails.
+
+At fbdf8a1d, one of 900 seeds of `swarm-crowded-moves` failed: 700262, which runs alike without thinning. Four moves of one range left seven donors on seven full servers, and the third seat then went back and forth between two of them.
