@@ -29,7 +29,7 @@ The witness dials only after the death. That costs a handshake, and saves a conn
 | the longest outage of any slots, ms | 423, 409, 459 | 43, 45, 28 |
 
 The two commits differ in much else, and we did not trace where the remaining time goes. **It is not measured with 30 GB resident**, which is the case that the robust mutexes are for.
-There a stock client may wait longer, since the dead server's sockets close only after its memory is freed.
+There a stock client may wait longer, since the dead server's sockets close only after its memory is freed. With 2.9 GB resident, in values of 100 kB, a client saw its socket close 2 and 26 ms after a SIGKILL.
 
 ## Tests
 

@@ -37,3 +37,5 @@ only read could stop a repair for good.
 | **Two generations of a slot store, apart from the copies** | Kept. A slot store already grows and is freed in slices, and is charged to the budget. |
 
 A generation is dropped after 1.5 to 3 s, or when the next one has reached a 32nd of the shard's share of the memory. One request with more absent keys than that may time out with `TRYAGAIN` until its slot has arrived.
+
+`tests/open/scripts/many_misses_are_refused_in_a_move.py` shows the refusal with twelve reads of 60,000 keys between servers 10 ms apart. It did not show with four such reads at 4 ms, nor with twelve of 30,000 long keys on loopback.

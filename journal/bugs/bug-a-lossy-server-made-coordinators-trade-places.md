@@ -12,3 +12,5 @@ And the seconds for which each absentee has been awaited are noted in etcd, so t
 
 The tests are `Leadership.AServerThatEachHearsOnlyAtTimesDeposesNobody` and `Leadership.TheWaitOfAStandInGoesOnUnderTheNextCoordinator`.
 The count of relapses, and the 30 s for servers to start after a shutdown, still begin again with a term.
+
+`tests/open/scripts/takeovers_put_off_the_replacement_of_a_server.py` shows the second: with a new term every 15 s a server was still awaited after 63 s, and without it was replaced after 30.

@@ -13,3 +13,5 @@ A clock that leaps forward is always safe for a deadline. The sum is shared by t
 Where the counter stops too, the machine sees just what it would have seen with no freeze, so it cannot refuse the write. That is the limit of J20.
 
 The stories are `a-writes-deadline-passes-in-a-standstill` and `a-flushs-deadline-passes-in-a-standstill`.
+
+`tests/open/scripts/write_outlives_its_deadline_where_the_counter_stops.py` shows what is left. It traps `RDTSC`, so that the counter stops with the clocks.

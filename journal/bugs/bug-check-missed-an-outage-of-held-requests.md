@@ -16,3 +16,5 @@ A narrow tablet without a hot key could still be out for about 3.5 s before ten 
 `Workload.ProbesShowAnOutageThatOneHeldRequestMet` has an outage of 2.5 s, which is measured as 2.2 s. An outage counts from the first request that meets it, as it does for any client.
 
 `JudgeTest.ANarrowOutageIsMeasuredThoughItsRequestsAreHeld` fails without the fix. It also checks that no outage from 0.1 to 6 s is reported as longer than it was.
+
+`tests/open/scripts/check_passes_a_narrow_outage_of_over_2_s.py` shows what is left: an outage of 2.2 s passes.
