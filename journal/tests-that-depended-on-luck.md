@@ -63,3 +63,8 @@ Reporting just before a costly request would allow down to about a third; that i
 ## A connection that is reset as it opens
 
 ruby-redis 4.8 passes `ECONNRESET` on unwrapped if a server dies just as it connects. The test's driver caught only the library's own errors, and ended. It now reports that as an error of the call, like any other in a crash.
+
+## A proxy's peak of 285 MiB
+
+At a load of 120 on 32 cores, a proxy of 256 MiB under the hostile clients once peaked at 285, where 281 are allowed. Six more runs had 209 to 238, reached when 200 connections sent their largest requests.
+By reading, the heap was trimmed only above 249, which left 32 MiB for a turn. Where no records fill the budget, trimming now begins up to 64 MiB below the limit. One failure in a dozen runs is too rare for us to have shown that this ends it.

@@ -114,8 +114,10 @@ size_t MemoryPool::ClientLimit() const { return AssuredClientBytes() + Room() / 
 
 void MemoryPool::TrimHeapIfOverBudget() const {
   if (!pager_ || mallctl == nullptr) return;
-  const size_t margin =
-      std::clamp(kTurnBytesMax, budget_ / kTrimMarginShareMin, budget_ / kTrimMarginShareMax);
+  // Where records leave room, as in a proxy, the heap is what is resident, so trimming helps early.
+  const size_t margin = std::max(
+      std::clamp(kTurnBytesMax, budget_ / kTrimMarginShareMin, budget_ / kTrimMarginShareMax),
+      std::min(kTurnBytesMax, (budget_ - std::min(budget_, Used())) / 4));
   if (ResidentBytes() + margin <= budget_ + budget_ / kResidentExcessShare) return;
   mallctl(kPurgeAllArenas, nullptr, nullptr, nullptr, 0);
 }
