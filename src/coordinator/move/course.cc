@@ -14,6 +14,15 @@ namespace {
 // A tablet is not split between two backups for less than this much of a shard's time.
 constexpr double kLoadWorthASplit = 0.03;
 
+// A server that gets slots back while it is redirecting a pipeline runs the rest of that before the
+// part that it has sent away. This is longer than a client may stall in one.
+constexpr Duration kTimeAwayMin = 500ms;
+
+bool HasJustLeftHome(const Context& context, const Leg& leg, const Tablet& tablet) {
+  return leg.turned_back && tablet.Owner().server != leg.to.front().server &&
+         context.draft.Age(tablet) < kTimeAwayMin;
+}
+
 Nodes CompleteMembers(const Tablet& tablet) { return NotIn(tablet.filling, tablet.members); }
 
 Nodes Among(const Nodes& others, const Nodes& nodes) { return NotIn(NotIn(others, nodes), nodes); }
@@ -212,6 +221,12 @@ std::vector<Tablet> Departures::Proposals() const {
   return proposals;
 }
 
+bool WaitsToGoBack(const Context& context, const Leg& leg, const Tablet& tablet) {
+  return HasJustLeftHome(context, leg, tablet) ||
+         (leg.turned_back && MayChange(context, tablet, Urgency::kOrdinary) &&
+          !IsFinal(FinalMembers(tablet), Destination(context, leg, tablet)));
+}
+
 std::vector<Tablet> Steer(const Context& context, const Leg& leg, const Tablet& tablet,
                           LoadSharing& sharing) {
   if (!MayChange(context, tablet, Urgency::kOrdinary)) return {};
@@ -226,6 +241,7 @@ std::vector<Tablet> Steer(const Context& context, const Leg& leg, const Tablet& 
     same_epoch.next_members = IsFinal(tablet.members, to) ? Nodes() : to;
     return {same_epoch};
   }
+  if (HasJustLeftHome(context, leg, tablet) && Includes(seating.owners, leg.to.front())) return {};
   std::vector<Tablet> proposals = ProposeWay(context, leg, tablet, tablet.slots, sharing);
   for (Tablet& proposal : proposals) {
     proposal.operation = tablet.operation;

@@ -55,6 +55,10 @@ class Departures {
   std::map<Slot, std::vector<Tablet>> pieces_;
 };
 
+// Whether a tablet of a cancelled move has yet to be turned round, or may not go home yet. If so,
+// it must not settle.
+bool WaitsToGoBack(const Context& context, const Leg& leg, const Tablet& tablet);
+
 // What must replace a tablet of that leg for it to be on the leg's way. Empty if nothing must, or
 // if the tablet cannot be changed now.
 std::vector<Tablet> Steer(const Context& context, const Leg& leg, const Tablet& tablet,

@@ -287,7 +287,8 @@ std::set<Slot> Moves::HeldBack() const {
                          FinalMembers(*tablet).front() != tablet->Owner() &&
                          !IsAwaited(context_, *tablet);
       const bool goes_on = leg->turned_back && FinalMembers(*tablet) == leg->from;
-      if (waits || (goes_on && !tablet->started)) held.insert(tablet->slots.first);
+      if (waits || (goes_on && !tablet->started) || WaitsToGoBack(context_, *leg, *tablet))
+        held.insert(tablet->slots.first);
     }
   }
   return held;

@@ -102,6 +102,21 @@ TEST_F(Cancels, ARepeatGoesBackToWhereTheFirstMoveBeganWhateverTheirWays) {
   }
 }
 
+// The source may still be redirecting a pipeline, and would run the rest of it first.
+TEST_F(Cancels, SlotsThatHaveJustLeftStayAwayForAMoment) {
+  for (const bool fills : {false, true}) {
+    server(target_).fills = false;
+    const OperationId id = Start(kRange, target_);
+    ASSERT_EQ(TabletAt(100).owner, target_);
+    ASSERT_TRUE(Cancel(id).ok());
+    server(target_).fills = fills;
+    Run(150ms);
+    EXPECT_NE(TabletAt(100).owner, before_.owner);
+    ASSERT_EQ(EndOf(id).state, OperationState::kCancelled);
+    ExpectBack(100);
+  }
+}
+
 TEST_F(Cancels, TheNextCoordinatorKnowsWhereARepeatCameFrom) {
   Start(kRange, target_);
   const OperationId repeat = Start(kRange, target_);
