@@ -249,6 +249,18 @@ def test_an_expiry_that_reaches_a_replica_is_no_write(new_cluster, new_redis):
         assert result.returncode == 1 and "was written to meanwhile" in result.stderr
 
 
+def test_a_deletion_at_a_writable_replica_is_noticed(new_cluster, new_redis):
+    cluster = new_cluster(servers=3, disks=False)
+    primary_address, primary = new_redis("--repl-diskless-sync-delay", 0)
+    address, replica = new_redis("--replica-read-only", "no")
+    assert primary.call("SET", "k", 1) == "OK"
+    assert replica.call("REPLICAOF", *primary_address.split(":")) == "OK"
+    wait_until(lambda: "master_link_status:up" in replica.call("INFO"), "the replica to follow")
+    assert transfer(cluster, "import", "--redis", address).returncode == 0
+    result = import_around(cluster, address, lambda: replica.call("DEL", "k"))
+    assert result.returncode == 1 and "writable replica" in result.stderr
+
+
 def test_the_targets_own_proxy_is_refused(new_cluster):
     cluster = new_cluster(servers=3, disks=False)
     result = transfer(cluster, "import", "--redis", cluster.add_proxy().address)

@@ -101,6 +101,34 @@ def test_a_restore_after_a_loss_mends_only_the_lost_slots_and_keeps_later_writes
     assert client.pipeline([("GET", key) for key in keys]) == ["saved", "later", None, "saved"]
 
 
+@pytest.mark.parametrize("order", [("older", "newer"), ("newer", "older")])
+def test_separate_restores_keep_the_newest_in_either_order(new_cluster, tmp_path, order):
+    cluster = new_cluster(servers=3, disks=False)
+    client, keys = cluster.client(), ["{t}a", "{t}b", "{t}written", "{t}large"]
+    for name in ("older", "newer"):
+        client.pipeline([("SET", key, name) for key in keys[:3]])
+        client.pipeline([("HSET", keys[3], field, name * 200) for field in range(2000)])
+        assert transfer(cluster, "backup", tmp_path / name).returncode == 0
+    assert client.call("DEL", *keys) == 4
+    restore = ("restore", "--keep-newer", "--slots", "0-16383")
+    assert transfer(cluster, *restore, tmp_path / order[0]).returncode == 0
+    assert client.call("SET", keys[2], "later") == "OK"
+    cluster.admin("move", "0-16383", "--to", "s2")
+    assert transfer(cluster, *restore, tmp_path / order[1]).returncode == 0
+    assert client.call("MGET", *keys[:3]) == ["newer", "newer", "later"]
+    assert client.call("HMGET", keys[3], 0, 1999) == ["newer" * 200] * 2
+    assert json.loads(transfer(cluster, "backup", tmp_path / "last").stdout)["records"] == 4
+
+
+def test_a_backup_can_be_seeded_with_a_proxy(new_cluster, tmp_path):
+    cluster = new_cluster(servers=4, disks=False)
+    records = load(cluster.client(), (0, 16383), 100)
+    proxy = cluster.add_proxy()
+    result = run_gimbal("backup", tmp_path / "backup", "--servers", proxy.address, "--json")
+    assert result.returncode == 0, result.stderr
+    assert json.loads(result.stdout)["records"] == len(records)
+
+
 def test_accepting_a_loss_in_a_move_names_only_the_slots_that_had_not_arrived(new_cluster, tmp_path):
     cluster = new_cluster(servers=6, disks=False)
     # Slot 0 arrives at once, and the others would take minutes.

@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "command/collection/origin.h"
 #include "sim/world/describe.h"
 #include "store/record/page_key.h"
 
@@ -133,7 +134,8 @@ bool HasOrphanedPages(const SlotStore& store) {
   std::set<std::string> with_pages;
   for (std::string_view run = records; const std::optional<Record> record = TakeRecord(run);) {
     if (const auto id = IdInHead(*record)) with_heads.emplace(id->data(), id->size());
-    if (record->key.space == KeySpace::kPage && !record->IsTombstone()) {
+    if (record->key.space == KeySpace::kPage && !record->IsTombstone() &&
+        !collection::IsLoadNote(*record)) {
       with_pages.emplace(record->key.bytes.substr(0, sizeof(CollectionId)));
     }
   }

@@ -135,7 +135,7 @@
 {"slotdump", {kRead, 1, 0, false}},
 {"slotflush", {kWrite, 1, 0, true}},
 {"slotload", {kWrite, 1, 0, false}},
-{"slotsnapshot", {kRead, 1, 0, false}},
+{"slotsnapshot", {kReadAtOwner, 1, 0, false}},
 {"slotsync", {kReadAtOwner, 1, 0, false}},
 {"slowlog", {kKeyless, 1, 0, false}},
 {"smembers", {kRead, 1, 0, false}},

@@ -85,17 +85,20 @@ constexpr Command kSlots[] = {
              "Returns the next cursor and some encoded records of the key's slot; cursor 0 is both "
              "ends. It fails at a large collection.",
              kOwn)),
-    Sweeping(Read(
-        "slotsnapshot key reader step version", 5, kOneKey, h::SlotSnapshot,
-        "Reads the key's slot at its owner as of one version, in steps from 0. `reader` is any "
-        "number, and `version` that of the first reply. Returns MORE or LAST, the version, the "
-        "position, and encoded records and pages; or GONE, NOROOM or FILLING, to begin again.",
-        kOwn)),
+    Routed(
+        Routing::kOwner,
+        Sweeping(Read(
+            "slotsnapshot key reader step version", 5, kOneKey, h::SlotSnapshot,
+            "Reads the key's slot at its owner as of one version, in steps from 0. `reader` is any "
+            "number, and `version` that of the first reply. Returns MORE or LAST, the version, the "
+            "position, and encoded records and pages; or GONE, NOROOM or FILLING, to begin again.",
+            kOwn))),
     OnWholeSlot(Write(
         "slotload key REPLACE|NX|NEWER records...", -4, kOneKey, h::SlotLoad,
         "Stores such records in the key's slot, with a new version, and counts them. They may be "
         "cut into several arguments anywhere. NX replaces no key, and NEWER only one of a lower "
-        "version.",
+        "version; a key that NEWER has stored counts for 30 days as of the latest version in that "
+        "command.",
         kOwn)),
     Sweeping(
         Removal("slotflush key cursor", 3, kOneKey, h::SlotFlush,

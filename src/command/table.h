@@ -79,6 +79,8 @@ enum class Routing : uint8_t {
   kFlush,
   // To the owners of the slots that the connection has written.
   kWaitAof,
+  // It runs on the slot of its keys, and only reads, but no backup can answer it.
+  kOwner,
 };
 
 // What RESP3 makes of the reply, where RESP2 has strings or a flat array of them. The proxy speaks

@@ -16,6 +16,7 @@ std::string_view ClientsKindOf(const Command& command) {
   if (command.routing == Routing::kCountKeys) return "kCountKeys";
   if (command.routing == Routing::kFlush) return "kFlush";
   if (command.routing == Routing::kWaitAof) return "kWaitAof";
+  if (command.routing == Routing::kOwner) return "kReadAtOwner";
   if (command.on_slot == nullptr) return "kKeyless";
   // What a transaction does is known only from its words.
   if (command.needs == Rights::kReadWrite || command.carries > Carries::kScript) return "kWrite";

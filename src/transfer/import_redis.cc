@@ -142,6 +142,11 @@ absl::StatusOr<Tally> ImportRedis(const Options& options, const Endpoint& source
     sink.tally().doubt =
         "the source was written to meanwhile, and those writes may be missing: stop its writers "
         "and import again, or have them write to both and give --keep-existing";
+  } else if (facts->deletions_or_expiries != at_first.deletions_or_expiries &&
+             options.keep == Keep::kNone) {
+    sink.tally().doubt =
+        "keys were deleted or expired meanwhile, which a writable replica cannot tell apart, so "
+        "deleted ones may have been copied: set replica-read-only there, and import again";
   }
   return sink.tally();
 }

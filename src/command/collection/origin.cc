@@ -1,5 +1,6 @@
 #include "command/collection/origin.h"
 
+#include <algorithm>
 #include <array>
 #include <string>
 
@@ -64,6 +65,32 @@ void EraseNote(uint64_t digest, Version since, Transaction& transaction) {
   });
 }
 
+// One note serves all the records that were loaded together, since they have one version.
+std::string LoadNoteName(Version written_at) {
+  std::string name = {'o', static_cast<char>(kSheetMasks.size())};
+  AppendFixed(written_at, name);
+  return name;
+}
+
+struct LoadNote {
+  Version origin{};
+  uint64_t records = 0;
+};
+
+std::optional<LoadNote> FindLoadNote(Version written_at, Transaction& transaction) {
+  const std::string name = LoadNoteName(written_at);
+  const auto note = transaction.Peek({name, KeySpace::kPage}, Previous(written_at));
+  if (!note) return std::nullopt;
+  std::string_view rest = note->value;
+  return LoadNote{TakeFixed<Version>(rest), TakeFixed<uint64_t>(rest)};
+}
+
+void EraseLoadNote(const Record& record, uint64_t records_max, Transaction& transaction) {
+  const std::optional<LoadNote> note = FindLoadNote(record.version, transaction);
+  if (!note || note->records > records_max) return;
+  transaction.Delete({LoadNoteName(record.version), KeySpace::kPage});
+}
+
 bool IsHash(const Record& record) {
   const std::optional<Head> head = HeadOf(record);
   return head && head->kind == Kind::kHash;
@@ -72,7 +99,8 @@ bool IsHash(const Record& record) {
 }  // namespace
 
 Version OriginOf(const Record& record, Transaction& transaction) {
-  Version origin = record.version;
+  Version origin =
+      FindLoadNote(record.version, transaction).value_or(LoadNote{record.version}).origin;
   if (!IsHash(record)) return origin;
   const uint64_t digest = DigestOf(record.key.bytes);
   VisitSheets(digest, Previous(record.version), transaction, [&](const Key&, const Record& sheet) {
@@ -103,14 +131,32 @@ void NoteOrigin(const Key& key, Version origin, Transaction& transaction) {
   }
 }
 
+void NoteLoaded(size_t records, Version origin, Transaction& transaction) {
+  const Version version = transaction.WriteVersion();
+  const LoadNote earlier = FindLoadNote(version, transaction).value_or(LoadNote{});
+  std::string note;
+  AppendFixed(std::max(origin, earlier.origin), note);
+  AppendFixed(earlier.records + records, note);
+  transaction.Put({LoadNoteName(version), KeySpace::kPage}, ValueType::kString, note,
+                  transaction.LatestNow() + kOriginKeptMs, Transaction::Growth::kNone);
+}
+
+bool IsLoadNote(const Record& record) {
+  return record.key.space == KeySpace::kPage && record.expires_at != 0 &&
+         record.key.bytes == LoadNoteName(record.version);
+}
+
 void ForgetOrigin(const Record& record, Transaction& transaction) {
+  // A large collection is mostly loaded alone. Other notes are not worth a look-up, and expire.
+  if (IdInHead(record)) EraseLoadNote(record, 1, transaction);
   if (!IsHash(record) || transaction.LastRecovery() == Epoch{}) return;
   EraseNote(DigestOf(record.key.bytes), Previous(transaction.WriteVersion()), transaction);
 }
 
-void ForgetOriginsNear(const Key& key, Transaction& transaction) {
+void ForgetOriginsNear(const Record& record, Transaction& transaction) {
   if (transaction.LastRecovery() == Epoch{}) return;
-  VisitSheets(DigestOf(key.bytes), Previous(transaction.WriteVersion()), transaction,
+  EraseLoadNote(record, UINT64_MAX, transaction);
+  VisitSheets(DigestOf(record.key.bytes), Previous(transaction.WriteVersion()), transaction,
               [&](const Key& sheet, const Record&) { transaction.Delete(sheet); });
 }
 

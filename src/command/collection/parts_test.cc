@@ -55,6 +55,19 @@ TEST_F(CollectionTest, ALoadThatKeepsNewerKeysGoesByTheCollectionsVersion) {
   EXPECT_EQ(CountPagesLeft(), 0);
 }
 
+// The salvage has lost the write of `z` at version 2.
+TEST_F(CollectionTest, ASalvageIsExpectedToFailToMakeWayForALaterBackup) {
+  for (int i = 0; i < 5; ++i) Say("incr {z}count");
+  std::string salvage;
+  std::string backup;
+  AppendRecord({{"z"}, "stale", Version{1}}, salvage);
+  AppendRecord({{"{z}other"}, "latest", Version{3}}, salvage);
+  AppendRecord({{"z"}, "saved", Version{2}}, backup);
+  Load("newer", {salvage});
+  Load("newer", {backup});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Say("get z"), "saved"), "stale");
+}
+
 TEST_F(CollectionTest, AnExpiredFieldDoesNotMakeAHashFromAnOldDiskNewer) {
   for (const size_t fields : {5, 3000}) {
     for (const std::string_view later : {"hget z e0", "hset z e0 x", "expire z 1000"}) {

@@ -59,6 +59,11 @@ bool AreOlderThan(Version version, std::string_view run) {
   return true;
 }
 
+bool IsAsNew(const Record& existing, const Record& saved, Transaction& transaction) {
+  if (existing.version <= saved.version) return existing.version == saved.version;
+  return collection::OriginOf(existing, transaction) >= saved.version;
+}
+
 }  // namespace
 
 void SlotDump(Args args, Transaction& transaction, Reply& reply) {
@@ -115,14 +120,18 @@ void SlotLoad(Args args, Transaction& transaction, Reply& reply) {
         "ERR the records are another cluster's, so their versions mean nothing here");
   }
   int64_t stored = 0;
+  Version newest_stored{};
   while (const std::optional<Record> record = TakeRecord(run)) {
     const std::optional<Record> existing = keeps_any ? transaction.Peek(record->key) : std::nullopt;
-    const bool stays = existing && (!keeps_newer || collection::OriginOf(*existing, transaction) >=
-                                                        record->version);
+    const bool stays = existing && (!keeps_newer || IsAsNew(*existing, *record, transaction));
     if (collection::IsPart(*record)) {
       error = collection::LoadPart(*record, collection::PartNumberIn(args[1]), /*discards=*/stays,
                                    transaction);
-      return error.empty() ? reply.Integer(stays ? 0 : 1) : reply.Error(error);
+      if (!error.empty()) return reply.Error(error);
+      if (keeps_newer && !stays && collection::IsLastPartOrWhole(*record)) {
+        collection::NoteLoaded(1, record->version, transaction);
+      }
+      return reply.Integer(stays ? 0 : 1);
     }
     if (stays) continue;
     if (record->ExpiredAt(transaction.Now())) {
@@ -136,7 +145,9 @@ void SlotLoad(Args args, Transaction& transaction, Reply& reply) {
       transaction.Put(record->key, record->type, record->value, record->expires_at);
     }
     ++stored;
+    newest_stored = std::max(newest_stored, record->version);
   }
+  if (keeps_newer && stored > 0) collection::NoteLoaded(stored, newest_stored, transaction);
   reply.Integer(stored);
 }
 
@@ -149,7 +160,7 @@ void SlotFlush(Args args, Transaction& transaction, Reply& reply) {
       transaction.Scan(*cursor, kStepRecords, [&](const Record& record) {
         ++records;
         bytes += record.key.bytes.size() + record.value.size();
-        collection::ForgetOriginsNear(record.key, transaction);
+        collection::ForgetOriginsNear(record, transaction);
         transaction.Delete(record.key);
       });
   reply.Array(3);

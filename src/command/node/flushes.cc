@@ -65,7 +65,7 @@ class SlotFlusher {
     if (IsPastItsDeadline()) return;
     progress.next = transaction.Scan(progress.from, kFlushKeysPerRound / active_.size(),
                                      [&](const Record& record) {
-                                       collection::ForgetOriginsNear(record.key, transaction);
+                                       collection::ForgetOriginsNear(record, transaction);
                                        transaction.Delete(record.key);
                                      });
   }

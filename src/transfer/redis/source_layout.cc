@@ -190,7 +190,9 @@ bool MayBeAnExpiry(std::string_view name) {
   return name == "del" || name == "unlink" || name == "hdel";
 }
 
-absl::Status AddChanges(Link& link, bool is_replica, SourceFacts& facts) {
+enum class Role : uint8_t { kPrimary, kReadOnlyReplica, kWritableReplica };
+
+absl::Status AddChanges(Link& link, Role role, SourceFacts& facts) {
   auto reply = link.Call({"INFO", "stats"});
   if (!reply.ok()) return reply.status();
   if (IsError(*reply)) {
@@ -206,7 +208,11 @@ absl::Status AddChanges(Link& link, bool is_replica, SourceFacts& facts) {
   for (std::string line; std::getline(lines, line);) {
     if (!line.starts_with(kMark)) continue;
     const std::string name = line.substr(kMark.size(), line.find(':') - kMark.size());
-    if (is_replica && MayBeAnExpiry(name)) continue;
+    if (role != Role::kPrimary && MayBeAnExpiry(name)) {
+      if (role == Role::kWritableReplica)
+        facts.deletions_or_expiries += FigureAfter(":calls=", line);
+      continue;
+    }
     const absl::StatusOr<bool> writes = IsAWrite(name, link);
     if (!writes.ok()) return writes.status();
     if (*writes) facts.writes += FigureAfter(":calls=", line);
@@ -246,6 +252,7 @@ struct Replication {
   std::optional<Endpoint> primary;
   std::string history;
   uint64_t offset = 0;
+  Role role = Role::kPrimary;
 };
 
 absl::StatusOr<Replication> AskForReplication(Link& link) {
@@ -258,7 +265,9 @@ absl::StatusOr<Replication> AskForReplication(Link& link) {
   }
   const Endpoint primary{LineAfter("master_host:", text),
                          static_cast<uint16_t>(FigureAfter("master_port:", text))};
-  return Replication{primary, history, FigureAfter("slave_repl_offset:", text)};
+  return Replication{
+      primary, history, FigureAfter("slave_repl_offset:", text),
+      Contains(text, "slave_read_only:1") ? Role::kReadOnlyReplica : Role::kWritableReplica};
 }
 
 // A replica's primary may be a replica too.
@@ -282,8 +291,7 @@ absl::StatusOr<Link> OpenTopPrimary(Replication replica, const client::Login& lo
 absl::StatusOr<uint64_t> AddPrimarysChanges(const Replication& replica, const client::Login& login,
                                             SourceFacts& facts) {
   absl::StatusOr<Link> link = OpenTopPrimary(replica, login);
-  const absl::Status added =
-      link.ok() ? AddChanges(*link, /*is_replica=*/false, facts) : link.status();
+  const absl::Status added = link.ok() ? AddChanges(*link, Role::kPrimary, facts) : link.status();
   const absl::StatusOr<Replication> primary = added.ok() ? AskForReplication(*link) : added;
   if (!primary.ok()) return primary.status();
   return primary->offset;
@@ -294,7 +302,7 @@ absl::Status AwaitAndAddChanges(const Endpoint& at, Link& link, const client::Lo
                                 SourceFacts& facts) {
   const absl::StatusOr<Replication> first = AskForReplication(link);
   if (!first.ok()) return first.status();
-  if (!first->primary) return AddChanges(link, /*is_replica=*/false, facts);
+  if (!first->primary) return AddChanges(link, Role::kPrimary, facts);
   const absl::StatusOr<uint64_t> goal = AddPrimarysChanges(*first, login, facts);
   if (!goal.ok()) {
     return absl::FailedPreconditionError(
@@ -308,7 +316,7 @@ absl::Status AwaitAndAddChanges(const Endpoint& at, Link& link, const client::Lo
     const absl::StatusOr<Replication> now = AskForReplication(link);
     if (!now.ok()) return now.status();
     if (now->history != first->history) break;
-    if (now->offset >= *goal) return AddChanges(link, /*is_replica=*/true, facts);
+    if (now->offset >= *goal) return AddChanges(link, now->role, facts);
     if (now->offset > std::exchange(reached, now->offset)) grew_at = SystemClock().Now();
     std::this_thread::sleep_for(kReplicaPollGap);
   }

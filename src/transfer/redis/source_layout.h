@@ -37,7 +37,9 @@ struct SourceFacts {
   // Since its servers started.
   uint64_t evicted_keys = 0;
   uint64_t writes = 0;
-  // A server that may have keys does not tell those two.
+  // At a replica that takes writes of its own, where its primary's expiries look the same.
+  uint64_t deletions_or_expiries = 0;
+  // A server that may have keys does not tell those three.
   bool hides_changes = false;
   // The least that one of its servers can take before it evicts, as far as they tell.
   uint64_t spare_bytes = UINT64_MAX;
