@@ -25,6 +25,6 @@ It asks that no link at all be broken between those two machines. Otherwise a ma
 **The cost.** While the link is broken, one machine owns every tablet and answers every read. Those tablets are not at rest, so the balancer and drains wait, moves are refused, and a limping member or a filler that lacks memory keeps its seat.
 The backups' disks are dated by their promises, so their times stand still; the owner's does not. None of that was measured.
 
-**What is left.** A machine that reaches neither of the others counts as lost, and writes then go on, on two. After a crash beside the broken link, the older keys are on two machines until it is mended.
+**What is left.** A machine that reaches neither of the others counts as lost, and writes then go on, on two. After a crash beside the broken link, [the older keys are on two machines](bugs/bug-a-recruit-is-never-seated-around-a-hub.md) until it is mended.
 
 The tests are in `src/coordinator/tests/hub_test.cc`, with `Machines/BrokenLinks` and the story `a-write-beside-a-broken-link-outlives-any-two-machines` and the two after it.

@@ -1,9 +1,9 @@
 # A lossy machine was seated as a log member again and again
 
 - Row: none
-- State: fixed
+- State: open
 - Found by: an independent model tester
-- Cost: after heavy loss, or a series of short cuts, has ended, writes stay on two machines for up to 1.5 s more
+- Cost: none
 
 One of three machines lost 30% of its packets. Whenever its links seemed whole for a moment it was seated in every tablet, and all writes stalled until they were found broken again. Log members had brought this in.
 
@@ -20,8 +20,8 @@ So at 15% writes still stall often, as in 0.2.0. We did not trace that. A limpin
 
 **We undid that.** An independent model tester of the fix mended four short cuts, and 6 s later all tablets still acknowledged writes on two machines, whose crash lost 200 of 200. A stall is the lesser harm.
 
-**The fix** goes by measured loss, and not by a timer. Two machines count as cut apart if their links lost over 5% more than three times the best pair's in four of seven half-seconds, and one of them has lately had a broken link.
-That ends after two half-seconds without such loss. Meanwhile no log member is seated across them and no member is recalled, and a repair takes such a link only if it has no other. See `watch/lossy_paths`.
+**The second attempt** (a4f8ed81) went by measured loss, and not by a timer. Two machines counted as cut apart if their links lost over 5% more than three times the best pair's in four of seven half-seconds, and one of them has lately had a broken link.
+That ended after two half-seconds without such loss. Meanwhile no log member was seated across them and no member was recalled, and a repair took such a link only if it had no other.
 
 | the third machine | of 20 s, from 8 s after the fault, writes stalled for | writes were on three machines again after |
 |---|---|---|
@@ -31,7 +31,8 @@ That ends after two half-seconds without such loss. Meanwhile no log member is s
 | loses 30% to one other machine only | 0 s | they never left |
 | is cut off four times for 1 s | | 0.2 s |
 
-No round of writes took a second. A member keeps its seat until one of its own links breaks, which is why 10% still stalls often: giving it up sooner would put writes on two machines for a fault that costs only time.
+No round of writes took a second. A member kept its seat until one of its own links broke, which is why 10% still stalled often.
 The first version asked for a break between the very two machines. At 15% one pair then went unmarked, and the balancer gave the machine a seat through it.
 
-The tests are `Hubs.ALossyMachineIsNotSeatedAgainAndAgain` and the three after it.
+**We undid that too.** An independent model tester of the fix gave the third machine 8% loss. Writes went to two machines, whose crash lost 229 to 315 of 500 in three runs; the program before lost none.
+Any rule that keeps a lossy third machine out trades stalls for writes on two machines. A limit of about 20% would spare mild loss, and is left to try. `tests/open/scripts/lossy_third_machine_stalls_all_writes.py` shows the bug.

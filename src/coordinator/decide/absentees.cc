@@ -201,7 +201,7 @@ std::optional<NodeId> Absentees::FindReplacement(const Tablet& tablet, NodeId cl
       continue;
     }
     const Nodes members = Replacing(filler, claimant, tablet.members);
-    if (!context_.detector.AnyCutOff(members) &&
+    if (!context_.detector.AnyBroken(members) &&
         Crowding(context_, members) <= Crowding(context_, tablet.members)) {
       return filler;
     }

@@ -116,7 +116,7 @@ bool Context::IsCopying(const Tablet& tablet) const {
 
 bool Context::IsAtRest(const Tablet& tablet) const {
   return tablet.IsSettled() && !tablet.IsQueued() && HasEpochsToSpare(tablet) && IsSound(tablet) &&
-         !detector.AnyCutOff(AllInTheLog(tablet));
+         !detector.AnyBroken(AllInTheLog(tablet));
 }
 
 }  // namespace gimbal::coordination

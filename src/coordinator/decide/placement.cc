@@ -158,7 +158,6 @@ std::optional<Placement::Rank> Placement::RankOf(ServerId id, const Vacancy& sea
   };
   Rank rank{.unheard = !context_.reports.Hears(id) || context_.detector.IsAccused(id) ||
                        context_.detector.IsUnreachable(id),
-            .lossy = context_.detector.AnyLossy(joined),
             .shaky = context_.detector.IsShaky(id),
             .adds_no_machine = machines_ < live_.size() && adds_no_machine(),
             .overflow = overflow / std::max<double>(1, server.memory_budget),

@@ -83,7 +83,6 @@ class Placement {
   // Lower is better, and earlier fields matter more.
   struct Rank {
     bool unheard = false;
-    bool lossy = false;
     bool shaky = false;
     // Some server might put the copy on another machine, and this one would not, or has no room.
     bool adds_no_machine = false;

@@ -33,10 +33,9 @@ size_t MachinesWithin(const Context& context, const Tablet& tablet, const Nodes&
   return hosts.size();
 }
 
-// Every set of live members that could stay together. The largest need the least copying; then
-// those with no lossy link; then, of a broken link's two ends, one that is leaving goes, or else
-// the one with more broken links; and last, the one whose machine has another server to take its
-// place.
+// Every set of live members that could stay together. The largest need the least copying; then, of
+// a broken link's two ends, one that is leaving goes, or else the one with more broken links; and
+// last, the one whose machine has another server to take its place.
 std::vector<Nodes> SurvivorsByPreference(const Context& context, const Tablet& tablet) {
   const Nodes live = context.Live(tablet.members);
   if (live.empty()) return {context.Live(tablet.log_members)};
@@ -53,8 +52,8 @@ std::vector<Nodes> SurvivorsByPreference(const Context& context, const Tablet& t
     for (const NodeId node : set) broken += context.detector.CountBroken(node.server);
     const bool any_leaves =
         std::ranges::any_of(set, [&](NodeId node) { return context.IsLeaving(node.server); });
-    return std::tuple(kCopies - set.size(), context.detector.AnyLossy(set),
-                      broken > 0 && any_leaves, broken, kCopies - CountComplete(tablet, set),
+    return std::tuple(kCopies - set.size(), broken > 0 && any_leaves, broken,
+                      kCopies - CountComplete(tablet, set),
                       kCopies - MachinesWithin(context, tablet, set));
   });
   return sets;

@@ -65,7 +65,7 @@ class ThirdMachines {
  public:
   ThirdMachines(const Context& context, const Roster& roster) : context_(context), roster_(roster) {
     for (const ServerInfo* server : up_) {
-      for (const ServerId peer : context.detector.BrokenFrom(server->id)) {
+      for (const ServerId peer : context.detector.CutOffFrom(server->id)) {
         if (!context.map().IsLive(peer)) continue;
         broken_.emplace(server->id, context.Server(peer).host);
         apart_.emplace(std::minmax(server->host, context.Server(peer).host));
@@ -99,12 +99,12 @@ class ThirdMachines {
   // hub is tried beside a known cut, so there one is enough.
   bool IsCutOff(ServerId id, const Tablet& tablet) const {
     if (hub_) {
-      return context_.detector.IsCutOff(id, hub_->server) ||
+      return context_.detector.IsBroken(id, hub_->server) ||
              apart_.contains(
                  std::minmax(context_.Server(id).host, context_.Server(hub_->server).host));
     }
     return std::ranges::any_of(tablet.members, [&](NodeId member) {
-      return context_.detector.IsCutOff(id, member.server) ||
+      return context_.detector.IsBroken(id, member.server) ||
              broken_.count({id, context_.Server(member.server).host}) > 1;
     });
   }

@@ -1,4 +1,4 @@
-// Three machines, between two of which links are broken or lossy.
+// Three machines, between two of which links are broken.
 
 #include <gmock/gmock.h>
 
@@ -112,47 +112,10 @@ TEST_P(SecondFault, NorDoesAStop) {
   EXPECT_TRUE(AllServeFrom("c"));
 }
 
-TEST_F(Hubs, ALossyMachineIsNotSeatedAgainAndAgain) {
-  pings_ = true;
-  FormOn("aabbcc");
-  server("s5").loses = server("s6").loses = 15;
-  Flap(4);
-  Run(5s);
-  const MapVersion version = map().version();
-  Flap(20);
-  Run(30s);
-  EXPECT_EQ(map().version(), version);
-  EXPECT_THAT(StatusOf("s5").cut_off_from, ElementsAre("s1", "s2", "s3", "s4"));
-
-  server("s5").loses = server("s6").loses = 0;
-  Run(1600ms);
-  EXPECT_FALSE(WritesOnTwoOfThreeWithin(20s));
-  EXPECT_TRUE(Healthy());
-}
-
-TEST_F(Hubs, OneThatWasOnlyCutOffIsSeatedAtOnceHoweverOften) {
-  pings_ = true;
+TEST_F(Hubs, AMachineThatWasCutOffIsSeatedAtOnceHoweverOften) {
   FormOn("aabbcc");
   Flap(10);
   EXPECT_FALSE(WritesOnTwoOfThreeWithin(20s));
-}
-
-TEST_F(Hubs, SoIsOneThatLosesNoMoreThanTheOthers) {
-  pings_ = true;
-  FormOn("aabbcc");
-  for (auto& [id, server] : servers_) server.loses = 15;
-  Flap(10);
-  EXPECT_FALSE(WritesOnTwoOfThreeWithin(20s));
-}
-
-TEST_F(Hubs, ALossyMachineIsBetterThanNoThirdServer) {
-  pings_ = true;
-  FormOn("aabc");
-  server("s4").loses = 15;
-  Flap(4);
-  ASSERT_THAT(StatusOf("s4").cut_off_from, Not(IsEmpty()));
-  Kill("s1");
-  EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s1"}); }, 1s));
 }
 
 }  // namespace

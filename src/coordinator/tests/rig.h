@@ -44,8 +44,6 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     bool flushed = false;
     // Its pings take a hundred times as long as the others'. It takes `pings_` to show that.
     bool limps = false;
-    // Of 100 segments to or from other machines. It takes `pings_` too.
-    uint32_t loses = 0;
     // Of each shard, apart from the reads of `clients_`.
     double load = 0;
     Duration read_latency = 100us;

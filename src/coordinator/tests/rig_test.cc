@@ -234,14 +234,8 @@ void Rig::SendReports(Server& server) {
 void Rig::SendLinks(const Server& server) {
   LinkReport report;
   for (const auto& [id, peer] : servers_) {
-    if (cuts_.contains(std::minmax(id, server.info.id))) continue;
-    const uint32_t lost =
-        peer.info.host == server.info.host ? 0 : std::max(server.loses, peer.loses);
-    report.links.push_back({id,
-                            {.pings = 1,
-                             .ping_us = server.limps || peer.limps ? 20'000U : 200U,
-                             .segments = 100,
-                             .segments_lost = lost}});
+    report.links.push_back(
+        {id, {.pings = 1, .ping_us = server.limps || peer.limps ? 20'000U : 200U}});
   }
   Deliver(server, 0, report);
 }

@@ -52,15 +52,6 @@ std::vector<const ServerInfo*> HeardIn(const ClusterMap& map, const Reports& rep
   return heard;
 }
 
-bool AnyTwo(const Nodes& nodes, const auto& are_so) {
-  for (size_t i = 0; i < nodes.size(); ++i) {
-    for (size_t j = 0; j < i; ++j) {
-      if (are_so(nodes[i].server, nodes[j].server)) return true;
-    }
-  }
-  return false;
-}
-
 // For how long something has been so, if it is.
 std::optional<Duration> Track(std::optional<Instant>& since, bool is_so, Instant now) {
   since = is_so ? std::optional(since.value_or(now)) : std::nullopt;
@@ -374,7 +365,6 @@ void FailureDetector::ReviewSpeeds() {
     if (is_gone) limping_.erase(entry.first);
     return is_gone;
   });
-  lossy_paths_.EndPeriod(link_quality_.SoFar(), broken_at_);
   std::map<ServerId, SpeedEvidence> period = link_quality_.EndPeriod();
   std::erase_if(period, [&](const auto& entry) { return reports_.Find(entry.first) == nullptr; });
   const bool is_late = !period.empty() && AreMostPingsLate(period.begin()->second);
@@ -425,29 +415,23 @@ ServerVerdict FailureDetector::VerdictOn(ServerId id) const {
 }
 
 bool FailureDetector::AnyBroken(const Nodes& nodes) const {
-  return IsAnyBroken() && AnyTwo(nodes, [&](ServerId a, ServerId b) { return IsBroken(a, b); });
-}
-
-bool FailureDetector::AnyLossy(const Nodes& nodes) const {
-  return AnyTwo(nodes, [&](ServerId a, ServerId b) { return lossy_paths_.Joins(a, b); });
+  if (broken_.empty()) return false;
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    for (size_t j = 0; j < i; ++j) {
+      if (IsBroken(nodes[i].server, nodes[j].server)) return true;
+    }
+  }
+  return false;
 }
 
 bool FailureDetector::Reaches(ServerId id, const Nodes& nodes) const {
-  return std::ranges::none_of(nodes, [&](NodeId node) { return IsCutOff(id, node.server); });
+  return std::ranges::none_of(nodes, [&](NodeId node) { return IsBroken(id, node.server); });
 }
 
-std::vector<ServerId> FailureDetector::BrokenFrom(ServerId id) const {
+std::vector<ServerId> FailureDetector::CutOffFrom(ServerId id) const {
   std::vector<ServerId> ends;
   for (const auto& [one, other] : broken_) {
     if (one == id || other == id) ends.push_back(one == id ? other : one);
-  }
-  return ends;
-}
-
-std::set<ServerId> FailureDetector::CutOffFrom(ServerId id) const {
-  std::set<ServerId> ends;
-  for (const auto& some : {BrokenFrom(id), lossy_paths_.OtherEnds(id)}) {
-    ends.insert(some.begin(), some.end());
   }
   return ends;
 }

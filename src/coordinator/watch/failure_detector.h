@@ -10,7 +10,6 @@
 #include "coordinator/event_log.h"
 #include "coordinator/watch/addresses.h"
 #include "coordinator/watch/link_quality.h"
-#include "coordinator/watch/lossy_paths.h"
 #include "coordinator/watch/reports.h"
 #include "coordinator/watch/verdict.h"
 #include "wire/cluster_map.h"
@@ -48,22 +47,15 @@ class FailureDetector {
   bool IsUnreachable(ServerId id) const { return addresses_.IsUnreachable(id); }
   const Addresses& addresses() const { return addresses_; }
   // It has, or lately had, a broken link, so it may well have others that nobody has tried.
-  bool IsShaky(ServerId id) const { return broken_at_.contains(id) || lossy_paths_.AnyEndsAt(id); }
+  bool IsShaky(ServerId id) const { return broken_at_.contains(id); }
 
   bool IsBroken(ServerId a, ServerId b) const { return broken_.contains(std::minmax(a, b)); }
   bool AnyBroken(const Nodes& nodes) const;
   bool IsAnyBroken() const { return !broken_.empty(); }
   size_t CountBroken(ServerId id) const;
   // The other ends of its broken links.
-  std::vector<ServerId> BrokenFrom(ServerId id) const;
-
-  // A lossy link keeps breaking, though it is whole at the moment. It is used only where a tablet
-  // could not serve otherwise. A link that is broken or lossy is cut off.
-  bool AnyLossy(const Nodes& nodes) const;
-  bool IsCutOff(ServerId a, ServerId b) const { return IsBroken(a, b) || lossy_paths_.Joins(a, b); }
-  bool AnyCutOff(const Nodes& nodes) const { return AnyBroken(nodes) || AnyLossy(nodes); }
-  std::set<ServerId> CutOffFrom(ServerId id) const;
-  // It is cut off from none of them.
+  std::vector<ServerId> CutOffFrom(ServerId id) const;
+  // It has a broken link to none of them.
   bool Reaches(ServerId id, const Nodes& nodes) const;
 
  private:
@@ -128,7 +120,6 @@ class FailureDetector {
   std::set<Link> links_in_disruption_;
   Addresses addresses_{reports_, events_};
   LinkQuality link_quality_;
-  LossyPaths lossy_paths_{reports_, events_};
   Instant period_ends_at_;
   std::map<ServerId, SpeedHistory> speeds_;
 

@@ -33,14 +33,6 @@ void LinkQuality::Take(ServerId from, const LinkReport& report) {
   }
 }
 
-LinkQuality::Counts LinkQuality::SoFar() const {
-  Counts counts;
-  for (const auto& [link, periods] : links_) {
-    if (periods.front().pings > 0) counts.emplace_hint(counts.end(), link, periods.front());
-  }
-  return counts;
-}
-
 std::map<ServerId, SpeedEvidence> LinkQuality::EndPeriod() {
   std::erase_if(links_, [](const auto& entry) { return entry.second.front().pings == 0; });
   std::map<ServerId, Samples> servers;

@@ -19,10 +19,6 @@ class LinkQuality {
  public:
   void Take(ServerId from, const LinkReport& report);
 
-  // The counts of the current period, for each link on which pings have been answered.
-  using Counts = std::map<std::pair<ServerId, ServerId>, LinkCounts>;
-  Counts SoFar() const;
-
   // Ends a period. There is no evidence about a server that was overloaded in it, or that had fewer
   // than two links to servers that were not. `filling` is left for the caller to set.
   std::map<ServerId, SpeedEvidence> EndPeriod();

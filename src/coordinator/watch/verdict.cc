@@ -49,13 +49,6 @@ constexpr int kRelapsesCountedMax = 4;
 // If more than one server in this many is slow, the cause is more likely one that they all share.
 constexpr size_t kServersPerLimper = 4;
 
-// With less, writes seldom stall.
-constexpr double kHeavyLossMargin = 0.05;
-// A clean cut shows as loss only in the periods in which it begins and ends.
-constexpr int kPeriodsToBeLossy = 4;
-constexpr uint32_t kPeriodsToBeClean = (1 << 2) - 1;
-constexpr int kPathPeriodsKept = 10s / kSpeedPeriod;
-
 Duration ServerGrace(bool in_disruption, const Network& network) {
   if (!in_disruption) return network.state == NetworkState::kSteady ? 0ms : kUnsteadyGrace;
   // The last of a crowd to come back are confined too, so they get the time to reconnect.
@@ -219,22 +212,6 @@ bool JudgeLimping(const LimpEvidence& evidence, size_t suspects, size_t servers)
   const int relapses = std::clamp(evidence.limps - 1, 0, kRelapsesCountedMax);
   return (evidence.slow_periods & kProbationPeriods) != 0 ||
          *evidence.limping_for < kLimpTimeMin * (1 << 2 * relapses);
-}
-
-bool IsHeavyLoss(double loss, double least) {
-  return loss > kSlowFactor * least + kHeavyLossMargin;
-}
-
-// Only measured loss keeps a path out, so writes are back on three machines a second after it ends.
-bool IsPathLossy(const PathEvidence& evidence) {
-  if ((evidence.lossy_periods & kPeriodsToBeClean) == 0 || !IsWorthKeeping(evidence)) return false;
-  return evidence.was_lossy ||
-         (evidence.is_shaky &&
-          std::popcount(evidence.lossy_periods & kRecentPeriods) >= kPeriodsToBeLossy);
-}
-
-bool IsWorthKeeping(const PathEvidence& evidence) {
-  return (evidence.lossy_periods & kRecentPeriods) != 0 && evidence.heard_ago <= kPathPeriodsKept;
 }
 
 }  // namespace gimbal::coordination

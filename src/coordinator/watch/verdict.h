@@ -172,21 +172,4 @@ bool IsSuspectedOfLimping(const LimpEvidence& evidence);
 // `suspects` is how many of the `servers` are suspected.
 bool JudgeLimping(const LimpEvidence& evidence, size_t suspects, size_t servers);
 
-// Of all the links between two machines.
-struct PathEvidence {
-  // A bit for each period in which pings were answered, set if the loss was heavy. The latest is
-  // lowest.
-  uint32_t lossy_periods = 0;
-  // Periods since pings were last answered.
-  int heard_ago = 0;
-  // A link of one of the two has lately been broken.
-  bool is_shaky = false;
-  bool was_lossy = false;
-};
-
-// `least` is the loss between the two machines that have the least.
-bool IsHeavyLoss(double loss, double least);
-bool IsPathLossy(const PathEvidence& evidence);
-bool IsWorthKeeping(const PathEvidence& evidence);
-
 }  // namespace gimbal::coordination
