@@ -62,3 +62,8 @@ and the handovers took 0.5 s more. The test's own client then needed 0.2 s to me
 
 We ran the programs from before and after these changes side by side 14 times, with the test's client and a map that was laid out with 6,140 tablets, on 32 cores at load averages of 65 to 160. The mean fell from 2.69 to 2.31 s,
 and the new one was quicker in 10 of the pairs. It still took over 2 s in 9 runs, against 10. **So the bound still fails on a machine that is so crowded.** We had no quiet one to measure on.
+
+## Since then
+
+One more cause [is mended](bug-choosing-heirs-took-quadratic-time.md). In a run of `many-tablets` after that, with the CPUs 80% busy, its three faults cost 4.0, 1.3 and 1.4 s.
+In the first, the coordinator saw every tablet serve 1.3 s after its verdict; the rest was not traced. Before that mend, with the CPUs 95% busy, the coordinators deposed each other 14 times, and the outage was 40 s.
