@@ -69,6 +69,7 @@ Six servers had two shards on four cores, and one bare stream carried 228 MB/s. 
 
 **It kept the bound, but fell nearly to its floor, and these runs do not show that it was needed there.** Its steps balance when one round in five is slow, and noise with a long tail can make that many by itself.
 A gentler cut, or an allowance that grows with the spread at rest, is the next thing to try.
+`tests/open/scripts/move_on_a_noisy_network_is_slow.py` shows it on one machine: 3 to 4 MB/s among requests, and 15 to 37 without. Its noise begins with the move. A steady round trip of 4 to 5 ms gave 53 MB/s.
 
 The bad day ran all eleven events on those machines, with `--records 2M --rate 40K --unit 5` and Gimbal's client. No request failed, no answer was wrong, and `gimbal check` passed. 29% of the auctions were late, and 13.5% with no event.
 One of the three restarted servers was not ready in its time.
