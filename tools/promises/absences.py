@@ -22,13 +22,31 @@ def has_no_seat(run: Any, name: str) -> bool:
     return all(t["started"] and name not in (t["owner"], *t["backups"]) for t in tablets)
 
 
+def excuse(
+    crashes: dict[str, Any], away: str, tablets: list[Any], servers: int, healed: float
+) -> dict[str, Any]:
+    """The fields that say what the judge allows after two crashes in the restart of `away`."""
+    missing = {away, *crashes["hit"]}
+    concerned = [
+        t["slots"]
+        for t in tablets
+        if away in (held := {t["owner"], *t["backups"]}) and held <= missing
+    ]
+    # The 2 s need three live servers, but a tablet with a live copy never says CLUSTERDOWN.
+    others = {"style": crashes.get("style"), "t1": crashes["t1"]}
+    if servers - len(missing) < 3:
+        others = {"style": "strain", "t1": healed}
+    return {"style": "beyond", "t1": healed, "only": concerned, "elsewhere": others}
+
+
 def restart(run: Any, who: Roles, mover: Any, role: str, *faults: str) -> None:
     """`gimbal restart`. Once others have the server's seats, the faults strike whole machines.
 
-    If they strike two, tablets may wait for the restarted server, but must lose nothing.
+    If they strike two, the tablets of all three may wait for it, but must lose nothing.
     """
     name = who[role]
     before = server_status(run, name)["incarnation"]
+    tablets = until(run.store.status, run.deadline, "status")["tablets"]
     f = run.fault(f"restart {role} {name}", [name], mover, ends_at_next=True)
     first, command = len(run.events), run.store.admin("restart", name)
     until(lambda: has_no_seat(run, name) or command.poll() is not None, now() + 60, "stand-ins", 0)
@@ -46,7 +64,7 @@ def restart(run: Any, who: Roles, mover: Any, role: str, *faults: str) -> None:
     f["t1"] = now()
     for event in run.events[first:]:
         if event["e"] == "fault" and len(faults) > 1:
-            event |= {"style": "beyond", "t1": now()}
+            event |= excuse(event, name, tablets, len(run.store.servers), now())
 
 
 def maintenance(run: Any, who: Roles, mover: Any, role: str, how: str, *faults: str) -> None:

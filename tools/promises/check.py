@@ -17,6 +17,7 @@ Other lines have "e": meta, fault, move, scan, stall, synced (WAITAOF counted a 
   beyond         more is down than the promises cover, until its t1: CLUSTERDOWN is allowed, and outages are not judged
   strain         a server limps or is overloaded: outages are not judged, since probes give up after 0.25 s
   blip           one of a series: an outage counts from the latest one's start
+With "only", a list of slot ranges, the style holds for those; for other slots the fields in "elsewhere" replace the fault's own.
 """
 import bisect, collections, gzip, itertools, json, multiprocessing, os, sys
 import losses
@@ -334,10 +335,17 @@ def excused(o, faults):
     return any(t0 <= o["t0"] + ANSWER_S and o["t0"] <= t1 for t0, t1 in spans)
 
 
+def felt_in(first, last, f):
+    """The fault as it is judged for those slots."""
+    return f if "only" not in f or any(a <= last and first <= b for a, b in f["only"]) else f | f["elsewhere"]
+
+
 def check_answers(ops, faults, meta):
     """Rules about single replies: in time, in the interface's words, and not from a server that is on its own."""
     lonely, cuts = [f for f in faults if f.get("alone")], [f for f in faults if "t_asked" in f]
-    during = lambda o, *styles: [f for f in faults if f.get("style") in styles and f["t0"] <= o["t1"] and o["t0"] <= f["t1"]]
+    waits_for_others = lambda o: o["srv"] in ("p1", "p2") and ("pipe" in o or "mget" in o)  # a proxy answers in order, across slots
+    felt = lambda o: faults if waits_for_others(o) else [felt_in(o["slot"], o["slot"], f) for f in faults]
+    during = lambda o, *styles: [f for f in felt(o) if f.get("style") in styles and f["t0"] <= o["t1"] and o["t0"] <= f["t1"]]
     lost = lambda o: o["t1"] >= meta.get("copies_lost_at", INF) and any(a <= o["slot"] <= b for a, b in meta.get("lost", [(0, 16383)]))
     for o in ops:
         took, err, proxied = o["t1"] - o["t0"], o.get("err"), o["srv"] in ("p1", "p2")
@@ -419,6 +427,7 @@ def outages(ops, faults, meta, probes="probes", kinds=(False, True)):
     for (key, slots), read in itertools.product(meta.get(probes, {}).items(), kinds):
         ts = sorted([meta["t0"], *times[key, read], meta["t1"]])
         for f, gaps in zip(faults, result):
+            f = felt_in(*map(int, slots.split("-")), f)
             if f.get("style") == "blip" or f.get("ends_at_next"):
                 until = min((g["t0"] for g in faults if g["t0"] > f["t0"]), default=INF)
                 longest = max((min(b, until) - max(a, f["t0"]) for a, b in zip(ts, ts[1:]) if b > f["t0"] and a < until), default=0)

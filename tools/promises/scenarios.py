@@ -138,6 +138,7 @@ SCENARIOS = {
     "waitaof-cuts": (["still| @power_cut", "new-backups+ownership-first| @power_cut"], SYNCED),
     "absences": (["still| @restart source kill:backup kill:backup2", "still| @maintenance source term power:backup", "still| @restart_all"],
                  SYNCED | {"servers": 5}),
+    "absences-wide": (["still| @restart source kill:backup kill:backup2"] * 2, SYNCED | {"servers": 7}),
     "absences-machines": (["still| @restart source kill:backup kill:backup2", "still| @maintenance backup term kill:coordinator"],
                           LIGHT | {"servers": 6, "per_machine": 2, "threads": 1, "memory": "128M", "fill": 0.55, "dirs": "empty"}),
     "upgrade": (["still| @swap new kill:source+kill:target", "still| @swap old pause:source"], LIGHT | {"upgrade": True, "servers": 5}),

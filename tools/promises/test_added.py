@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Can the rules that were added in the last round fail? Made-up histories of one key."""
 import unittest
-import check
+import absences, check
 
 op = lambda f, t, **fields: {"f": f, "k": "k", "slot": 5, "out": "ok", "t0": t, "t1": t + 0.1, **fields}
 put, get = lambda t, v, **fields: op("set", t, v=v, **fields), lambda t, v, **fields: op("get", t, got=v, **fields)
@@ -30,6 +30,30 @@ class Tests(unittest.TestCase):
         self.assertFalse(kinds(20, 25))
         for leak in (kinds(20, 20.1), kinds(91, 96), kinds(20, 25, srv="p1"), kinds(20, 25, err="BROKEN")):
             self.assertIn("proxy-leak", leak)
+
+    def test_two_crashes_in_a_restart_excuse_only_the_tablets_of_all_three(self):
+        tablets = [{"slots": [0, 9], "owner": "s1", "backups": ["s2", "s3"]},
+                   {"slots": [10, 19], "owner": "s1", "backups": ["s2", "s4"]},
+                   {"slots": [20, 29], "owner": "s4", "backups": ["s2", "s3"]}]
+
+        def kinds(servers, *ops, silent=None):
+            crashes = {"e": "fault", "what": "x", "hit": ["s2", "s3"], "t0": 2, "t1": 5}
+            crashes |= absences.excuse(crashes, "s1", tablets, servers, healed=10)
+            history = [crashes, {"e": "meta", "min_ok": 0, "gimbal": True, "t0": 0, "t1": 20, "max_outage": 2,
+                                 "readers": {"0": "0-9", "10": "10-19", "20": "20-29"}}, *ops]
+            history += [get(t, None, k=str(first), slot=first, role="reader", c="c", srv="s4")
+                        for t in range(20) for first in (0, 10, 20) if first != silent or not 2 < t < 7]
+            return set(check.check(history)["violations"]) - {"unread"}
+
+        refused = lambda slot, err, srv="s4": op("get", 3, slot=slot, c="c", srv=srv, out="fail", err=err)
+        self.assertFalse(kinds(7, refused(5, "CLUSTERDOWN"), refused(5, "TRYAGAIN", "p1"), silent=0))
+        for other in (10, 20):
+            self.assertEqual(kinds(7, silent=other), {"outage"})
+            self.assertEqual(kinds(7, refused(other, "TRYAGAIN", "p1")), {"proxy-gave-up"})
+            self.assertEqual(kinds(7, refused(other, "CLUSTERDOWN")), {"clusterdown"})
+            # Of five servers only two are left, and the 2 s need three.
+            self.assertFalse(kinds(5, refused(other, "TRYAGAIN", "p1"), silent=other))
+            self.assertEqual(kinds(5, refused(other, "CLUSTERDOWN")), {"clusterdown"})
 
 
 if __name__ == "__main__":
