@@ -2,6 +2,8 @@
 
 A test may be replaced only by one as strict. A model that wrote none of these changes read each since 1d9a083b, against the promises. It ran nothing.
 
+## Up to 5ea11fb7
+
 | test | change | verdict |
 |---|---|---|
 | `broken_link_puts_new_writes_on_two_machines.py` (J3) | Deleted, for `Machines/BrokenLinks`. | **Weaker.** The new test asks for an alarm, and the writes are still lost. The script and the known issue are back. |
@@ -21,4 +23,29 @@ A test may be replaced only by one as strict. A model that wrote none of these c
 | The scripts for a failed import, J9 and libraries' scans | They show what is left of each bug. | Sound. The cases that they showed have tests. |
 | Other expected failures | Deleted, or made plain tests. | Each has a fix. J30, J34 and J49 have remainders, which are known issues again. J14, J41, J58, J70, J107 and parts of J43 and J46 were refuted. |
 
-6ab8e4f9 took ruby-redis out of `test_a_scan_fails_if_a_primary_leaves_meanwhile`, together with the fix that it tested. That case is an expected failure again. Nobody else has read that change.
+6ab8e4f9 took ruby-redis out of `test_a_scan_fails_if_a_primary_leaves_meanwhile`, together with the fix that it tested. That case is an expected failure again.
+
+## From 5ea11fb7 to 44732f7a
+
+Another model, which wrote none of these changes, read every line that was removed from a test, a story or a judge. It ran only the two stories in the last rows.
+
+| test | change | verdict |
+|---|---|---|
+| `test_a_scan_fails_if_a_primary_leaves_meanwhile` (6ab8e4f9) | Lost its case for ruby-redis. | **Weaker, with its fix undone.** The case for node-redis is unchanged. Ruby's has a script that stops a server half way through, and is a known issue. |
+| `test_deletions_leave_a_waiting_filler_within_its_memory[0123]`, `a-waiting-filler-needs-no-witness-of-a-crash` | With the witness killed, the first has its mark of 0.2.0 back. The story made way for `reset-connections-prove-no-crash`. | **Weaker, and rightly.** They passed only by a step that lost writes. The limits are the same, the witnessed case passes, and the rest is M10. |
+| `Machines/BrokenLinks` | Demands three machines for all 15 sets of links, where it demanded an alarm. | Stricter about the copies. **One check was lost:** that the alarm ends within 2 s of the mend. `OneThatIsCutOffCountsAsDown…` took over only its beginning. |
+| `OneThatIsCutOffCountsAsDown…`, `AServerWithOnlyLogsToTake…` | The server is cut off from both other machines. | As strict. The old cut no longer leads to the state that they test, and `Hubs.*` ask more of it. |
+| `HasOrphanedPages` | Skips the notes of `SLOTLOAD NEWER`. | As strict. It skips only a record that has an expiry and is named after its own version. The judge takes that rule from the program. |
+| `changes-that-do-not-fit-leave-room-for-writes` | New keys and deletions, in place of overwrites. | As strict: the same limits, and it still waits for the memory to run short. Overwrites must now heal, in `catch_up_stories.cc`. |
+| `known/the-halves-of-a-slot-meet-in-a-full-cluster` | Also writes new keys. | Sound. It shows what is left. The old case has a story, though that hides the lack of memory from the coordinator, and the old one healed with only 22 seeds of 24. |
+| `KeysExpireSoonerOnceMemoryIsShort` | Keys of 4 s in place of 1 s. | As strict. The limits are the same, and brief keys have a tighter test. |
+| `WaitsForMoreRoomAfterAFailedRound…`, `MemoryFolder` | A file that was never synced is removed, and not counted. | As strict: the free room is the same, and so are the assertions. |
+| `driver.rb` | Reports a system call's error as the call's. | As strict. Any error still fails a move, and values are judged as before. |
+| `test_disks_of_an_earlier_clean_stop…` | Changed, and changed back. | Unchanged, as is `src/check`. |
+| `test_a_pipeline_does_not_age…`, `a-move-in-waves-keeps-its-room`, `WideCrashes`, the scheduler's and relay's tests | Gained a variant, or a parameter. | The originals are unchanged. |
+| `BulkDataNeverStopsAndARepairGetsMore` | Unchanged, but a move among requests now takes another branch, whose test asks for 1%. | **Covers less.** Row 118 promises 3%. That is a cost of the bound on p99, and a known issue. |
+| `long_mget_gives_up_on_sound_keys.py` | 512 late keys in place of one. | Sound. It shows what is left. |
+| Twenty scripts of open bugs, and two marks | Deleted. | Each went with a fix. The remainders of J3, J25, M2 and F15 are known issues. `test_keys_that_live_for_100_ms…` depends on speed, so CI runs only that bug's unit test. |
+| `tools/promises/absences.py` | Excuses only the tablets of all three servers. | This reader's own change, which nobody else has read. It is stricter. Where fewer than three servers are left it still judges no outage, as row 24 allows. |
+| `known/a-move-across-two-old-cuts-stops-no-write` | Kept its mark when F14 was fixed. | The mark was stale at b179dc51: the story passes. |
+| `known/a-limping-owners-heir-serves-while-it-tries-a-recruit` | Kept its mark when J116 was called fixed. | It still fails at b179dc51. Not traced: its 150 ms may be too short for any handover over links of 50 ms. |

@@ -1,7 +1,7 @@
 # A limping owner's heir held requests while it tried a recruit
 
 - Row: J116
-- State: fixed
+- State: partly fixed
 - Found by: [the refused feature work](../the-refused-feature-work.md)
 - Cost: one more epoch, in which the limper is a backup, if the heir and the recruit share no tablet; not measured
 
@@ -11,3 +11,5 @@ An owner that stays goes on serving meanwhile. So the heir now first changes pla
 The refused work did that always, which lengthens every replacement by a handover over the limper's slow links. Here it is done only if the two share no tablet that serves, since any other link is being pinged already.
 
 The test is `Crowd.ALimpersHeirOwnsItsTabletBeforeItTriesAStranger`.
+
+`known/a-limping-owners-heir-serves-while-it-tries-a-recruit` still fails. That was not traced: its 150 ms may be too short for any handover over links of 50 ms.

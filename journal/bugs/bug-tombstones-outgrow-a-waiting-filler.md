@@ -31,7 +31,7 @@ A move with a `--max-rate` could fill even an empty server with tombstones, whic
 An independent model tester of crashes then made such a filler abort, when its tombstones had used up its region's addresses. They now have [a bound](../a-bound-on-tombstones.md).
 
 Without disks, a filler gives them up if the members that it replaces have crashed. The tester's server of 64 MiB now has 67 to 69 MiB resident after 1.2 GB of keys are deleted.
-The tests are `deletions-leave-a-waiting-filler-within-its-memory`, `a-waiting-filler-needs-no-witness-of-a-crash`, and the process test above, which has lost its mark.
+The tests are `deletions-leave-a-waiting-filler-within-its-memory`, and the process test above, which keeps its mark only where the witness is killed.
 
 **What is left.** In every other case the tombstones are a part of the third copy, and stay. They stop at 32 MiB or a 32nd past the budget (`tombstones-that-must-stay-have-a-bound`), where the tablet refuses deletions too, and expires nothing.
 That breaks the promise that a stored key can always be deleted, as `known/an-overrun-filler-stops-no-deletion` shows. No design can keep all three promises there.
