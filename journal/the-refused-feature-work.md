@@ -59,3 +59,8 @@ F14 has since been [brought over](bugs/bug-a-handover-waited-for-members-in-its-
 
 One seed failed in that work's last runs, and was mended there, but its number and cause were not recorded. Every fix of a seed that its journal names is in one of these tables.
 Its rewritten rules for [the check from outside](../tools/promises/PROMISES.md) were left too, since they share their files with checks of the new features; `judging-from-outside.md` describes them.
+
+Two of these bugs did not show on real processes, so they have no expected failure:
+
+- **J121.** Four clients kept asking for metrics, while the HTTP threads shared a core with a busy loop at nice 10, at nice 19 or as idle tasks. With the shard on that core or off it, no `PING` took over 16 ms in six runs, against 7 ms without metrics.
+- **J123.** Three empty servers of a third zone joined six that held 300 MB, on one machine. Up to four filled at once. 0.5% of the auctions were late meanwhile, and 0.6% before, in one run.
