@@ -43,6 +43,7 @@ passed Gimbal's two days. In Redis's it found only 44 replies that Gimbal does n
 **The goal is missed by far, and moves are not why.** Packet loss is the worst, even for Gimbal's client, which has two sound copies to
 read from. A stock client waits 2 s for a silent server, which is most of its outage when the zone goes. At 3ff0764e the balancer was
 still moving tablets at the end of four events in which 60206d1's had settled. Whether that, or the stolen time, explains the reload is not known.
+`tests/open/scripts/lossy_zone_makes_auctions_late.py` shows the packet loss alone, in one direction: 5 to 6% of the auctions are late.
 
 ## How far to trust the first day
 

@@ -11,6 +11,8 @@ beside a simulator campaign that took about half of the cores. Of 86 runs, 69 en
 | 53 | three SIGTERMs, without disks | An outage of 5.7 s. Not traced. |
 | 29, 32 | the largest map; a second crash | One `UNCERTAIN` at the proxy in each. |
 
+Row 53's outage did not show in a later try. Six servers without disks shared two cores with three busy loops, and three got SIGTERM in turn. The longest outage was 178 ms.
+
 Five runs did not finish their last reads, and so have no verdict. Those of clocks, long pauses, sweeps, merges, the witness, the upgrade and the spot checks did not run. None ran `gimbal restart` or `gimbal maintenance`.
 
 An author then ran nine scenarios with the same seed and nothing beside them, and all passed: seven that had been left out (steps of clocks, long pauses, sweeps and the witness), and those of rows 32 and 53. That does not explain those two failures.

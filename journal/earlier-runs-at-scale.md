@@ -197,7 +197,7 @@ minutes, so the crashes got no extra grace; it adds at most 0.4 s. A run between
 
 **`gimbal check` failed in the third run.** Through the crashes it found every answer right, in 82,000 operations, and no slot unavailable for over 0.96 s. But 29 answers took more than 2 s, and the
 slowest 3.1 s. The three that it showed were writes, sent between the crashes, to slots that were neither moving nor under repair. Two generators had answers of over 2 s in the ten minutes
-without any fault, which is **not explained**.
+without any fault, which is **not explained**. It did not show among six servers that shared two cores with three busy loops: the slowest of 87,000 answers took 30 ms.
 
 **Most likely the checker delayed those answers itself.** That run's history was not kept, so we rebuilt the setup (bcf6a0b) with packet captures at both ends. The checker asks for the map
 40 times a second, and here a map is 400 KB: that took 87% of a core, and no answer took over 0.7 s. With half a core it failed as before, 30 times. Of those, 21 went to stopped

@@ -77,6 +77,7 @@ So at 60% busy we expect little from them. They would raise the speed into a nea
 
 Freeing at the source and saving at the target now count as bulk work, the pager is told of the next wave, and listing a record has one branch less. None of those has been measured by itself.
 Still unexplained are single moves that read 4 to 11 times, and a p99 of some milliseconds at rest in the first run on a fresh machine.
+Six moves of 50 MB with `--ownership-first` read 0.99 on a crowded machine. Its p99 at rest was 6 ms, which would hide the effect, so that run refutes nothing.
 
 ## Other workloads
 

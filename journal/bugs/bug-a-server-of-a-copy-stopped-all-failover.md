@@ -12,6 +12,6 @@ A rollback ends the term, since each write compares the head. And no later epoch
 So once a term has seen that, a process outside the map that is ahead of it is a stray, and is treated as another cluster's. Strays are noted in etcd, since the next term may begin with a crash.
 A deposed coordinator takes its successor's newcomers for strays too, so each term believes only that note.
 
-A stray that is there before any term has heard all its servers, as at a start of the whole cluster, still looks like a rollback: stop it, and restart the coordinators.
+A stray that is there before any term has heard all its servers, as at a start of the whole cluster, still looks like a rollback: stop it, and restart the coordinators. `tests/open/scripts/server_of_a_clone_stops_failover_at_a_start.py` shows that.
 
 The first three tests of `src/coordinator/tests/identity_test.cc` fail without the fix. The first attempt passed them, but not the script, whose stray came in a term's first half second and kept the map from being borne out.
