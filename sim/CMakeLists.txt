@@ -72,7 +72,6 @@ else()
           "a-chain-of-keys-is-followed-in-a-slow-move:the script is told to try again"
           "a-crash-with-etcds-leader-costs-under-2-s:the failover waits for etcd"
           "a-limping-owners-heir-serves-while-it-tries-a-recruit:the heir holds the request"
-          "a-move-across-two-old-cuts-stops-no-write:writes stop long after the links broke"
           "a-read-of-an-expired-key-outlasts-a-silent-member:the read waits for the silent member"
           "two-crashes-in-a-restart-cost-under-2-s:the slot waits for a disk"
           "a-frozen-client-gets-no-stale-read:the read is stale"

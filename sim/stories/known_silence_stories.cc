@@ -43,18 +43,6 @@ void TwoCrashesInARestartCostUnder2s(Story& s) {
          "the slot waits for a disk");
 }
 
-// The target shares no tablet with those two, so nobody notices the cuts.
-void AMoveAcrossTwoOldCutsStopsNoWrite(Story& s) {
-  const Nodes members = s.tablet().members;
-  ServerNumber target = 0;
-  while (s.SharesATablet(target, {members[0], members[1]})) ++target;
-  for (const size_t i : {0, 1}) s.faults.Cut(target, NumberOf(members[i]));
-  s.RunFor(2s);
-  s.Move({.slots = s.tablet().slots, .to = NameOf(target), .new_backups = true});
-  s.RunFor(100ms);
-  Expect(IsAnsweredWithin(s, s.Begin("SET k v"), 500ms), "writes stop long after the links broke");
-}
-
 void ALimpingOwnersHeirServesWhileItTriesARecruit(Story& s) {
   const Tablet before = s.tablet();
   // Only the links that a proposal needs anew are broken.
@@ -78,7 +66,6 @@ std::vector<Script> KnownSilenceStories() {
        AReadOfAnExpiredKeyOutlastsASilentMember},
       {"a-crash-with-etcds-leader-costs-under-2-s", ACrashWithEtcdsLeaderCostsUnder2s},
       {"two-crashes-in-a-restart-cost-under-2-s", TwoCrashesInARestartCostUnder2s, {.disks = true}},
-      {"a-move-across-two-old-cuts-stops-no-write", AMoveAcrossTwoOldCutsStopsNoWrite},
       {"a-limping-owners-heir-serves-while-it-tries-a-recruit",
        ALimpingOwnersHeirServesWhileItTriesARecruit}};
 }

@@ -213,6 +213,7 @@ void AVoidCopyWakesWithoutTheMap(Story& s) {
   SetBoth(s, "a", "b", "2");
   s.RunFor(300ms);
   const NodeId sleeper = members[2];
+  const ServerNumber survivor = s.Outsider();
   auto maps = s.Lose<MapUpdate>(To(sleeper));
   s.Pause(sleeper);
   s.Crash(members[0]);
@@ -221,6 +222,13 @@ void AVoidCopyWakesWithoutTheMap(Story& s) {
   s.AcceptLoss();
   s.Await("a map", [&] { return s.cluster.IsRunning(s.tablet().Owner()); });
   s.AwaitSettled();
+  // The sleeper heeds only processes that its old map lists. So the backups are to be survivors,
+  // and one that has started since is to be the owner, which leaves in the move below.
+  for (const ServerNumber owner : {survivor, NumberOf(members[1])}) {
+    if (!kIsInstalled || NumberOf(s.tablet().Owner()) == owner) continue;
+    s.MoveTo(owner);
+    s.AwaitSettled();
+  }
   s.ServerOf(sleeper).Resume();
   s.RunFor(kRecoveryBound);
   auto installs =

@@ -111,6 +111,7 @@ TEST_F(Machines, OneThatIsCutOffCountsAsDownAndTheStatusSaysSo) {
   MendCuts();
   ASSERT_TRUE(RunUntil([&] { return StatusOf("s5").cut_off_from.empty(); }));
   Run(20ms);
+  EXPECT_THAT(admin().Status().obstacles, testing::IsEmpty());
   EXPECT_FALSE(WritesOnTwoOfThreeWithin(15s));
   EXPECT_TRUE(Healthy());
 }
