@@ -37,7 +37,7 @@ Its expected failures for M3, M5, V7, F8, F10, H1, O1, O2, C3, C6 and C11 came o
 
 ## Left there
 
-F14 has since been [brought over](bugs/bug-a-handover-waited-for-members-in-its-peers-reach.md), and so has [J116](bugs/bug-a-limpers-heir-held-requests-for-its-recruit.md), in part. F17 was [mended another way](bugs/bug-an-overload-got-sound-members-replaced.md).
+F14 has since been [brought over](bugs/bug-a-handover-waited-for-members-in-its-peers-reach.md), and so has [J116](bugs/bug-a-limpers-heir-held-requests-for-its-recruit.md), in part. Another way for F17 was [tried and undone](bugs/bug-an-overload-got-sound-members-replaced.md).
 
 | id | bug | its fix there | its test there | why it was left |
 |---|---|---|---|---|

@@ -572,6 +572,20 @@ def test_the_way_back_when_etcd_has_lost_its_data(new_cluster, mishap):
     cluster.assert_copies_identical()
 
 
+def test_a_cold_start_leaves_each_primary_only_its_own_slots(new_cluster):
+    cluster = new_cluster(servers=4)
+    write(cluster, "v", range(1000))
+    shut_down(cluster)
+    crash(cluster.coordinators)
+    start(cluster.coordinators + cluster.servers[:1])
+    cluster.wait_for(lambda status: status["servers"][0]["disk"]["present"], "the first server")
+    start(cluster.servers[1:])
+    cluster.wait_admitted()
+    cluster.wait_settled()
+    wait_until(lambda: cluster.connect("s1").call("FLUSHALL") == "OK", "the flush")
+    assert values(cluster, range(1000)) == {"v", None}
+
+
 def test_a_server_lets_no_client_in_while_it_loads(new_cluster):
     cluster = new_cluster()
     write(cluster, "saved", range(100))

@@ -1,6 +1,7 @@
 """etcd as people run it: with authentication, shared, full, and with its default timeouts."""
 
 import base64
+import contextlib
 import json
 import os
 import re
@@ -233,7 +234,7 @@ def test_a_restored_etcd_awaits_servers_that_may_be_serving_under_the_old_one(ne
     assert_fails_over(cluster)
 
 
-def test_a_half_started_clone_leaves_its_running_original_alone(new_cluster):
+def start_half_a_clone(new_cluster):
     original, clone = new_cluster(servers=5, disks=False), only_etcd(new_cluster)
     records = load(original.client(), (0, 16383), 100)
     original.wait_healthy()
@@ -243,11 +244,29 @@ def test_a_half_started_clone_leaves_its_running_original_alone(new_cluster):
     clone.add_coordinator()
     for _ in range(3):
         clone.add_server()
+    return original, clone, records
+
+
+@known_issue("journal/bugs/bug-a-clone-took-its-original-down.md", strict=False)
+def test_a_half_started_clone_shows_no_server_of_its_original(new_cluster):
+    original, clone, _ = start_half_a_clone(new_cluster)
+
+    def nodes():
+        with contextlib.suppress(OSError), clone.connect("s1") as link:
+            shown = str(link.call("CLUSTER", "NODES"))
+            return "16383" in shown and shown
+
+    shown = wait_until(nodes, "the clone's map")
+    promise(not any(server.address in shown for server in original.servers), shown)
+
+
+def test_a_half_started_clone_leaves_its_running_original_alone(new_cluster):
+    original, clone, records = start_half_a_clone(new_cluster)
 
     def has_given_the_original_up():
         try:
             with clone.connect("s3") as link:
-                shown = str([link.call("CLUSTER", "NODES"), link.call("GET", "k")])
+                shown = str([link.call("GIMBAL", "MAP"), link.call("GET", "k")])
         except ConnectionRefusedError:
             return False
         assert not any(server.address in shown for server in original.servers)

@@ -1,7 +1,7 @@
 # Starting a clone took its running original down
 
 - Row: none
-- State: fixed
+- State: partly fixed
 - Found by: an independent model tester of disks
 - Cost: a look-up in the map for each message from a peer, and up to 256 KiB a shard. When servers and coordinators all start anew, the first map comes one report later. Not measured
 
@@ -16,7 +16,7 @@ The one thing that a clone cannot copy is the id of a process, which is drawn at
 
 **A shard heeds only processes that its own map lists** (`shard/lobby`). Messages from others wait, since a new server's seal may overtake the map that admits it. If such a one tells of a newer map, listed servers are asked for it.
 
-**A coordinator that hears servers, but has never heard one that its map lists, marks those as unproven** before it shows the map to any. They are not dialled, and clients are not sent there.
+**A coordinator that hears servers, but has never heard one that its map lists, marks those as unproven** before it shows the map to any. They are not dialled, and neither `MOVED` nor `GIMBAL MAP` names them.
 That also shields an original that runs 0.2.0. If one of them is heard after all, every mark goes.
 
 | rejected | why |
@@ -26,4 +26,10 @@ That also shields an original that runs 0.2.0. If one of them is heard after all
 | Send no map until the unheard are down | After a shutdown, one missing server would keep all slots out for 30 s. |
 
 The tests of `src/shard/lobby_test.cc` and `test_a_half_started_clone_leaves_its_running_original_alone` fail without the fix. The last two of `identity_test.cc` check the marks.
-A clone that runs 0.2.0 still sends its clients to the original.
+
+## What is left
+
+At first `CLUSTER SLOTS` hid them too. An independent model tester of the latest fixes found what that cost: after every cold start, the first server to join was the primary of all slots for a moment.
+It then counted as having lost them, so its `SCAN` listed every key, and its `FLUSHALL` emptied the cluster. Not counting that would let a client with that map sweep past the other servers, and refusing the map would keep stock clients out while one server is missing.
+
+So `CLUSTER SLOTS`, `SHARDS` and `NODES` of a half-started clone still name the original's servers, as in 0.2.0. The tests are `test_a_half_started_clone_shows_no_server_of_its_original`, which is expected to fail, and `test_a_cold_start_leaves_each_primary_only_its_own_slots`.

@@ -1,12 +1,14 @@
 # An overload that filled the links got sound members replaced
 
 - Row: F17
-- State: fixed
+- State: open; a fix was undone
 - Found by: a run at full size, in [the refused feature work](../the-refused-feature-work.md)
-- Cost: a link that is really cut while most are full is replaced after 30 s, where it was after 5. For ten minutes after such an overload, a cut is found up to 0.3 s later, and one slow link after 30 s
+- Cost: none yet
 
 The servers' reports are small and have connections of their own, so they went on arriving while the links between servers stalled. The detector knew congestion only as a crowd of unheard servers.
 It gave each link 5 s, or 0.2 s among five servers, and then replaced one end of it. The recruit's links were just as full.
+
+## The fix that was undone
 
 The refused work counted silent links, which made five real cuts wait 30 s, and did not help fewer than ten servers. But a cut link answers nothing, and a full one answers late. The round trips that find a limp already show that:
 
@@ -16,4 +18,9 @@ The refused work counted silent links, which made five real cuts wait 30 s, and 
 
 An overload that begins with a few links can still get those replaced, as two slow links would be. With links that filled one by one over 2 s, two seeds of four did so among seven servers. That remains as [F2](bug-legal-requests-made-a-link-look-broken.md).
 
-The tests are the stories in `sim/stories/overload_stories.cc`.
+That was b8472bd9. An independent model tester of the latest fixes found two regressions in it, each worse than the bug:
+
+- When the round trip to one zone rose to 0.5 s, most pings were late for good. The network stayed congested, nobody was replaced, and no tablet served.
+- Two servers on different machines that were cut from their peers stopped writes for 5.4 s, where it had been 1 s.
+
+So lateness must be weighed by place, as silence is, and congestion needs an end. The stories in `sim/stories/overload_stories.cc` show the bug.

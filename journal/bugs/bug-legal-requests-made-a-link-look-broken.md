@@ -24,6 +24,6 @@ We then built a limit that adapts: each link's send buffer was set to what the l
 and 65 to 100% of 10,000 small writes a second failed, where with Reno none had failed before. On links that were long from the start, each burst had to climb again, and most of a pipeline of 1 MB writes was refused.
 A limit from only the last 20 ms had earlier caused an outage of 28 s on starved cores. What is left to try is a limit that stops falling when a cut has not shortened the round trip.
 
-The detector now [knows full links](bug-an-overload-got-sound-members-replaced.md) by their late answers, and for ten minutes afterwards gives 30 s to a link that still answers. The script's round trips are just about at its limit of 180 ms.
+A change that was later undone [knew full links](bug-an-overload-got-sound-members-replaced.md) by their late answers, and for ten minutes afterwards gave 30 s to a link that still answers. The script's round trips are just about at its limit of 180 ms.
 In the one run of three in which it noticed them, no tablet was re-formed, and writes were back 2.3 s after the load. The other two had 136 and 235 re-formings and took 45 s or more, as did the program before (185 to 249). One more run, with a stricter rule that did not notice them, had 617 and took 140 s.
 A lower limit would take a cluster with long round trips for congested for good.

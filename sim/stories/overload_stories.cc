@@ -106,14 +106,19 @@ void ACutInAnOverloadIsRepaired(Story& s) {
 
 }  // namespace
 
-std::vector<Script> OverloadStories() {
-  constexpr Shape kMany{.servers = 21, .zones = 3};
-  return {{"an-overload-of-many-links-changes-no-member", AnOverloadOfManyChangesNoMember, kMany},
+constexpr Shape kManyInZones{.servers = 21, .zones = 3};
+
+std::vector<Script> KnownOverloadStories() {
+  return {{"an-overload-of-many-links-changes-no-member", AnOverloadOfManyChangesNoMember,
+           kManyInZones},
           {"an-overload-of-few-links-changes-no-member", AnOverloadOfFewChangesNoMember},
           {"a-long-overload-of-few-links-changes-no-member", ALongOverloadOfFewChangesNoMember},
-          {"a-link-that-fills-up-again-changes-no-member", ALinkThatFillsUpAgainChangesNoMember},
-          {"a-crash-in-an-overload-is-acted-on", ACrashInAnOverloadIsActedOn, kMany},
-          {"a-cut-in-an-overload-is-repaired", ACutInAnOverloadIsRepaired, kMany}};
+          {"a-link-that-fills-up-again-changes-no-member", ALinkThatFillsUpAgainChangesNoMember}};
+}
+
+std::vector<Script> OverloadStories() {
+  return {{"a-crash-in-an-overload-is-acted-on", ACrashInAnOverloadIsActedOn, kManyInZones},
+          {"a-cut-in-an-overload-is-repaired", ACutInAnOverloadIsRepaired, kManyInZones}};
 }
 
 }  // namespace gimbal::sim

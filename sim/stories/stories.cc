@@ -42,6 +42,7 @@ std::vector<Script> SweepStories();
 std::vector<Script> ThreadStories();
 std::vector<Script> CatchUpStories();
 std::vector<Script> TombstoneStories();
+std::vector<Script> KnownOverloadStories();
 std::vector<Script> KnownTombstoneStories();
 std::vector<Script> KnownProgressStories();
 std::vector<Script> UnattendedStories();
@@ -78,6 +79,7 @@ std::vector<Case> Stories() {
   for (const Script& script : KnownStories()) cases.push_back(CaseOf("known", script));
   for (const Script& script : KnownClockStories()) cases.push_back(CaseOf("known", script));
   for (const Script& script : KnownSilenceStories()) cases.push_back(CaseOf("known", script));
+  for (const Script& script : KnownOverloadStories()) cases.push_back(CaseOf("known", script));
   for (const Script& script : KnownTombstoneStories()) cases.push_back(CaseOf("known", script));
   for (const Script& script : KnownProgressStories()) cases.push_back(CaseOf("known", script));
   return cases;

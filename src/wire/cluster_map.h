@@ -279,7 +279,7 @@ class ClusterMap {
     const ServerInfo* server = FindServer(id);
     return server == nullptr || server->is_unproven ? nullptr : server;
   }
-  // Clients may be told its address.
+  // Clients may be redirected to it.
   bool IsShown(ServerId id) const { return IsLive(id) && FindDialable(id) != nullptr; }
   bool HasDied(ServerId id) const {
     const ServerInfo* server = FindServer(id);

@@ -13,14 +13,14 @@ namespace gimbal {
 std::vector<ServerId> ClusterMap::Primaries() const {
   const auto first_live_member = [&](const Tablet& tablet) -> std::optional<ServerId> {
     for (const NodeId member : tablet.members) {
-      if (IsShown(member.server)) return member.server;
+      if (IsLive(member.server)) return member.server;
     }
     return std::nullopt;
   };
   std::optional<ServerId> next;
   for (size_t i = 0; i < tablets_.size() && !next; ++i) next = first_live_member(tablets_[i]);
   for (auto server = servers_.begin(); server != servers_.end() && !next; ++server) {
-    if (IsShown(server->first)) next = server->first;
+    if (IsLive(server->first)) next = server->first;
   }
   std::vector<ServerId> primaries(tablets_.size());
   for (size_t i = tablets_.size(); i-- > 0;) {

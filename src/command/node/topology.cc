@@ -30,7 +30,7 @@ class ReplicaMatching {
   // For each server, the primaries that it is a replica of.
   const std::map<ServerId, std::vector<ServerId>>& Match() {
     for (auto& [primary, candidates] : candidates_) {
-      std::erase_if(candidates, [&](const Candidate& one) { return !map_.IsShown(one.server); });
+      std::erase_if(candidates, [&](const Candidate& one) { return !map_.IsLive(one.server); });
       std::ranges::stable_sort(candidates, std::greater(), &Candidate::slots);
     }
     for (size_t round = 1; round < kCopies; ++round) {
@@ -93,14 +93,14 @@ Topology::Topology(const ClusterMap& map, const ServerInfo& self) {
   };
   group_of(self);
   for (const auto& [id, server] : map.servers()) {
-    if (map.IsShown(id)) group_of(server);
+    if (map.IsLive(id)) group_of(server);
   }
   ReplicaMatching matching(map);
   std::set<std::pair<ServerId, ServerId>> fills_from;
   for (const Tablet* next = map.tablets().data(); const ServerId primary : map.Primaries()) {
     const Tablet& tablet = *next++;
     const ServerInfo* listed = map.FindServer(primary);
-    const ServerInfo& server = listed != nullptr && !listed->is_unproven ? *listed : self;
+    const ServerInfo& server = listed != nullptr ? *listed : self;
     Group& group = group_of(server);
     group.slots.Add(tablet.slots);
     if (ranges_.empty() || ranges_.back().group != &group)

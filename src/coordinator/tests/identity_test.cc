@@ -120,7 +120,7 @@ TEST_F(Copies, ARestoredEtcdAwaitsNoServerThatHasBeenRestarted) {
 }
 
 // To a clone's coordinator the original's servers are ones that it has never heard.
-TEST_F(Copies, ACloneNeverShowsItsClientsAServerOfTheOriginal) {
+TEST_F(Copies, ACloneNeverRedirectsToAServerOfTheOriginal) {
   Form(5);
   Silence({"s1", "s2", "s3", "s4", "s5"});
   ReplaceTheCoordinator(3);
@@ -131,8 +131,7 @@ TEST_F(Copies, ACloneNeverShowsItsClientsAServerOfTheOriginal) {
     });
   };
   EXPECT_FALSE(RunUntil(shows_the_original, 3s));
-  EXPECT_THAT(first.map.Primaries(),
-              testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(first.info.id)));
+  EXPECT_THAT(first.map.Primaries(), testing::Not(testing::IsEmpty()));
 }
 
 TEST_F(Copies, OneServerThatIsHeardAgainProvesThemAll) {

@@ -44,14 +44,6 @@ std::set<ServerId> AwaitedByRepairs(const ClusterMap& map) {
   return awaited;
 }
 
-std::vector<const ServerInfo*> HeardIn(const ClusterMap& map, const Reports& reports) {
-  std::vector<const ServerInfo*> heard;
-  for (const auto& [id, server] : map.servers()) {
-    if (reports.Hears(id)) heard.push_back(&server);
-  }
-  return heard;
-}
-
 // For how long something has been so, if it is.
 std::optional<Duration> Track(std::optional<Instant>& since, bool is_so, Instant now) {
   since = is_so ? std::optional(since.value_or(now)) : std::nullopt;
@@ -70,24 +62,13 @@ void FailureDetector::Take(NodeId from, const Report& report) {
   if (const auto old = complaints_.extract(from)) {
     for (const auto& [accused, complaint] : old.mapped()) {
       if (const auto found = renewed.find(accused); found != renewed.end()) {
-        found->second = {complaint.first_at, now, complaint.mutual, complaint.answered_at};
+        found->second = {complaint.first_at, now, complaint.mutual};
       } else if (complaint.mutual && reports_.Hears(accused)) {
         NoteHeldUp(from.server, kSuspicion + now - complaint.first_at);
       }
     }
   }
   if (!renewed.empty()) complaints_[from] = std::move(renewed);
-}
-
-void FailureDetector::Take(NodeId from, const LinkReport& report) {
-  link_quality_.Take(from.server, report);
-  const auto complaints = complaints_.find(from);
-  if (complaints == complaints_.end()) return;
-  for (const auto& [peer, counts] : report.links) {
-    const auto complaint = complaints->second.find(peer);
-    if (complaint != complaints->second.end() && counts.pings > 0)
-      complaint->second.answered_at = clock_.Now();
-  }
 }
 
 void FailureDetector::NoteHeldUp(ServerId server, Duration held_up) {
@@ -214,9 +195,7 @@ FailureDetector::SilentLinks FailureDetector::FindSilentLinks() const {
       const Instant until = std::min(complaint.last_at, reports_.HeardAt(accused));
       if (until <= from) continue;
       silent.emplace(std::minmax(accuser, accused),
-                     LinkEvidence{.silent = until - from,
-                                  .silent_before = from - complaint.first_at,
-                                  .unanswered = until - complaint.answered_at});
+                     LinkEvidence{until - from, from - complaint.first_at});
     }
   }
   return silent;
@@ -253,10 +232,14 @@ size_t FailureDetector::CountLongSilences() {
 // Servers that have just been declared down count here too. One that has long been unheard counts
 // only if it has copies and no peer vouches for it.
 bool FailureDetector::IsSilenceConfined(const ClusterMap& map, const SilentServers& servers,
-                                        std::span<const LinkEnds> links) const {
+                                        const SilentLinks& links) const {
   std::vector<const ServerInfo*> silent;
+  std::vector<const ServerInfo*> heard;
   for (const auto& [id, server] : map.servers()) {
-    if (reports_.Hears(id)) continue;
+    if (reports_.Hears(id)) {
+      heard.push_back(&server);
+      continue;
+    }
     const auto found = servers.find(id);
     const bool is_live = found != servers.end();
     if (reports_.HasHungUp(id) || (is_live && found->second.holds_nothing)) continue;
@@ -265,21 +248,13 @@ bool FailureDetector::IsSilenceConfined(const ClusterMap& map, const SilentServe
       silent.push_back(&server);
     }
   }
-  return AreConfined(links, silent, HeardIn(map, reports_));
-}
-
-// CountFaults() finds no more than two among five servers, however many links are silent.
-bool FailureDetector::AreLinksDisrupted(const ClusterMap& map, const SilentLinks& links) const {
-  if (network_.state == NetworkState::kCongested) return true;
-  const bool is_disrupted = network_.state == NetworkState::kDisrupted;
   std::vector<LinkEnds> unexplained;
   for (const auto& [link, evidence] : links) {
     const LinkEnds ends{map.FindServer(link.first), map.FindServer(link.second)};
-    if (ends.first == nullptr || ends.second == nullptr) return is_disrupted;
+    if (ends.first == nullptr || ends.second == nullptr) return false;
     if (!broken_.contains(link)) unexplained.push_back(ends);
   }
-  if (is_disrupted) return !IsSilenceConfined(map, silent_servers_, unexplained);
-  return !AreConfined(unexplained, {}, HeardIn(map, reports_));
+  return AreConfined(unexplained, silent, heard);
 }
 
 void FailureDetector::ReviewNetwork(const ClusterMap& map, const SilentServers& servers,
@@ -295,7 +270,6 @@ void FailureDetector::ReviewNetwork(const ClusterMap& map, const SilentServers& 
       .faults = CountFaults(servers, links),
       .long_silences = CountLongSilences(),
       .held_up_messages = held_up_at_ || stalled_again_at_ > now - kHeldUpCountsFor,
-      .links_are_full = links_full_at_ > now - kLongSilenceCountsFor,
       .confined = IsSilenceConfined(map, servers),
       .was_congested = was_congested};
   for (const auto& [id, server] : map.servers()) {
@@ -304,7 +278,6 @@ void FailureDetector::ReviewNetwork(const ClusterMap& map, const SilentServers& 
     if (reports_.Hears(id)) ++evidence.heard;
   }
   network_.servers = evidence.servers;
-  network_.fills_up = links_full_at_ > now - kHeldUpCountsFor;
   // Nobody misses a server that holds nothing, and one that has ended says nothing of congestion.
   size_t ended = 0;
   for (const auto& [id, server] : servers) {
@@ -343,7 +316,9 @@ void FailureDetector::ReviewLinks(const ClusterMap& map, SilentLinks links) {
   const Instant now = clock_.Now();
   std::erase_if(broken_at_,
                 [&](const auto& entry) { return now - entry.second > kBrokenLinkCountsFor; });
-  const bool is_disrupted = !links.empty() && AreLinksDisrupted(map, links);
+  const bool is_disrupted = network_.state == NetworkState::kCongested ||
+                            (network_.state == NetworkState::kDisrupted &&
+                             !IsSilenceConfined(map, silent_servers_, links));
   const std::set<Link> was_broken = std::exchange(broken_, {});
   const std::set<Link> was_in_disruption = std::exchange(links_in_disruption_, {});
   const std::set<ServerId> awaited = links.empty() ? std::set<ServerId>() : AwaitedByRepairs(map);
@@ -367,9 +342,6 @@ void FailureDetector::ReviewSpeeds() {
   });
   std::map<ServerId, SpeedEvidence> period = link_quality_.EndPeriod();
   std::erase_if(period, [&](const auto& entry) { return reports_.Find(entry.first) == nullptr; });
-  const bool is_late = !period.empty() && AreMostPingsLate(period.begin()->second);
-  late_periods_ = late_periods_ << 1 | (is_late ? 1 : 0);
-  if (AreLinksFull(late_periods_)) links_full_at_ = clock_.Now();
   answering_slowly_.clear();
   size_t suspects = 0;
   for (auto& [id, latest] : period) {

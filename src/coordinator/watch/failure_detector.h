@@ -28,7 +28,7 @@ class FailureDetector {
 
   // Call it with each report that Reports has taken.
   void Take(NodeId from, const Report& report);
-  void Take(NodeId from, const LinkReport& report);
+  void Take(NodeId from, const LinkReport& report) { link_quality_.Take(from.server, report); }
   void TakeDial(ServerId id, bool reached) { addresses_.TakeDial(id, reached); }
   void SetNewcomers(std::set<ServerId> recorded) { addresses_.SetNewcomers(std::move(recorded)); }
   void Review(const ClusterMap& map);
@@ -66,7 +66,6 @@ class FailureDetector {
     Instant last_at;
     // The accused has complained of the accuser too, which a server that was paused does not.
     bool mutual = false;
-    Instant answered_at = first_at;
   };
 
   struct SpeedHistory {
@@ -87,9 +86,8 @@ class FailureDetector {
   SilentLinks FindSilentLinks() const;
   size_t CountFaults(const SilentServers& servers, const SilentLinks& links) const;
   size_t CountLongSilences();
-  bool AreLinksDisrupted(const ClusterMap& map, const SilentLinks& links) const;
   bool IsSilenceConfined(const ClusterMap& map, const SilentServers& servers,
-                         std::span<const LinkEnds> links = {}) const;
+                         const SilentLinks& links = {}) const;
   void ReviewNetwork(const ClusterMap& map, const SilentServers& servers, const SilentLinks& links);
   void ReviewServers(SilentServers servers);
   void ReviewLinks(const ClusterMap& map, SilentLinks links);
@@ -110,9 +108,6 @@ class FailureDetector {
   std::optional<Instant> stalled_again_at_;
   // When each server's latest long silence began or ended.
   std::map<ServerId, Instant> long_silence_at_;
-  // For AreLinksFull(), and when that last held.
-  uint32_t late_periods_ = 0;
-  std::optional<Instant> links_full_at_;
   std::optional<Instant> hears_most_since_;
   std::optional<Instant> confined_since_;
   // Those that were silent at the last review.

@@ -5,6 +5,7 @@
 #include <bit>
 #include <iterator>
 #include <set>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -75,13 +76,12 @@ bool JoinEveryTwoMachines(std::span<const LinkEnds> links, size_t machines) {
   return machines > kFaultsMax && pairs.size() == machines * (machines - 1) / 2;
 }
 
-// Blames either end of the first link, alone or with its machine or its zone, and goes on with the
-// rest.
+// Blames either end of the first link, with its machine or its zone, and goes on with the rest.
 bool CanBeBlamed(std::span<const LinkEnds> links, std::span<const ServerInfo* const> silent,
                  std::span<const ServerInfo* const> heard, size_t faults_left) {
   if (links.empty()) return IsConfined(silent, heard);
   if (faults_left == 0) return false;
-  const auto blame = [&](auto place, const ServerInfo* end) {
+  const auto blame = [&](std::string ServerInfo::*place, const ServerInfo* end) {
     const auto is_there = [&](const ServerInfo* server) { return server->*place == end->*place; };
     std::vector<LinkEnds> rest;
     std::ranges::copy_if(links, std::back_inserter(rest), [&](const LinkEnds& link) {
@@ -93,8 +93,7 @@ bool CanBeBlamed(std::span<const LinkEnds> links, std::span<const ServerInfo* co
     return CanBeBlamed(rest, blamed, sound, faults_left - 1);
   };
   return std::ranges::any_of(std::array{links[0].first, links[0].second}, [&](const auto* end) {
-    return blame(&ServerInfo::id, end) || blame(&ServerInfo::host, end) ||
-           (!end->zone.empty() && blame(&ServerInfo::zone, end));
+    return blame(&ServerInfo::host, end) || (!end->zone.empty() && blame(&ServerInfo::zone, end));
   });
 }
 
@@ -138,8 +137,7 @@ NetworkState JudgeNetwork(const NetworkEvidence& evidence) {
   const size_t unheard = evidence.servers - evidence.heard;
   const bool crowd =
       evidence.long_silences >= kCrowd || unheard >= std::max(kCrowd, evidence.heard);
-  if (evidence.links_are_full || (crowd && (!evidence.confined || evidence.was_congested)))
-    return NetworkState::kCongested;
+  if (crowd && (!evidence.confined || evidence.was_congested)) return NetworkState::kCongested;
   if (evidence.faults > kFaultsMax) return NetworkState::kDisrupted;
   if (evidence.late > kFaultsMax || evidence.held_up_messages) return NetworkState::kUnsteady;
   return NetworkState::kSteady;
@@ -162,25 +160,10 @@ bool IsLinkBroken(const LinkEvidence& evidence, const Network& network) {
   // The time in which an end was unheard uses up some of the grace, and leaves some to redial.
   const Duration silent = evidence.silent + std::min(evidence.silent_before, grace / 2);
   if (evidence.was_broken) return silent >= kLinkTimeout;
-  if (network.state == NetworkState::kCongested)
-    return std::min(silent, evidence.unanswered) >= kCongestionGrace;
-  // Where links are known to fill up, one that still answers is most likely full again.
-  const bool is_full =
-      network.fills_up && evidence.unanswered < kLinkTimeout + grace + kLinkReportInterval;
-  if (is_full) return silent >= kCongestionGrace;
+  if (network.state == NetworkState::kCongested) return silent >= kCongestionGrace;
   if (evidence.in_disruption) return silent >= std::max(kLinkTimeoutInDisruption, grace);
   // A repair has had its grace, and a second one would take it past 2 s.
   return silent >= kLinkTimeout + (evidence.delays_a_repair ? 0ms : grace);
-}
-
-// A round trip counts as kSuspicion at most.
-bool AreMostPingsLate(const SpeedEvidence& evidence) {
-  return evidence.typical_round_trip >= kPromiseMin;
-}
-
-// The pings that waited behind a cut are late too, but they come within two periods.
-bool AreLinksFull(uint32_t late_periods) {
-  return (late_periods & 1) != 0 && std::popcount(late_periods & kRecentPeriods) > 2;
 }
 
 bool HasSlowRoundTrips(const SpeedEvidence& evidence, bool limping) {

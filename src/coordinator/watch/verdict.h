@@ -33,8 +33,7 @@ enum class NetworkState : uint8_t {
   kUnsteady,
   // More is silent than two faults could explain.
   kDisrupted,
-  // A crowd of servers is falling silent or coming back, or the links between them are full.
-  // Repairs would only add to the traffic.
+  // A crowd of servers is falling silent or coming back. Repairs would only add to the traffic.
   kCongested,
 };
 
@@ -59,8 +58,6 @@ struct NetworkEvidence {
   // In the last few minutes a running server's messages were held up, and then arrived; or
   // servers have stalled repeatedly.
   bool held_up_messages = false;
-  // In the last few seconds most servers' pings were answered, but late, on most of their links.
-  bool links_are_full = false;
   // A silence that is confined does not begin a congestion, however many servers it takes.
   bool confined = false;
   bool was_congested = false;
@@ -78,8 +75,6 @@ struct Network {
   Duration grace_min{};
   // For how long the servers' silence has been confined, if it is.
   std::optional<Duration> confined_for;
-  // In the last few minutes the links between the servers were full.
-  bool fills_up = false;
 };
 
 struct ServerEvidence {
@@ -119,8 +114,6 @@ struct LinkEvidence {
   bool was_broken = false;
   // A tablet that does not serve is waiting for one of the ends.
   bool delays_a_repair = false;
-  // Since a ping was last answered, if only too late to end the complaint.
-  Duration unanswered = Duration::max();
 };
 
 bool IsLinkBroken(const LinkEvidence& evidence, const Network& network);
@@ -149,10 +142,6 @@ enum class Speed : uint8_t {
   // It is slow, but has far more to do than the others, so they might do no better.
   kExcused,
 };
-
-bool AreMostPingsLate(const SpeedEvidence& evidence);
-// It takes a bit for each period, set if they were. The latest is lowest.
-bool AreLinksFull(uint32_t late_periods);
 
 // A server that is limping is held to a stricter standard, so that it does not flap.
 bool HasSlowRoundTrips(const SpeedEvidence& evidence, bool limping);
