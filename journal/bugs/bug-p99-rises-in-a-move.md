@@ -3,9 +3,15 @@
 - Row: P1
 - State: partly fixed
 - Found by: the outside review of 3e19b13
-- Cost: under load a move of 546 MB to a server of two shards runs at 26 to 51 MB/s, where it ran at 134 to 487; drains and the balancer have the same ceiling, and were not measured
+- Cost: at 60% busy, 500 MB move at 250 MB/s, where they moved at 877; 100 MB take 2 s, where they took 0.25; 10 GB move at 321 MB/s, where 8.2 GB moved at 393. At 90%, 131 MB/s against 229. Sources free their memory later, which was not measured
 
-[Pacing by spare time](../pace-by-spare-time.md) has since replaced the ceiling that this entry describes, and ended that cost. [The current figures](../../docs/benchmarks.md#moves) still miss the bound at times; [three causes](../the-tail-sets-the-pace.md) are mended.
+**Single moves** of 2 to 11 times came from shards that lost their CPU for milliseconds, often as they woke the relay or the pager, in moves so short that one stall decided the p99.
+On a core of their own those threads now look for work themselves. Among requests a move gets a quarter of its former share, in single slices, and an operator's tablet is spread over up to 2 s.
+[Each move by itself](../each-move-by-itself.md) has the traces, what failed and every run. Three moves of 10 GB kept the bound, and 34 of 35 at 60% busy. **It stays open:** the one that missed was its cluster's first, and at 90% 7 of 32 missed.
+
+`Scheduler.UnhurriedBulkData*`, `BulkRelay.NeedNotBeWokenAfterAGapInAMove` and `LeastFillTime.AStallOfTenMillisecondsIsUnderAHundredthOfAnOperatorsMove` fail without the fix. The pager's part has no test of its own.
+
+The rest of this entry describes the first attempt, a ceiling, which [pacing by spare time](../pace-by-spare-time.md) replaced.
 
 Under a stock client's auctions at half load, the review saw that in 8 of 12 default moves, with ratios of up to 2.85. With `--max-rate 30M` none of 8 moves missed,
 and with `--copy-first` as well 4 of 8 did.
