@@ -15,7 +15,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | H20 | [A hot slot made the files grow on a disk that was under twice as fast as its writes](bug-a-hot-slot-makes-files-grow-on-a-slow-disk.md) | partly fixed | none; the disk has less to write |
 | H25 | [A server that nobody could dial was given slots](bug-an-unreachable-server-was-given-slots.md) | partly fixed | coordinators now dial each server once; where a firewall keeps them from under a third of the servers, those get no new tablets and own none; `gimbal init` waits for the dials, which behind a firewall take 1.5 s for every 32 servers; each dial is a peer's handshake, with TLS if that is on |
 | H26 | [An emptied etcd ended all failover, though the coordinator still had the map](bug-an-emptied-etcd-ended-failover.md) | partly fixed | format 4 adds one byte to a report; a coordinator keeps the notes of its last term in memory |
-| P1 | [p99 in a move can exceed 1.5 times its steady value](bug-p99-rises-in-a-move.md) | partly fixed | under load a move of 546 MB to a server of two shards runs at 26 to 51 MB/s, where it ran at 134 to 487; drains and the balancer have the same ceiling, and were not measured |
+| P1 | [p99 in a move can exceed 1.5 times its steady value](bug-p99-rises-in-a-move.md) | partly fixed | at 60% busy, 500 MB move at 250 MB/s, where they moved at 877; 100 MB take 2 s, where they took 0.25; 10 GB move at 321 MB/s, where 8.2 GB moved at 393. At 90%, 131 MB/s against 229. Sources free their memory later, which was not measured |
 | P5 | [A server whose link is nearly silent answers after more than 2 s](bug-answers-are-late-on-a-slow-link.md) | partly fixed | once most of a shard's peers have been silent for 1.4 s, it holds a new request for only 100 ms, so its clients see more refusals in a long outage |
 | P6 | [A full cluster refuses a deletion under the caller's own `ONCE`](bug-a-deletion-under-the-callers-name-needs-room.md) | open | none |
 | P8 | [Hoarders of watched keys got an innocent client closed](bug-hoarders-got-an-innocent-client-closed.md) | partly fixed | one system call for each stalled connection, when connections have to be closed |
@@ -23,49 +23,64 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | P26 | [An overloaded server refuses pipelined requests after more than 2 s](bug-an-overloaded-server-answers-late.md) | partly fixed | while requests are timing out, a turn can take 200 µs longer; a request that has waited in its socket, as in a pause of the server, is held that much less, down to 100 ms; otherwise unmeasured |
 | P27 | [A server that no fault has hit is now and then declared down](bug-a-sound-server-is-declared-down.md) | partly fixed | a server of which only some shards are stuck is replaced after 0.7 s, not 0.3 s |
 |  | [A blip of two machines changes the layout](bug-a-blip-of-two-machines-changes-the-layout.md) | open | none |
-|  | [A broken link put new writes on two machines, with every server shown as up](bug-a-broken-link-put-new-writes-on-two-machines.md) | open | none |
 |  | [A client that lacked CPU time took its own backlog for the servers' silence](bug-a-busy-client-took-its-backlog-for-silence.md) | partly fixed | one poll can take longer; not measured |
 |  | [The proxy refused a busy connection's fresh writes as too old](bug-a-busy-connections-fresh-writes-were-too-old.md) | partly fixed | a connection that sends its own `ONCE` writes, and has been ahead of the proxy for a second, may take about 1 MiB more of the clients' memory; the effect on speed is unmeasured |
-|  | [One busy writer stopped expiry in its tablet](bug-a-busy-writer-stopped-expiry.md) | partly fixed | on a server that is over about 60% full, expiry can take more CPU time, and up to 16 steps of a saturated shard's turn; the effect on p99 is unmeasured |
 |  | [A capped move filled its empty target with tombstones](bug-a-capped-move-filled-its-target-with-tombstones.md) | partly fixed | a move exceeds its `--max-rate` while its tombstones are filling a server that has less than an eighth of its memory left for writes, or, if they are in the slot that is being pulled, less than the move still has to bring. |
 |  | [The proxy and the C++ client can miss that a server stood still](bug-a-client-can-miss-that-its-server-stood-still.md) | open | none |
 |  | [A proxy wrote to a cluster that was made from copies of its own cluster's disks](bug-a-client-followed-a-copy-of-its-cluster.md) | partly fixed | after a rebuild of the map, clients come back through a seed, after at least 1 s, and a `gimbal backup` that spans it fails. A coordinator of format 3 forgets what the new tag is made of (docs/upgrades.md). One more command on each new connection, which a server refuses until it has heard of the client's term |
+|  | [Starting a clone took its running original down](bug-a-clone-took-its-original-down.md) | partly fixed | a look-up in the map for each message from a peer, and up to 256 KiB a shard. When servers and coordinators all start anew, the first map comes one report later. Not measured |
+|  | [A crash in a catch-up stops all writes](bug-a-crash-in-a-catch-up-stops-all-writes.md) | open | none yet |
 |  | [A disk that was given up came back, and tore a slot without a name](bug-a-disk-that-was-given-up-tore-a-slot.md) | partly fixed | after a recovery that was cut short, more slots are named that may be whole. A second recovery pulls again what the first had not finished. Each copy takes 8 more bytes. No field or note is added. None of this was measured. |
 |  | [A failed WATCH aborts a later transaction on its connection](bug-a-failed-watch-aborts-a-later-transaction.md) | partly fixed | a `WATCH` no longer says that its slot is in trouble; the next read does |
 |  | [A full server refuses HEXPIRE](bug-a-full-server-refused-hexpire.md) | partly fixed | none measured |
+|  | [A full server refuses some writes that add nothing](bug-a-full-server-refuses-writes-that-add-nothing.md) | open | none yet |
 |  | [A killed restore or import keeps its memory](bug-a-killed-load-keeps-its-memory.md) | open | none |
 |  | [A killed tool's writes land later](bug-a-killed-tools-writes-land-later.md) | open | none |
+|  | [A late key failed the rest of an MGET](bug-a-late-key-failed-the-rest-of-an-mget.md) | partly fixed | not measured; a connection may now hold up to its 1 MiB in small replies |
 |  | [A limp near the limit is found late on a crowded machine](bug-a-limp-near-the-limit-is-found-late.md) | open | none |
+|  | [A limping owner's heir held requests while it tried a recruit](bug-a-limpers-heir-held-requests-for-its-recruit.md) | partly fixed | one more epoch, in which the limper is a backup, if the heir and the recruit share no tablet; not measured |
 |  | [A lossy machine was seated as a log member again and again](bug-a-lossy-machine-was-seated-again-and-again.md) | open | none |
+|  | [A machine that a cut leaves alone does not know the time](bug-a-machine-that-is-left-alone-does-not-know-the-time.md) | open | none |
 |  | [Half of the servers or more go on serving after `accept-loss` has given them up](bug-a-majority-that-is-given-up-serves-on.md) | open | none |
-|  | [A move in waves lost the room that it was promised](bug-a-move-in-waves-lost-its-room.md) | partly fixed | a paused move keeps writes out of the room for its remaining waves |
 |  | [A move between throttled servers on a very slow link can eject sound members](bug-a-move-on-a-very-slow-link-ejects-members.md) | open | none |
 |  | [A move without faults shows some requests other errors than `MOVED`](bug-a-move-shows-sweeps-other-errors-than-moved.md) | partly fixed | none |
 |  | [A power cut behind three disk alarms loses more than a second](bug-a-power-cut-behind-three-alarms-loses-more.md) | open; no fix is possible within the promises | none |
 |  | [A proxy whose seeds are all gone does not find a cluster whose map was rebuilt](bug-a-proxy-without-a-seed-misses-a-rebuilt-map.md) | open | none |
+|  | [A recruit is never seated around a hub](bug-a-recruit-is-never-seated-around-a-hub.md) | open | none |
 |  | [A repair that cannot fit makes no third copies at all](bug-a-repair-that-cannot-fit-makes-no-copies.md) | open | none |
-|  | [A restarted server has no room for its changes](bug-a-restarted-server-has-no-room-for-its-changes.md) | open | none yet |
 |  | [A restore after a loss cannot know what was lost](bug-a-restore-after-a-loss-cannot-know-what-was-lost.md) | open | none |
-|  | [A restore of etcd is noticed only in the next term](bug-a-restore-of-etcd-is-noticed-only-in-the-next-term.md) | open | none yet |
+|  | [A second power cut revives the evidence of failing disks](bug-a-second-cut-revives-old-disk-failures.md) | open | none yet |
 |  | [After a second power cut, the decider of a recovery needed a slot twice](bug-a-second-recovery-needed-a-slot-twice.md) | partly fixed | a decider that has no room for a slot twice folds up to 64 MiB in one step, and briefly holds a few times that beyond its `--memory`; unmeasured |
 |  | [One server of a cloned cluster stopped all failover](bug-a-server-of-a-copy-stopped-all-failover.md) | partly fixed | a note in etcd for an hour after such a server was last heard |
 |  | [A slot can run out of epochs](bug-a-slot-runs-out-of-epochs.md) | partly fixed | a slot can no longer be moved, merged, drained or taken off a limping server in its last 4,096 epochs |
+|  | [A slot that came back reordered a pipeline](bug-a-slot-that-came-back-reordered-a-pipeline.md) | partly fixed | a cancel right after a handover takes up to 0.5 s longer: 0.7 s in place of 0.15 s |
 |  | [A leap of 4 s ended keys early](bug-a-small-leap-ended-keys-early.md) | partly fixed | after a thread has stalled for 0.2 s, requests that need the time wait for one or two round trips to its peers |
 |  | [A sound minority stops serving if the coordinators are down too](bug-a-sound-minority-stops-without-a-coordinator.md) | open | none |
+|  | [A stalled pipeline goes on behind its refusal](bug-a-stalled-pipeline-goes-on.md) | open, and no server can mend it | none |
+|  | [A stock client waits out its own timeouts for a lost zone](bug-a-stock-client-waits-for-a-lost-zone.md) | open | none |
 |  | [A scan was answered by another server than was dialled](bug-a-sweep-was-answered-by-the-wrong-server.md) | partly fixed | a sweep's request under a name that is not the server's own goes through the list of servers; not measured |
+|  | [A tablet on one machine gets only one log member](bug-a-tablet-on-one-machine-gets-one-log-member.md) | open | none |
+|  | [A very slow clock holds requests for too long](bug-a-very-slow-clock-holds-requests-too-long.md) | open | none |
 |  | [A write outlived its deadline at a frozen machine](bug-a-write-outlived-its-deadline-at-a-frozen-machine.md) | partly fixed | a false alarm brings the deadlines already given nearer by its length; one more load for each write with a deadline, not measured |
 |  | [An import missed writes to its source, and a file that was cut](bug-an-import-missed-later-writes-and-a-cut-file.md) | partly fixed | a rehearsal while writers run exits with 1 |
 |  | [An import went past a failed command](bug-an-import-went-past-a-failed-command.md) | partly fixed | a deletion that follows other keys' writes [waits for them](bug-an-import-waited-at-every-removal.md); see also the table |
+|  | [An overload that filled the links got sound members replaced](bug-an-overload-got-sound-members-replaced.md) | open; a fix was undone | none yet |
 |  | [A replaced owner gives a stale read after all its clocks stood still](bug-an-owner-whose-clocks-all-stood-still-reads-stale.md) | open | none |
 |  | [A `ONCE` without `@born` runs again after its 60 s](bug-an-undated-once-runs-again-after-a-minute.md) | open | none |
 |  | [`gimbal check` passed an outage of 4.5 s of a narrow tablet](bug-check-missed-an-outage-of-held-requests.md) | partly fixed | probes begin about a second sooner |
+|  | [Copies of 100,000 elements are refused](bug-copies-of-100000-elements-are-refused.md) | open | none |
 |  | [Disks that failed together with etcd seemed fresh](bug-disks-that-failed-with-etcd-seemed-fresh.md) | partly fixed | a recovery takes `gimbal accept-loss` if all of a tablet's disks were failing, however briefly. Such a disk keeps all its files for as long as its server has loaded copies |
+|  | [EVALSHAs fill a transaction with their source](bug-evalshas-fill-a-transaction.md) | open | none |
+|  | [FLUSHALL gives up early between zones](bug-flushall-gives-up-early-between-zones.md) | open | none |
 |  | [GLIDE reorders a batch after a crash](bug-glide-reorders-a-batch-after-a-crash.md) | open | none |
 |  | [HMGET indexed a whole hash, which the meter undercharged](bug-hmget-indexed-a-whole-hash.md) | partly fixed | a transaction may hold about half as many `HMGET`s or `HSET`s of many names on a very large hash; any single one still fits |
 |  | [HRANDFIELD walked a hash that had an expired field](bug-hrandfield-walked-a-hash-with-an-expired-field.md) | partly fixed | none measured |
+|  | [HSCAN no longer gives all fields at once](bug-hscan-no-longer-gives-all-fields.md) | open | none |
+|  | [Libraries lose their watch with their connection to the proxy](bug-libraries-lose-their-watch-with-the-proxy.md) | partly fixed | a stop can take one timeout longer if a connection keeps a watch |
 |  | [ioredis and redis-py split a pipeline in a move](bug-libraries-split-a-pipeline-in-a-move.md) | open | none |
 |  | [Two libraries' scans miss a primary that leaves](bug-library-scans-miss-a-primary-that-leaves.md) | partly fixed | node-redis's scans fail whenever a primary comes or goes, also where no key would have been missed |
 |  | [Keys are deleted early if half of the clocks are wrong](bug-most-clocks-being-wrong-ends-keys.md) | open | none |
+|  | [node-redis gets errors in a drain](bug-node-redis-gets-errors-in-a-drain.md) | open | none |
 |  | [The notes of expired fields filled a recovered cluster](bug-notes-of-expired-fields-filled-a-cluster.md) | partly fixed | in a slot that was once recovered, up to four more lookups for each hash that is deleted or is written again in one transaction, and for each key that is flushed; an expiry there rewrites one or two records of up to 768 bytes; not measured |
 |  | [Keys outlive their expiry if only two machines are heard, and one clock is wrong](bug-of-two-clocks-the-wrong-one-is-unknown.md) | open | none |
 |  | [Parting copies can fill a machine's last server, and so stop all writes](bug-parting-fills-a-machines-last-server.md) | partly fixed | On three machines or more, a server that is 97% full passes copies to a neighbour on its machine, even with the balancer off, and whatever filled it. If no other copy can go, that moves ownership, or a tablet that an operator has just placed. |
@@ -75,10 +90,11 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [redis-py 4.3 scans and flushes past a primary](bug-redis-py-sweeps-past-a-primary.md) | open | none |
 |  | [ruby-redis's pipelines count twice in a move](bug-ruby-redis-repeats-a-pipeline-in-a-move.md) | open | none |
 |  | [On saturated cores the check sees outages of over 2 s with no fault near](bug-saturated-cores-give-outages-of-over-2-s.md) | open | none |
-|  | [Separate restores hide newer data](bug-separate-restores-hide-newer-data.md) | open | none |
+|  | [Separate restores hid newer data](bug-separate-restores-hide-newer-data.md) | partly fixed | a hidden record for 30 days for each `SLOTLOAD NEWER` that stores anything, and a look-up when a large collection is deleted. Not measured |
 |  | [Stand-ins filled their servers with tombstones](bug-stand-ins-filled-with-tombstones.md) | partly fixed | such a tablet is copied, and the server that was away does not get that seat back |
 |  | [The proxy sends one key's writes singly](bug-the-proxy-sends-one-keys-writes-singly.md) | open | none |
 |  | [The way back to 0.1.0 loses later writes](bug-the-way-back-to-0-1-0-loses-later-writes.md) | open | none |
+|  | [Two crashes in a restart gave CLUSTERDOWN](bug-two-crashes-in-a-restart-gave-clusterdown.md) | partly fixed | if the restarted server never returns, the slot says `CLUSTERDOWN` only once its plan has lapsed |
 |  | [An etcd that was restored beside a cut-off one gave a slot two owners](bug-two-etcds-gave-a-slot-two-owners.md) | partly fixed | two more calls to etcd in a takeover, not measured. After a restore, nothing is failed over while three servers or more are unheard |
 |  | [Two faults during a move cost over 2 s](bug-two-faults-in-a-move-cost-over-2-s.md) | open | none |
 |  | [Upgrading before mending spread a wrong copy](bug-upgrading-before-mending-spread-a-wrong-copy.md) | partly fixed | writers stop for the search before the upgrade |
@@ -185,12 +201,15 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A backup chased expiring fields and keys](bug-a-backup-chased-expiring-fields.md) | fixed | none measured |
 |  | [In a recovery a backup frees its copy although the other backup has none](bug-a-backup-freed-its-copy-while-the-other-had-none.md) | fixed | two backups without room, whose disks are too old for just the changes, both wait |
 |  | [A backup redirected reads of keys that had just expired](bug-a-backup-redirected-reads-of-expired-keys.md) | fixed | format 4 has two more messages, `ExpiryWanted` and `ExpiryRefused`; such a read is held for a round trip or two, and for 500 ms if the owner does not answer |
+|  | [A backup through a proxy failed, and blamed the owners](bug-a-backup-through-a-proxy-failed.md) | fixed | none |
 |  | [A backup with a closed standard error was corrupt](bug-a-backup-with-closed-stderr-was-corrupt.md) | fixed | none |
 |  | [After several power cuts, a backup's loaded copies blocked its own fill](bug-a-backups-loaded-copies-blocked-its-fill.md) | fixed | a backup that lacks memory in a recovery frees its loaded copies of a whole tablet at once, and not slot by slot |
 |  | [A new member with a blank disk makes a recovery refuse](bug-a-blank-new-member-makes-recover-refuse.md) | fixed | a server that has joined has one small file, even if it never had a copy |
 |  | [One broken link left copies on two machines](bug-a-broken-link-left-copies-on-two-machines.md) | fixed | none |
+|  | [A broken link put new writes on two machines, with every server shown as up](bug-a-broken-link-put-new-writes-on-two-machines.md) | fixed | while the link is broken, the third machine owns every tablet and answers every read, and moves and drains wait; not measured |
 |  | [A burst of TLS handshakes held connected users up](bug-a-burst-of-handshakes-held-users-up.md) | fixed | one more descriptor for each event loop, and a few more system calls for each TLS connection; not measured |
 |  | [A burst of writes left long files, or got a shutdown refused](bug-a-burst-of-writes-left-long-files-or-refused-a-shutdown.md) | fixed | after such a burst a clean stop takes one round of sweeps longer, at up to 200 MB/s for each shard; `gimbal shutdown` takes 10 s to refuse a disk that hangs |
+|  | [One busy writer stopped expiry in its tablet](bug-a-busy-writer-stopped-expiry.md) | fixed | on a server that is over about 60% full, expiry can take more CPU time, and up to 16 steps of a saturated shard's turn; the effect on p99 is unmeasured |
 |  | [A cancel silently left waves at the target](bug-a-cancel-left-arrived-waves.md) | fixed | A cancel may be told to try again for the few milliseconds in which a wave arrives, which the command does by itself. |
 |  | [A cancel put copies on two machines](bug-a-cancel-put-copies-on-two-machines.md) | fixed | none |
 |  | [A cancel waited for a later move](bug-a-cancel-waited-for-a-later-move.md) | fixed | none |
@@ -205,8 +224,10 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A copy that got no data waited for ever](bug-a-copy-that-got-no-data-waited-for-ever.md) | fixed | a field in each report. If the fault is the donors', or one record takes over 10 s to arrive, a sound filler is replaced and loses what it had copied; not measured |
 |  | [A copy that had not begun kept its room, while writes got `OOM`](bug-a-copy-that-had-not-begun-kept-its-room.md) | fixed | that third copy can come later |
 |  | [A SLOTCOUNT behind many pending writes was not woken](bug-a-count-behind-many-writes-was-not-woken.md) | fixed | none |
+|  | [A crash stopped relayed reads of other tablets](bug-a-crash-stopped-relayed-reads.md) | fixed | a shard may await one large reply from each server, where it awaited one in all |
 |  | [A crowd of FLUSHALLs made each wait for all the others](bug-a-crowd-of-flushes-had-no-bound.md) | fixed | a `FLUSHALL` that arrives during another's sweep waits for that one to end |
 |  | [A cursor was invalid on another connection](bug-a-cursor-was-invalid-on-another-connection.md) | fixed | ruby-redis's scans again miss a primary that leaves |
+|  | [A cut between two zones passed for a disruption](bug-a-cut-between-two-zones-passed-for-a-disruption.md) | fixed | links that all end in one zone or in two machines are replaced after about 0.8 s of silence, where they used to get 5 s, so a full link between two zones can now cause a repair. Not measured on a congested network |
 |  | [The largest ONCE request broke the proxy's shared connection](bug-a-date-made-a-request-too-large.md) | fixed | a request within 14 bytes of 8 MiB, for each undated name in it, is refused by the proxy though a server takes it |
 |  | [While no new epoch could start, a dead owner's last acknowledged writes were on no disk](bug-a-dead-owners-last-writes-are-on-no-disk.md) | fixed | entries that are pending at a seal, an install, a sweep or a stall are written more than once, and those of a seal or an install are copied during the handover's pause; not measured. No format's number changed. |
 |  | [One user's deeply nested reply broke the proxy for all](bug-a-deep-reply-broke-the-proxy-for-all.md) | fixed | none |
@@ -226,10 +247,12 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A forked child went on with its parent's FLUSHALL](bug-a-forked-child-went-on-with-a-flush.md) | fixed | none |
 |  | [A parent was told that a write was not applied, though its child had applied it](bug-a-forked-parent-was-told-not-applied.md) | fixed | a write that is unfinished at a `fork()` and then fails is `kUncertain` in the parent too |
 |  | [A proxy that was frozen with its clock applied a write twice](bug-a-frozen-proxy-applied-a-write-twice.md) | fixed | that of [the floor](../a-floor-under-forgotten-outcomes.md) |
+|  | [A full disk missed the file of its own failed try](bug-a-full-disk-missed-its-own-retry.md) | fixed | none |
 |  | [A server did not load its own files with the memory that it had](bug-a-full-server-did-not-load-its-own-files.md) | fixed | a load that does not fit at first is repeated, one shard at a time and in up to 64 passes; so a `--memory` that really is too small is refused later. Neither time was measured |
 |  | [A full server refused HDEL in a hash that 0.1.0 stored](bug-a-full-server-refused-hdel-of-an-old-hash.md) | fixed | while a member has under 4 MiB of room, each such HDEL rewrites the whole hash |
 |  | [After a recovery, a full server refused reads of hashes](bug-a-full-server-refused-reads-after-a-recovery.md) | fixed | each hash that a recovery brought back can take a full server 24 bytes further |
 |  | [A third machine that was over 90% full did not get all its copies back after a restart](bug-a-full-third-machine-never-gets-all-its-copies-back.md) | fixed | availability: parting copies may fill the third machine's servers to 98.8%, and writes then soon get `OOM` |
+|  | [A handover waited out the promises of members that another could reach](bug-a-handover-waited-for-members-in-its-peers-reach.md) | fixed | `Seal` and `Sealed` have one more field, in format 7. If those members are really lost, and the new owner is not the one that is left, the install comes up to 150 ms later; writes start no later |
 |  | [A huge hash in the source stalled an import](bug-a-huge-hash-stalled-an-import.md) | fixed | a reply of over 4 MiB may be noticed late, by the time that it takes to parse |
 |  | [A hung disk made a full cluster refuse overwrites](bug-a-hung-disk-stopped-overwrites.md) | fixed | not measured |
 |  | [A large hash dropped writes after the clocks were put right](bug-a-large-hash-remembered-a-wrong-time.md) | fixed | the first such write erases the fields that expired too soon; if they are more than a request may erase, it gets an error until they are purged |
@@ -241,13 +264,16 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [The longest MGET was refused when its keys had just expired](bug-a-long-mget-of-expired-keys-is-refused.md) | fixed | such a request can hold its shard for an estimated 38 ms at once, and not 30 |
 |  | [`accept-loss` dropped a slot's older keys while a live server was catching it up](bug-a-loss-skipped-a-slot-that-was-being-caught-up.md) | fixed | the decider of a loss asks again, without a pause, until that server has moved its records |
 |  | [One server's packet loss made the coordinators depose each other](bug-a-lossy-server-made-coordinators-trade-places.md) | fixed | for up to 30 s after a server's second silence, no standby takes over for its sake; a note is rewritten each second while a stand-in waits |
+|  | [A lost name server held up a failover](bug-a-lost-name-server-held-up-a-failover.md) | fixed | each coordinator looks up the name of each member of etcd every 2 s |
 |  | [One lost priority pull doubled the wait for the next donor too](bug-a-lost-pull-slowed-the-next-donor.md) | fixed | a slow link takes one more timeout before the wait grows |
 |  | [A machine that was lost in a restart was waited for](bug-a-machine-lost-in-a-restart-was-waited-for.md) | fixed | a restarting server whose last report is lost has its data copied until it begins to load; so has one that stopped under a coordinator of 0.2.0, if every coordinator is then started anew, until it is back |
 |  | [A minority counted itself as half of the servers](bug-a-minority-counted-itself-as-half.md) | fixed | with no coordinator, and half of the listed servers down already, one more failure stops the rest |
 |  | [With one file missing, a server deleted the others](bug-a-missing-file-cost-the-others.md) | fixed | such a folder is not shortened until its slots are repaired or recovered |
 |  | [A user's line without a password took its next word for it](bug-a-missing-password-became-the-next-word.md) | fixed | a password may no longer begin with `~` |
 |  | [A move across a link that was known to be broken paused its slots](bug-a-move-across-a-known-cut-paused.md) | fixed | none |
+|  | [A move between two shards of a server stopped reads beside a silent member](bug-a-move-between-shards-stopped-reads.md) | fixed | 64 KiB for each server |
 |  | [A move to a backup's neighbour could not be given again](bug-a-move-could-not-be-given-again.md) | fixed | none |
+|  | [A move in waves lost the room that it was promised](bug-a-move-in-waves-lost-its-room.md) | fixed | a paused move keeps writes out of the room for its remaining waves |
 |  | [A move that was sent on to a second target kept restarted servers unready](bug-a-move-that-was-sent-on-kept-servers-unready.md) | fixed | while copies that share a machine are being parted, a move that would drop an unfinished copy from the third machine is refused |
 |  | [One part of a move waited for another, which waited for its memory](bug-a-move-waited-for-its-own-memory.md) | fixed | in a move that lacks memory, clients may have to load the map more than once |
 |  | [A move could be confirmed before its record was in etcd](bug-a-move-was-confirmed-before-its-record-was-written.md) | fixed | A decision with more notes than one transaction takes is confirmed a transaction or more later. |
@@ -255,12 +281,16 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A new copy could be loaded with a commit point and no epoch](bug-a-new-copy-was-saved-without-an-epoch.md) | fixed | none |
 |  | [`gimbal recover` missed a new server's disk](bug-a-new-servers-disk-was-missed.md) | fixed | a server with an empty folder joins one sync and one report later, or 1.5 s later if its disk hangs |
 |  | [A new server with a wrong address kept its copies if the coordinator changed](bug-a-newcomer-keeps-its-copies-after-a-takeover.md) | fixed | one more note in etcd, `newcomers`, which a coordinator of format 3 ignores |
+|  | [A paused server left its tablets, but never restarted](bug-a-paused-server-left-but-never-restarted.md) | fixed | none |
+|  | [A pipeline was sent to two owners](bug-a-pipeline-was-sent-to-two-owners.md) | fixed | one more redirection for a connection that was redirected in the last 0.3 s, if its slot has moved on; about 160 bytes for each such slot. Not measured |
 |  | [A pipeline went on behind a refused command, which the library then repeated](bug-a-pipeline-went-on-behind-a-refusal.md) | fixed | after `TRYAGAIN`, a connection's other commands in that slot may be refused for 0.3 s more, and with ioredis its caller sees that; the work for each request was not measured |
 |  | [A purge of fields stopped the expiry of other slots](bug-a-purge-stopped-the-round-of-expiry.md) | fixed | none measured |
 |  | [A purge of fields took all of its tablet's log](bug-a-purge-took-all-of-the-log.md) | fixed | upkeep has at most 1 MiB in a log, where it could have 2 MiB |
 |  | [A raised `max-rate` left a user locked out](bug-a-raised-max-rate-left-a-user-locked-out.md) | fixed | none |
+|  | [A rebuilt map issued a lost slot's versions again](bug-a-rebuilt-map-issued-a-lost-slots-versions-again.md) | fixed | such a loss uses an eighth of the epochs that are left, for every slot |
 |  | [A rebuilt map took the shortest log, and lost a write that had been shown](bug-a-rebuilt-map-took-the-shortest-log.md) | fixed | a write that got no answer takes effect more often after etcd is lost |
 |  | [A recovery dropped one branch of forked logs](bug-a-recovery-dropped-a-branch-of-forked-logs.md) | fixed | a span has one more field, in format 7. With servers of format 6, which lack it, `gimbal recover` can take logs for forked that are not, and ask for `gimbal accept-loss` |
+|  | [A recovery held the coordinator for seconds](bug-a-recovery-held-the-coordinator-for-seconds.md) | fixed | none; it does less work |
 |  | [A recovery joined copies across a gap](bug-a-recovery-joined-copies-across-a-gap.md) | fixed | `gimbal recover` refuses a gap, and `gimbal accept-loss` salvages the writes above it |
 |  | [A recovery left slots on one disk for seconds](bug-a-recovery-left-slots-on-one-disk.md) | fixed | `gimbal recover` returns only when all three copies are saved, and members that lack the room for two copies wait for each other's disks. Slots serve as early as before. It was not measured at scale |
 |  | [A recovery on slow disks left a slot on no disk at all](bug-a-recovery-on-slow-disks-left-a-slot-on-none.md) | fixed | while no member's disk has saved a tablet, `gimbal recover` waits, and members that lack the room for a second copy do not begin theirs. If the decider's disk hangs for good, that lasts until its server is stopped. Slots serve as early as before |
@@ -275,13 +305,16 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A move that had been repeated or overtaken could not be cancelled](bug-a-repeated-move-could-not-be-cancelled.md) | fixed | a move's record in etcd has one more field, and an overtaken move's record is kept for as long as any of its tablets moves. A move that a later one sent elsewhere now exits with 1. |
 |  | [A filler whose log was behind asked in a loop](bug-a-replaced-filler-asked-in-a-loop.md) | fixed | a fill rests for 20 ms each time that a slot's sweep ends too early, from the seventeenth time on |
 |  | [A replaced owner that was full answered `OOM` to the repeat of an applied write](bug-a-replaced-owner-refused-a-repeat.md) | fixed | a full owner that cannot reach a backup holds writes and says `TRYAGAIN`, where it said `OOM` at once |
+|  | [A replica relayed a pipeline's reads singly](bug-a-replica-relayed-a-pipeline-singly.md) | fixed | a relayed read and its reply have one more field; not measured |
 |  | [After a reset, a pipeline's later writes were applied without the earlier ones](bug-a-reset-dropped-the-start-of-a-pipeline.md) | fixed | none |
 |  | [A restart seated stand-ins on two machines](bug-a-restart-seated-stand-ins-on-two-machines.md) | fixed | The neighbour of a server that is away holds all of the new writes to its tablets. |
 |  | [A rolling restart waited for an unrelated capped move](bug-a-restart-waited-for-a-capped-move.md) | fixed | none |
 |  | [A new server with a wrong address kept its copies if it was restarted](bug-a-restarted-newcomer-kept-its-copies.md) | fixed | none |
 |  | [A restarted server freed its copy before there was another](bug-a-restarted-server-freed-the-third-copy.md) | fixed | if even the changes do not fit beside the old copy, and no other server has room, the tablet does not settle until there is room |
+|  | [A restarted server has no room for its changes](bug-a-restarted-server-has-no-room-for-its-changes.md) | fixed | if three servers are lost during such a catch-up, the old copy is only salvaged, and not served; time not measured |
 |  | [A plain restore kept a key whose saved record had expired](bug-a-restore-kept-a-key-whose-saved-record-had-expired.md) | fixed | one more lookup for each expired record. A plain restore now deletes a key that was written after the backup, if the backup's record of it has expired; `--keep-newer` keeps it |
 |  | [The restore of a salvage lost a renamed collection](bug-a-restore-lost-a-renamed-collection.md) | fixed | a small record in a backup for each large collection |
+|  | [A restore of etcd was noticed only in the next term](bug-a-restore-of-etcd-is-noticed-only-in-the-next-term.md) | fixed | two more calls to etcd around the first write after a failed call; not measured |
 |  | [A restore went on after a recovery had taken its writes back](bug-a-restore-outlasted-a-recovery.md) | fixed | two more requests for each tablet that a tool writes to |
 |  | [A restore of several files read an old backup again for each slot](bug-a-restore-reread-an-old-backup.md) | fixed | 24 bytes of memory for each slot of each frame |
 |  | [With `--etcd-user`, the restore of etcd ended all failover](bug-a-restored-etcd-never-answered-an-old-token.md) | fixed | a login after every eight calls in a row that fail |
@@ -291,19 +324,23 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A salvage could hide a better backup](bug-a-salvage-can-hide-a-better-backup.md) | fixed | a restore of several files holds one slot of each in memory, and is not striped within a slot |
 |  | [A salvage dropped the end of a list](bug-a-salvage-dropped-the-end-of-a-list.md) | fixed | jobs whose pops were all lost come back, as other lost deletions do |
 |  | [A salvage lacked a slot's first writes](bug-a-salvage-lacked-a-slots-first-writes.md) | fixed | none |
+|  | [A scan missed one of many names with one hash](bug-a-scan-missed-one-of-many-names-with-one-hash.md) | fixed | one SHA-256 of a name at each end of a step, only among such names; they may be given again |
 |  | [A scan of the cluster became slow](bug-a-scan-of-the-cluster-became-slow.md) | fixed | none |
 |  | [A script that had written answered "not applied"](bug-a-scripts-error-said-not-applied.md) | fixed | such an error has one more word than in Redis |
+|  | [A script's known error became UNCERTAIN](bug-a-scripts-known-error-became-uncertain.md) | fixed | such an error is logged as an outcome even with no write. Not measured |
 |  | [A script's own error became the reply to later commands](bug-a-scripts-own-error-answered-later-commands.md) | fixed | none |
 |  | [A sealed log made `gimbal recover` refuse sound disks](bug-a-sealed-log-made-recover-refuse-sound-disks.md) | fixed | load reports have the ends of sealed logs; not measured |
 |  | [A second shutdown reports a loss that did not happen](bug-a-second-shutdown-reports-a-false-loss.md) | fixed | a shutdown ends one write to etcd later |
 |  | [A second start on an empty folder passed for the disk](bug-a-second-start-passed-for-a-disk.md) | fixed | `--auto-recover` waits for an operator if a member had saved nothing yet of a tablet that it had just been given |
 |  | [A server did not start after several power cuts in a recovery](bug-a-server-does-not-start-after-cuts-in-a-recovery.md) | fixed | a load that finds such an image unfinished erases what it brought, and a load that does not fit at first reads the files twice more, also before it refuses; unmeasured |
+|  | [A server at a new address owned slots, and was ready, before its name followed](bug-a-server-owned-slots-before-its-name-followed.md) | fixed | a rolling update waits for the name service at each server; a server that is shown as `unreachable` is never ready |
 |  | [A cluster was not healthy while only its peers heard a server](bug-a-server-that-only-its-peers-heard-was-unhealthy.md) | fixed | `gimbal status` takes about 1.5 s longer while such a cut lasts |
 |  | [A server took a certificate that no client accepts](bug-a-server-took-a-certificate-that-clients-refuse.md) | fixed | a server whose certificate does not name its `--host` no longer starts |
 |  | [A server without a map said OK to FLUSHALL, and gave an empty scan](bug-a-server-without-a-map-said-ok-to-flushall.md) | fixed | the three commands get `TRYAGAIN` before `gimbal init`, as requests for keys do |
 |  | [A shutdown in a move put copies on two machines](bug-a-shutdown-in-a-move-put-copies-on-two-machines.md) | fixed | none |
 |  | [A shutdown during a recovery succeeded, and the restart needed an operator](bug-a-shutdown-in-a-recovery-needed-an-operator.md) | fixed | such a shutdown is now refused without `--force` |
 |  | [A shutdown went ahead while a move's donors were out of reach](bug-a-shutdown-missed-donors-out-of-reach.md) | fixed | an unforced shutdown is also refused while three holders of a tablet are down and no member is complete, even if a live donor has all of it |
+|  | [A silent seed was never named](bug-a-silent-seed-was-never-named.md) | fixed | none |
 |  | [A capped move kept copies on two machines](bug-a-slow-move-kept-copies-on-two-machines.md) | fixed | Such tablets move at full speed, whatever `--max-rate` or a pause says. |
 |  | [A small server takes over 1.1 times its memory](bug-a-small-server-passes-its-memory.md) | refuted | none |
 |  | [After a stale answer from the name server, a sound server stayed unreachable](bug-a-stale-name-blamed-a-sound-server.md) | fixed | while two servers' dials lead to one place, the coordinator looks up both names, about twice a second |
@@ -332,6 +369,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A void copy made three good ones void, which lost their slot](bug-a-void-copy-made-three-good-ones-void.md) | fixed | none |
 |  | [A WATCH hid a lost slot](bug-a-watch-hid-a-lost-slot.md) | fixed | [an older bug](bug-a-failed-watch-aborts-a-later-transaction.md) is back, in lost slots only |
 |  | [EXEC ran though a field of the watched hash had expired](bug-a-watch-missed-an-expired-field.md) | fixed | a stamp of a hash whose fields have deadlines reads its first deadlines, and may log their expiry; not measured |
+|  | [A watched EXEC got MOVED behind a redirected command](bug-a-watched-exec-got-moved-behind-a-redirect.md) | fixed | none |
 |  | [A watched EXEC was told to try again, and was then sent without its watches](bug-a-watched-exec-was-told-to-try-again.md) | fixed | such an `EXEC` gets nil and no reason, so the client learns of the trouble only from its next `WATCH` |
 |  | [A worn epoch was not renewed during a move](bug-a-worn-epoch-waited-for-a-move.md) | fixed | none |
 |  | [A wrong clock and a broken link ended a lock early](bug-a-wrong-clock-gained-from-a-broken-link.md) | fixed | while only an old or slow reading agrees with a server, its keys can live longer by their difference; taking the time has a few more steps, not measured |
@@ -354,6 +392,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A client that rested left its healthy cluster for a seed's](bug-an-idle-client-left-a-healthy-cluster.md) | fixed | a client that polls seldom takes five polls to follow a seed to a rebuilt cluster |
 |  | [An import missed a node that its seed had not heard of](bug-an-import-believed-a-stale-seed.md) | fixed | none |
 |  | [An import made its source evict keys](bug-an-import-made-its-source-evict-keys.md) | fixed | one more command for each string, and two for each collection (not timed); a source that allows neither is read a key at a time; an import from a source that evicts for other reasons fails too |
+|  | [An import missed a deletion at a writable replica](bug-an-import-missed-a-deletion-at-a-writable-replica.md) | fixed | an expiry that reaches a writable replica during an import makes that exit with 1 |
 |  | [An import missed keys of a slot that left and came back](bug-an-import-missed-a-slot-that-came-back.md) | fixed | none |
 |  | [An import of `SADD`s stopped at a failover](bug-an-import-of-sadds-stopped-at-a-failover.md) | fixed | the outcomes of more commands count against the tool's share of memory |
 |  | [An import from the target's own proxy undid writes](bug-an-import-read-the-targets-own-proxy.md) | fixed | no proxy can be a source; a server of that cluster can |
@@ -367,6 +406,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [The incomplete target of an earlier move counted as a copy](bug-an-incomplete-donor-counted-as-a-copy.md) | fixed | If it is the incomplete donor that is lost, one copy too many is called missing until the move ends. |
 |  | [An interrupted acceptance of a loss is noticed late](bug-an-interrupted-acceptance-is-noticed-late.md) | fixed | none |
 |  | [An interrupted `accept-loss` may log abandoned entries as committed](bug-an-interrupted-loss-commits-a-tail.md) | refuted | none |
+|  | [An interrupted `gimbal recover` hid its loss](bug-an-interrupted-recover-hid-its-loss.md) | fixed | none |
 |  | [Servers that were cut off during `accept-loss` gave stale reads](bug-an-island-that-formed-during-an-order-gave-stale-reads.md) | fixed | such an order waits for their leases too |
 |  | [A ONCE that was born an hour ago ran](bug-an-old-name-still-ran.md) | fixed | a caller whose clock is over 75 s behind gets `UNCERTAIN` in every slot, with a time that it may use |
 |  | [An old salvage kept a backup out](bug-an-old-salvage-kept-a-backup-out.md) | fixed | after a further recovery, or with a salvage of 0.2.0, keys that were deleted before the cut come back from the backup |
@@ -374,9 +414,12 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [An owner read behind its backup](bug-an-owner-read-behind-its-backup.md) | fixed | none |
 |  | [A log member that only the coordinator could not hear was declared down](bug-an-unheard-log-member-was-declared-down.md) | fixed | none |
 |  | [A third machine that the coordinator could not hear got no writes](bug-an-unheard-third-machine-got-no-writes.md) | fixed | a server that the coordinator cannot hear or dial may be seated, so its next fault holds those tablets up; not measured |
+|  | [gimbal bench ran out of open files in silence](bug-bench-ran-out-of-files-in-silence.md) | fixed | none |
+|  | [`bit` differed from Redis's for large numbers](bug-bit-differed-from-redis-for-large-numbers.md) | fixed | a script's results for such numbers differ from 0.2.0's; the changelog says how to keep those |
 |  | [With `--allow-clusterdown`, `gimbal check` called keys durable that it could not read](bug-check-called-unread-keys-durable.md) | fixed | none |
 |  | [`gimbal check` wrote to a temporary file whose name could be guessed](bug-check-followed-a-link-in-tmp.md) | fixed | none |
 |  | [`gimbal check` reported false losses for a prefix with a tag](bug-check-reported-false-losses-for-a-prefix-with-a-tag.md) | fixed | such a prefix is refused |
+|  | [Choosing heirs took quadratic time, and cost a new coordinator its term](bug-choosing-heirs-took-quadratic-time.md) | fixed | none |
 |  | [`CLIENT LIST` and `CLIENT KILL` failed with thousands of connections](bug-client-list-failed-on-a-busy-server.md) | fixed | none |
 |  | [The commits of many tablets were applied in one turn](bug-commits-were-applied-with-no-budget.md) | fixed | after 2 MiB of commits, a shard's other tablets wait for the next turn |
 |  | [etcd's history was no longer compacted after etcd had been emptied](bug-compaction-stopped-after-etcd-was-emptied.md) | fixed | none |
@@ -390,11 +433,13 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [`EVALSHA` escaped a user's key patterns](bug-evalsha-escaped-a-users-patterns.md) | fixed | none |
 |  | [EXEC ran after a WATCH that got CROSSSLOT](bug-exec-ran-after-a-watch-across-slots.md) | fixed | a program that goes on after such an error must send `UNWATCH`, or its next `EXEC` in one of those slots gets `EXECABORT` |
 |  | [Expiries kept a loss from being accepted](bug-expiries-kept-a-loss-from-being-accepted.md) | fixed | expired keys of a lost slot keep their memory until it is recovered or given up |
+|  | [Files that were removed before the first write went unnoticed](bug-files-removed-before-the-first-write-went-unnoticed.md) | fixed | one listing of the folder at the start |
 |  | [Fillers asked each other for the size, and reserved 750 ms late](bug-fillers-asked-each-other-for-the-size.md) | fixed | not measured |
 |  | [Fillers threw acknowledged writes away while two members were only paused](bug-fillers-threw-acknowledged-writes-away.md) | fixed | [the bug that the shedding had mended](bug-tombstones-outgrow-a-waiting-filler.md) is back |
 |  | [`gimbal flush --yes=false` emptied the cluster](bug-flush-took-a-no-for-a-yes.md) | fixed | `--name=` with no value is refused by every command |
 |  | [`FLUSHALL` at a server ignored `GIMBAL DEADLINE`](bug-flushall-ignored-its-deadline.md) | fixed | none |
 |  | [Full machines kept copies that shared a machine for good](bug-full-machines-never-swapped-their-copies.md) | fixed | Parting now takes servers' room to serve in more cases, so writes may get `OOM` during it. In a cluster filled to `OOM` it goes in small pieces, and can take about a minute at the simulator's sizes. It was not measured at larger ones. |
+|  | [Garbage counted against a script's memory](bug-garbage-counted-against-a-scripts-memory.md) | fixed | a running script may hold 6 MiB more for a moment, and pays for the collections from its 30 ms |
 |  | [GLIDE's scan never ended while any slots moved](bug-glides-scan-never-ended.md) | fixed | none |
 |  | [If half of the servers stayed away after a power cut, no command got the cluster going](bug-half-of-the-servers-could-not-be-given-up.md) | fixed | none |
 |  | [Finding the disks that have a tablet took time in proportion to all the tablets](bug-holders-were-found-in-quadratic-time.md) | fixed | none |
@@ -408,6 +453,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [Large reads waited at a server that was cut off](bug-large-reads-waited-at-a-server-that-was-cut-off.md) | fixed | none |
 |  | [A trickle of late answers hid a broken link](bug-late-answers-hid-a-broken-link.md) | fixed | a link whose round trip exceeds 400 ms stays silent once it has been called so |
 |  | [Late reports admitted a dead server under another name, and `gimbal recover` waited for it](bug-late-reports-admitted-a-dead-server.md) | fixed | a second process with one name is admitted or refused only once it reports the latest map |
+|  | [LINSERT at one place slowed down until it was refused](bug-linsert-at-one-place-slowed-down.md) | fixed | not measured; an insertion reads one more element |
 |  | [Servers that were full of loaded copies seemed to have no room, and repairs never ended](bug-loaded-copies-looked-like-no-room.md) | fixed | a server with loaded copies lists their sizes in its reports |
 |  | [The local etcd needed no certificate at its port for peers](bug-local-etcd-was-open-at-its-peer-port.md) | fixed | an older folder with several members of etcd starts them once more, at its first `up` |
 |  | [`gimbal local` followed a link that others could replace](bug-local-followed-a-link-that-others-could-replace.md) | fixed | none |
@@ -433,6 +479,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [redis-py could not send a script under `ONCE`](bug-redis-py-could-not-send-a-script-under-once.md) | fixed | redis-py in cluster mode asks `COMMAND GETKEYS` before each `ONCE` command, which is one more round trip |
 |  | [A relayed read escaped `max-cost-ms`](bug-relayed-reads-ignored-max-cost.md) | fixed | one more field in a relayed read, in format 7 |
 |  | [Files that somebody had removed counted as saved](bug-removed-files-counted-as-saved.md) | fixed | up to nine `stat` calls for each sync, on the disk's thread; not measured |
+|  | [Reset connections passed for a crash](bug-reset-connections-passed-for-a-crash.md) | fixed | after a crash that takes the witness too, a full filler without a disk keeps its tombstones, so [M10](bug-tombstones-outgrow-a-waiting-filler.md) applies there too |
 |  | [`gimbal restart` gave up on a server that stalled](bug-restart-gave-up-on-a-server-that-stalled.md) | fixed | after `gimbal maintenance --end`, the command still waits out the server's time |
 |  | [Coordinators that restarted daily never compacted a shared etcd](bug-restarted-coordinators-never-compacted-a-shared-etcd.md) | fixed | one more key, and a read and a write for every 1,000 revisions of a shared etcd |
 |  | [A restore after a loss kept values that were older than the backup](bug-restore-kept-values-older-than-the-backup.md) | fixed | `SLOTLOAD` has a third mode, which servers of format 3 refuse with a syntax error |
@@ -440,6 +487,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [Room that was made bit by bit on a full disk went to the server's own files](bug-room-made-bit-by-bit-was-eaten.md) | fixed | availability. After a failed write a disk stays stale until it has free space for 1.25 times the memory that the server's data takes, though somewhat less might have done. After failed rounds under heavy writes that is up to 3.75 times |
 |  | [Scans from new client addresses keep failing while the cluster is scanned](bug-scans-from-new-addresses-keep-failing.md) | fixed | none |
 |  | [Some scripts gave other results than in Redis](bug-scripts-gave-other-results-than-redis.md) | fixed | each step of `pairs` looks for a metatable; not measured |
+|  | [Read-only scripts and costly reads waited for a silent member](bug-scripts-waited-for-a-silent-member.md) | fixed | a costly read whose entry is overdue is run twice; a read-only script keeps its arguments until it is answered; not measured |
 |  | [Settings kept invisible characters](bug-settings-kept-invisible-characters.md) | fixed | such a line no longer starts a program |
 |  | [Short timeouts kept a stale map](bug-short-timeouts-kept-a-stale-map.md) | fixed | a client whose writes time out asks for the map up to 50 times a second, as one whose writes are late already did |
 |  | [`gimbal shutdown` exited with 0 while the only copies were out of reach](bug-shutdown-said-ok-with-the-only-copies-out-of-reach.md) | fixed | a cluster with unavailable slots stops only with `--force` |
@@ -469,7 +517,9 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [The proxy closed its only client amid a pipeline of pops](bug-the-proxy-closed-a-pipeline-of-pops.md) | fixed | a connection has at most eight large or costly writes under way, and those put off then go one at a time; `Call()` and `Execute()` have one more optional argument |
 |  | [The proxy held some reads to the deadline of writes](bug-the-proxy-held-reads-to-the-deadline-of-writes.md) | fixed | none |
 |  | [CLIENT KILL ID at the proxy closed another client](bug-the-proxy-killed-the-wrong-client.md) | fixed | none |
+|  | [The proxy passed on its own NOAUTH](bug-the-proxy-passed-on-its-own-noauth.md) | fixed | not measured; such a request waits for a new connection, at least 50 ms |
 |  | [The proxy ran a pipeline past a refused ONCE](bug-the-proxy-ran-a-pipeline-past-a-refused-once.md) | fixed | after a `FLUSHALL` has got `TRYAGAIN`, so may all its connection's commands for 0.3 s |
+|  | [The proxy ran a write behind a refused EXISTS](bug-the-proxy-ran-a-write-behind-a-refused-exists.md) | fixed | a command on any key of such a read waits for all its parts; 48 bytes a key meanwhile |
 |  | [The proxy believed whatever had a dead server's address](bug-the-proxy-trusted-whatever-had-a-dead-servers-address.md) | fixed | a server that puts off `GIMBAL CLUSTER` is dialled again |
 |  | [The proxy's WAITAOF missed the first of two flushes](bug-the-proxys-waitaof-missed-an-earlier-flush.md) | fixed | `WAITAOF` after a flush asks about every tablet; a flush briefly lists all 16,384 slots; neither is measured |
 |  | [The proxy's WAITAOF vouched for a write that committed later](bug-the-proxys-waitaof-vouched-for-a-pending-write.md) | fixed | for 75 s after an `UNCERTAIN` write, each `WAITAOF` of that connection asks about its tablet again |
@@ -482,6 +532,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [Two rules of the check from outside always failed](bug-two-outside-rules-always-failed.md) | fixed | none to the program |
 |  | [Two members that reached neither the coordinator nor each other were not replaced](bug-two-unheard-members-that-are-apart-are-not-replaced.md) | fixed | pings and reports each have one more list, in format 4, which is empty unless somebody is silent. One of the two servers is declared down, and so loses its other tablets too |
 |  | [WAIT had the proxy's read deadline](bug-wait-had-the-read-deadline.md) | fixed | none |
+|  | [WAIT queued behind other clients' scans](bug-wait-queued-behind-other-clients-scans.md) | fixed | none |
 |  | [WAITAOF counted a provisional copy](bug-waitaof-counted-a-provisional-copy.md) | fixed | one more sync for a `WAITAOF` just after a member has joined; not measured |
 |  | [WAITAOF ignored a write that got UNCERTAIN](bug-waitaof-ignored-an-uncertain-write.md) | fixed | a connection keeps about 80 bytes for each slot with such a write, until its next `WAITAOF`; a request is 24 bytes larger |
 |  | [WAITAOF counted hung disks after a repeated FLUSHALL](bug-waitaof-ignored-the-first-of-two-flushes.md) | fixed | a flush notes each of its slots in its connection; not measured |

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: open
-- Found by: `swarm-of-disasters`, in 2 of the first 6,000 fresh seeds
+- Found by: `swarm-of-disasters`, in 2 of the 9,000 fresh seeds
 - Cost: none yet
 
 Disks failed, the power was cut, and the slots were recovered. Under a second later the power was cut again. `gimbal recover` then refused: "they were failing while their servers went on".
