@@ -19,4 +19,11 @@ The same runs were made again for the later fixes, which add what a request keep
 | capacity | 1.83, 1.84, 2.19 | 1.93, 1.88, 1.93 |
 | saturation | 2.59, 2.97, 3.04 | 2.81, 2.80, 3.31 |
 
-This does not cover the fixes after 2e0e75ac, a caller's own `ONCE`, `WAITAOF`, the proxy, a fourth member that takes only the log, the speed of a move or the time of a failover.
+A third set covers the look-up for each message from a peer, and the changes to reads and redirects. Again no answer was wrong, and the ranges overlap.
+
+| millions of keys a second | 389f8540 | c7ffb9b8 |
+|---|---|---|
+| capacity | 1.78, 1.83, 1.73 | 1.77, 1.75, 1.82 |
+| saturation | 2.16, 2.60, 2.80 | 2.45, 2.76, 3.02 |
+
+[Moves among requests are slower](each-move-by-itself.md) on purpose. This does not cover a caller's own `ONCE`, `WAITAOF`, the proxy, a fourth member that takes only the log, or the time of a failover.
