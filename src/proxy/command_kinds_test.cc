@@ -25,8 +25,9 @@ TEST(CommandKinds, TheLibraryAgreesWithTheCommandTable) {
       if (command.needs == Rights::kReadWrite || command.carries > Carries::kScript) {
         EXPECT_EQ(kind, CommandKind::kWrite);
       } else {
-        EXPECT_EQ(kind,
-                  command.access == Access::kRead ? CommandKind::kRead : CommandKind::kReadAtOwner);
+        const bool any_member =
+            command.access == Access::kRead && command.routing != Routing::kOwner;
+        EXPECT_EQ(kind, any_member ? CommandKind::kRead : CommandKind::kReadAtOwner);
       }
       const std::string_view words[] = {command.name, "1", "2", "3", "4", "5"};
       EXPECT_EQ(client::FirstKeyOf(words), std::to_string(command.keys.first));
