@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from harness import PORT, Connection, Error, both_ways, epochs, key_in, members, one_way
+from harness import PORT, Connection, Error, both_ways, key_in, members, one_way
 
 
 def others(cluster, *names):
@@ -37,7 +37,13 @@ def test_partition_ends_in_a_membership_that_works_and_stays(cluster, cut):
     time.sleep(3)
     settled = cluster.wait_healthy(up=[])
     time.sleep(2)
-    assert epochs(cluster.wait_healthy(up=[])) == epochs(settled), "the membership flaps"
+    for tablet in cluster.wait_healthy(up=[])["tablets"]:
+        first, last = tablet["slots"]
+        parts = [t for t in settled["tablets"] if t["slots"][0] <= last and first <= t["slots"][1]]
+        # Neighbours with the same members may have become one tablet, which takes one epoch.
+        assert (parts[0]["slots"][0], parts[-1]["slots"][1]) == (first, last), "a tablet was split"
+        assert tablet["epoch"] == max(t["epoch"] for t in parts) + (len(parts) > 1), "the membership flaps"
+        assert all(t["owner"] == tablet["owner"] and {*members(t)} == {*members(tablet)} for t in parts)
     cluster.faults.heal()
     cluster.wait_healthy()
     load.assert_promises_kept("--available-within-ms", 2000)

@@ -86,7 +86,8 @@ absl::StatusOr<nlohmann::json> EtcdGateway::Call(const std::string& path,
   pace.failures_in_a_row = absl::IsUnavailable(reply.status()) ? pace.failures_in_a_row + 1 : 0;
   if (reply.ok()) {
     pace.latency = std::max(now - std::max(start, logged_in_at_), pace.latency * 3 / 4);
-    NoteAnswer(*reply, now);
+    ++counts_.answered;
+    if (path != kEtcdStatusPath) NoteAnswer(*reply, now);
   } else {
     NoteFailure(reply.status(), start);
   }
@@ -95,7 +96,6 @@ absl::StatusOr<nlohmann::json> EtcdGateway::Call(const std::string& path,
 
 void EtcdGateway::NoteAnswer(const nlohmann::json& reply, Instant now) {
   const std::string term = RaftTermInEtcdReply(reply);
-  ++counts_.answered;
   if (failures_in_a_row_ >= kFailuresToWarn) spdlog::info("etcd answers again");
   if (failures_in_a_row_ > 0 && !raft_term_.empty() && term != raft_term_ &&
       now - failing_since_ >= kSlowElection) {

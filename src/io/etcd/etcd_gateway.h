@@ -17,6 +17,9 @@
 
 namespace gimbal {
 
+// A member answers this by itself, so an answer does not show that etcd has a leader.
+inline constexpr const char* kEtcdStatusPath = "/v3/maintenance/status";
+
 struct EtcdCluster {
   // http://HOST:PORT[,...], or all with https, for which `files` are used.
   static absl::StatusOr<EtcdCluster> Parse(const std::string& urls, const TlsFiles& files);

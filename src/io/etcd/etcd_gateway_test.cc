@@ -114,6 +114,33 @@ TEST(EtcdGateway, ItLooksUpAMemberBeforeItNeedsIt) {
   EXPECT_GT(look_ups_of_the_spare, 0);
 }
 
+TEST(EtcdGateway, AMembersStatusDoesNotEndAnElection) {
+  static std::atomic<int> term;
+  const FakeMember etcd([](const std::string& path) -> std::string {
+    if (term == 0 && path != kEtcdStatusPath) return "HTTP/1.1 503 Unavailable\r\n\r\n";
+    return "HTTP/1.1 200 OK\r\n\r\n"
+           R"({"header":{"raft_term":")" +
+           std::to_string(std::max(1, term.load())) + "\"}}";
+  });
+  EtcdGateway gateway(etcd.cluster());
+  // On a busy machine any of the calls may time out.
+  const auto is_answered = [&](const char* path) {
+    for (int tries = 0; tries < 200; ++tries) {
+      if (gateway.Call(path, {}).ok()) return true;
+    }
+    return false;
+  };
+  term = 1;
+  ASSERT_TRUE(is_answered("/read"));
+  term = 0;
+  ASSERT_FALSE(gateway.Call("/read", {}).ok());
+  std::this_thread::sleep_for(1s);
+  ASSERT_TRUE(is_answered(kEtcdStatusPath));
+  term = 2;
+  ASSERT_TRUE(is_answered("/read"));
+  EXPECT_EQ(gateway.counts().slow_elections, 1);
+}
+
 TEST(EtcdStore, ACommitAfterAFailureFindsOutThatEtcdWasRestored) {
   static std::atomic<int> log_index;
   const FakeMember etcd([](const std::string& /*path*/) -> std::string {

@@ -89,7 +89,7 @@ absl::StatusOr<Json> EtcdStore::MeasureLeadAround(absl::FunctionRef<absl::Status
 }
 
 absl::StatusOr<std::optional<int64_t>> EtcdStore::ReadLogIndex() {
-  const auto reply = gateway_.Call("/v3/maintenance/status", Json::object());
+  const auto reply = gateway_.Call(kEtcdStatusPath, Json::object());
   if (reply.ok()) return LogIndexInEtcdReply(*reply);
   if (absl::IsFailedPrecondition(reply.status())) return std::nullopt;
   return reply.status();
