@@ -269,7 +269,8 @@ def test_a_half_started_clone_leaves_its_running_original_alone(new_cluster):
                 shown = str([link.call("GIMBAL", "MAP"), link.call("GET", "k")])
         except ConnectionRefusedError:
             return False
-        assert not any(server.address in shown for server in original.servers)
+        assert not any(server.address in shown or f"'127.0.0.1', {server.port}," in shown
+                       for server in original.servers)
         result = clone.gimbal("status", "--json")
         up = result.returncode == 0 and servers_up(json.loads(result.stdout))
         return up == {"s1", "s2", "s3"}

@@ -314,6 +314,20 @@ void OverdueReadsKeepTheirPipelinesOrder(Story& s) {
   s.See(second, "new");
 }
 
+// The target shares no tablet with those two, so nobody notices the cuts.
+void AMoveAcrossTwoOldCutsStopsNoWrite(Story& s) {
+  const Nodes members = s.tablet().members;
+  ServerNumber target = 0;
+  while (s.SharesATablet(target, {members[0], members[1]})) ++target;
+  for (const size_t i : {0, 1}) s.faults.Cut(target, NumberOf(members[i]));
+  s.RunFor(2s);
+  s.Move({.slots = s.tablet().slots, .to = NameOf(target), .new_backups = true});
+  s.RunFor(100ms);
+  const Awaited reply = s.Begin("SET k v");
+  Expect(s.RunUntil([&] { return reply->has_value(); }, 500ms), "writes stop for long");
+  s.See(reply, "+OK");
+}
+
 }  // namespace
 
 std::vector<Script> SilenceStories() {
@@ -324,6 +338,7 @@ std::vector<Script> SilenceStories() {
           {"frequent-stalls-cost-no-epochs", FrequentStallsCostNoEpochs},
           {"two-members-on-an-island-are-waited-out", TwoMembersOnAnIslandAreWaitedOut},
           {"both-givers-are-waited-out", BothGiversAreWaitedOut},
+          {"a-move-across-two-old-cuts-stops-no-write", AMoveAcrossTwoOldCutsStopsNoWrite},
           {"a-move-across-two-broken-links-waits-for-no-promise",
            AMoveAcrossTwoBrokenLinksWaitsForNoPromise},
           {"an-owner-does-not-read-past-a-guarded-entry", AnOwnerDoesNotReadPastAGuardedEntry},
