@@ -49,3 +49,18 @@ Another model, which wrote none of these changes, read every line that was remov
 | `tools/promises/absences.py` | Excuses only the tablets of all three servers. | This reader's own change, which nobody else has read. It is stricter. Where fewer than three servers are left it still judges no outage, as row 24 allows. |
 | `known/a-move-across-two-old-cuts-stops-no-write` | Kept its mark when F14 was fixed. | The mark was stale at b179dc51: the story passes. |
 | `known/a-limping-owners-heir-serves-while-it-tries-a-recruit` | Kept its mark when J116 was called fixed. | It still fails at b179dc51. Not traced: its 150 ms may be too short for any handover over links of 50 ms. |
+
+## 801fddc4, 4abb592c and c7ffb9b8
+
+A third model, which wrote none of these changes, read them. It ran none of the tests for this.
+
+| test | change | verdict |
+|---|---|---|
+| `tools/promises/absences.py`, `check.py` (801fddc4) | After two crashes in a restart, only the tablets of all three servers are excused. | Stricter than before in every case, and losses and wrong answers are judged throughout. **It still allows a little more than row 99.** The excuse lasts until the cluster has healed, not until that disk is loaded. And it covers the proxy's pipelines and `MGET`s in every slot, for `CLUSTERDOWN` as well as for lateness. |
+| `a-void-copy-is-installed-without-the-map` (4abb592c) | Up to two moves before the sleeper wakes. | As strict. The faults, waits and final check are the same, and so is the other variant. |
+| `OneThatIsCutOffCountsAsDown…` (4abb592c) | Demands that the alarm ends. | Stricter. It counts from when the status shows the mend, where the lost check counted 2 s from the mend itself. |
+| `known/a-move-across-two-old-cuts-stops-no-write` (4abb592c) | Deleted, since it passes. | **Covers less.** It cut the target from the owner and a backup. `a-move-across-two-broken-links-waits-for-no-promise` has a tighter limit, but cuts it from the two backups. The story should have lost only its mark. |
+| Four stories of overload (c7ffb9b8) | Expected to fail. | **Weaker, with their fix undone.** Their bodies are unchanged, each must fail with its own message, and F17 is a known issue again. The two regressions that undid the fix got no test. |
+| `ACloneNeverShowsItsClients…`, now `ACloneNeverRedirectsTo…` (c7ffb9b8) | The original's servers may be primaries, if they are marked as unproven. | **Weaker, with that part of its fix undone.** The rest is a known issue. Its test is not strict, so a pass will go unnoticed. |
+| `test_a_half_started_clone_leaves_its_running_original_alone` (c7ffb9b8) | Looks in `GIMBAL MAP`, in place of `CLUSTER NODES`. | **That half can no longer fail.** It looks for `host:port`, and `GIMBAL MAP` gives the two apart. A `MOVED` to the original is still caught, and the checks of the original are unchanged. |
+| `test_a_cold_start_leaves_each_primary_only_its_own_slots` (c7ffb9b8) | New. | Sound: one primary's `FLUSHALL` must delete some keys, and leave others. |
