@@ -2,6 +2,14 @@
 
 Newest first, roughly. [promises.md](../docs/promises.md#latest-evidence) has the latest.
 
+**At `8c5bec5a`, 88 of 90 runs of [the check from outside](../docs/testing.md#the-check-from-outside) passed. It saw no lost write and no wrong answer, but three rows were broken by late answers.**
+An author ran it once, with seed 62327 and nothing beside it: 27 M operations, 212 moves and 466 faults.
+
+| rows | run | what was seen |
+|---|---|---|
+| 28, 32 | the largest map; a server and a coordinator are killed | An outage of 2.33 s, and 14 `UNCERTAIN`s at the proxy. Its [cause](bugs/bug-choosing-heirs-took-quadratic-time.md) has since been mended. |
+| 21 | some clocks run at 0.3 of the true rate, and their servers are cut off | 56 requests had no answer within 2 s: [they are held by that clock](bugs/bug-a-very-slow-clock-holds-requests-too-long.md). |
+
 **At `1de4d919`, [the check from outside](../docs/testing.md#the-check-from-outside) broke 12 of its 106 rows, and was stopped before its end.** A model tester who wrote none of the code ran it once, with seed 551622,
 beside a simulator campaign that took about half of the cores. Of 86 runs, 69 ended and 60 passed: 17.6 M operations, 179 moves and 366 faults. 25 rows were kept, 25 were kept in part, and 44 were not checked.
 

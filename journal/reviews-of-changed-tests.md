@@ -64,3 +64,16 @@ A third model, which wrote none of these changes, read them. It ran none of the 
 | `ACloneNeverShowsItsClients…`, now `ACloneNeverRedirectsTo…` (c7ffb9b8) | The original's servers may be primaries, if they are marked as unproven. | **Weaker, with that part of its fix undone.** The rest is a known issue. Its test is not strict, so a pass will go unnoticed. |
 | `test_a_half_started_clone_leaves_its_running_original_alone` (c7ffb9b8) | Looks in `GIMBAL MAP`, in place of `CLUSTER NODES`. | **That half can no longer fail.** It looks for `host:port`, and `GIMBAL MAP` gives the two apart. A `MOVED` to the original is still caught, and the checks of the original are unchanged. |
 | `test_a_cold_start_leaves_each_primary_only_its_own_slots` (c7ffb9b8) | New. | Sound: one primary's `FLUSHALL` must delete some keys, and leave others. |
+
+## b1efb3e4, 7b984437 and 67498f8b
+
+The same model read these, and ran none of them.
+
+| test | change | verdict |
+|---|---|---|
+| `TheLibraryAgreesWithTheCommandTable` (b1efb3e4) | A read that the table routes to the owner must be `kReadAtOwner`. | As strict. Each command must still have exactly one kind. |
+| `test_partition_ends_in_a_membership_that_works_and_stays` (7b984437) | Allows one merge of neighbours with the same members. | As strict for a tablet that is not merged, and the times are the same. **One narrow gap:** a part whose epoch is below its neighbour's could change members, change back and be merged unseen. |
+| `test_deletions_leave_a_waiting_filler_within_its_memory[123456789-False]` (7b984437) | Was a plain test, and may now fail or pass. A case with a witness was added. | **Weaker.** The limit and the load are the same, and M10 describes such a failure. But the test was marked where the system should be mended, and this case can no longer show a regression. |
+| `AMembersStatusDoesNotEndAnElection` (7b984437) | New. | Sound. |
+| `a-move-across-two-old-cuts-stops-no-write` (67498f8b) | Back, as a plain story. | Stricter than it was: the same 500 ms, and the reply must be `OK`. |
+| `test_a_half_started_clone_leaves_its_running_original_alone` (67498f8b) | Also looks for the host and port apart. | That mends the half that could not fail. |

@@ -25,3 +25,4 @@ Refusing those sooner would give up holding requests through a failover.
 The two cases of `tests/known/test_slow_links.py::test_a_server_whose_link_drops_to_1_mbit_answers_within_2_s` show what is left. Both are races, and the second now seldom fails.
 
 At `a31c644` the check from outside also saw five reads of one pipeline take 2.4 to 2.5 s at a move's target on a link of 5 Mbit/s.
+At `c7ffb9b8`, with seed 86300, nine requests had no answer within 2 s: one at 1 Mbit/s, and eight at 5, seven of them in one pipeline.
