@@ -351,3 +351,41 @@ servers too, take turns at saturation. **TLS costs about 30% of the throughput, 
 `./dev bench memory --no-pin`, at 9e28f04, on a machine with other work: 10 M records take **46.9 resident bytes** each beyond key and value, and 47.3 with disks;
 the goal is 48. That is 8 s after loading them; at once it is up to 4 bytes more. With a budget of 3,018 MB 85% full, 20 s of overwrites of uneven sizes, at 430,000 to
 460,000 a second, left 2,894 MB resident (2,918 with disks), and none was refused.
+
+## Moves at 0.2.0's pace
+
+```sh
+./dev bench move short short/busy=90 short/disk short/gimbal drain grow short/link=140/mb=50/rate=200K
+```
+
+These have not been repeated with the pace of 0.3.0, which is slower. The ratios pool up to 26 moves of 100 MB, with the hottest shard about 60% busy, at 440,000 to 610,000 keys a second; 90% is 1.2 M. They are from three machines.
+
+| case | MB/s | ratio | the worst single move | |
+|---|---|---|---|---|
+| stock clients | 439, 401 | 1.31, **1.89** | **1.7, 4.9** | in the second, the median period read 1.21, and the host took 0.9% of the CPU time |
+| 90% busy | 243, 360 | 1.37, **1.57** | **2.3, 2.1** | |
+| with disks | 233 | 1.20 | 1.49 | void: shams of 0.908 |
+| Gimbal's client | 438, 433 | 1.22, 1.18 | **1.7, 2.2** | |
+| 4 drains of 470 MB | 131 | 1.20 | 1.32 | void: shams of 1.14 |
+| growth by 460 MB, 3 times | 105 | 1.35 | **1.75** | |
+| links of 140 MB/s; 30% busy | 75, 74 | 1.50, 1.44 | **1.9, 2.2** | the first is void: shams of 1.11 |
+| links of 1,250 MB/s | 142 | 1.46 | **1.8** | void: shams of 0.903 |
+
+- In seven more runs the host took 2.6 to 16% of the CPU time. Six were void, with 1.48, **1.75 to 4.7, and 291**. A drain read 1.46, but its median period **2.17**.
+- Drains and growth are compared with the cluster at rest without that server. Against the cluster with it, the ratios are 1.33 and 1.23, and **2.94** for that noisy drain.
+- The generator's lag, whose p99 was 110 to 320 µs, is part of every latency, and pulls the ratios towards 1. One bare TCP stream carried about 2 GB/s over loopback.
+
+Small tablets are [slowed on purpose](../docs/moves.md#pace), and larger ones move faster. These are single runs of a slightly earlier trial, whose shams were not judged:
+
+| case | MB/s | ratio |
+|---|---|---|
+| 2 GB, ownership first in 16 waves | 1,341 | 1.34 |
+| 2 drains of 3 GB | 716 | 1.21 |
+| 100 MB with TLS | 456 | 1.24 |
+
+There are earlier runs, [in waves](moving-in-waves.md#measurements) and [with other workloads](pace-by-spare-time.md#other-workloads).
+
+## A crash, while light loads were batched too
+
+The runs of 97d6fac1 that gave outages of 43, 45 and 28 ms had a p99 of 1,112, 952 and 1,051 µs before the kill, and 1,174, 1,150 and 1,150 µs in the repair.
+Shards then [batched their replication](cheap-writes.md) at light loads too. [benchmarks.md](../docs/benchmarks.md#a-crash) has the p99 of three later runs.
