@@ -108,3 +108,8 @@ no longer be the code that ships, and was not tried.
 
 The Spin model with twelve sequences of memberships has 16 million states and took 147 s and 3.5 GB. The tests check one
 sequence of three epochs (885,000 states) and one of four (653,000), in 6 and 7 s.
+
+## What the fuzzers found
+
+A huge JSON number was cast to an integer unchecked, in a recording and in the admin API. And a record could spell out an expiry time of zero, and so be longer than the store reckoned.
+[The counts of inputs](../docs/testing.md#fuzzing) are from after those fixes.
