@@ -120,6 +120,32 @@ def test_separate_restores_keep_the_newest_in_either_order(new_cluster, tmp_path
     assert json.loads(transfer(cluster, "backup", tmp_path / "last").stdout)["records"] == 4
 
 
+def test_a_backup_between_two_restores_does_not_undo_the_second(new_cluster, tmp_path):
+    cluster = new_cluster(servers=3, disks=False)
+    client, keys = cluster.client(), ["{t}string", "{t}small", "{t}large"]
+
+    def values():
+        return [client.call("GET", keys[0]), *(client.call("HGET", key, 1) for key in keys[1:])]
+
+    def restore(*names):
+        files = [tmp_path / name for name in names]
+        assert transfer(cluster, "restore", "--keep-newer", "--slots", "0-16383", *files).returncode == 0
+
+    for day in ("monday", "tuesday", "wednesday"):
+        client.pipeline([("SET", keys[0], day * 100), ("HSET", keys[1], 1, day * 100)])
+        client.pipeline([("HSET", keys[2], field, day * 100) for field in range(2000)])
+        assert transfer(cluster, "backup", tmp_path / day).returncode == 0
+    assert client.call("DEL", *keys) == 3
+    restore("monday")
+    assert transfer(cluster, "backup", tmp_path / "between").returncode == 0
+    for day in ("tuesday", "wednesday"):
+        restore(day)
+        restore("between")
+        assert values() == [day * 100] * 3
+    restore("monday", "between", "tuesday")
+    assert values() == ["wednesday" * 100] * 3
+
+
 def test_a_backup_can_be_seeded_with_a_proxy(new_cluster, tmp_path):
     cluster = new_cluster(servers=4, disks=False)
     records = load(cluster.client(), (0, 16383), 100)

@@ -61,7 +61,9 @@ bool AreOlderThan(Version version, std::string_view run) {
 
 bool IsAsNew(const Record& existing, const Record& saved, Transaction& transaction) {
   if (existing.version <= saved.version) return existing.version == saved.version;
-  return collection::OriginOf(existing, transaction) >= saved.version;
+  const Version origin = collection::OriginOf(existing, transaction);
+  // The backup may be of what an earlier restore stored, under a version newer than its contents.
+  return origin >= saved.version || origin >= collection::OriginOf(saved, transaction);
 }
 
 }  // namespace

@@ -1,0 +1,16 @@
+# A backup between two restores undid the second
+
+- Row: 192
+- State: fixed
+- Found by: an independent model tester of the operator's tools
+- Cost: one more look-up for a key that `--keep-newer` would replace. Not measured
+
+Monday's backup was restored with `--keep-newer`, the scheduled backup ran, and Tuesday's was restored. Restoring the scheduled one then put Monday's values back, with exit code 0.
+
+The scheduled backup has Monday's values under the versions that the first restore gave them. [The notes of J25](bug-separate-restores-hide-newer-data.md) made a live key count by the version of its contents, while the saved one still counted by its own. 0.2.0 has no notes, and kept Tuesday's out instead.
+
+`IsAsNew()` now asks both for their origin. The note of the first restore is still in the slot, under the version that the backup saved.
+That note lasts 30 days from the first restore, and goes if the slot is flushed or, for a large collection, with its key. After that the saved record counts by its own version, as a backup of a client's write does.
+Saving origins in backups would need no note, but would change their format.
+
+`test_a_backup_between_two_restores_does_not_undo_the_second` fails without the fix.
