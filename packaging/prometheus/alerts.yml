@@ -86,7 +86,8 @@ groups:
           summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory"
 
       - alert: GimbalMemoryFull
-        expr: min_over_time(gimbal_memory_room_bytes[1m]) == 0
+        # A rest that is too small for the next value is never used, so the room seldom reaches 0.
+        expr: min_over_time(gimbal_memory_room_bytes[1m]) < 2 * 1024 * 1024
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is full, so writes to its tablets are refused"

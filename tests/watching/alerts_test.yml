@@ -75,7 +75,7 @@ tests:
       - {series: gimbal_etcd_slow_elections_total, values: 0x10 1x20}
       - {series: gimbal_repairable_crashes, values: 1x10 0x20}
       - {series: gimbal_zones_at_risk, values: 0x10 1x20}
-      - {series: gimbal_memory_room_bytes, values: 20x10 0x20}
+      - {series: gimbal_memory_room_bytes, values: 20000000x10 109488x20}
       - {series: gimbal_server_disk_alarms, values: 0x10 1x20}
       - {series: gimbal_server_clock_ahead_seconds, values: 0.5x10 -2x20}
       - {series: gimbal_server_hot_key_saturated, values: 0x10 1x20}
