@@ -235,6 +235,40 @@ def test_only_a_write_to_the_source_meanwhile_is_a_failure(new_cluster, new_redi
     assert outcome("SET", "k", 3) == (1, True)
 
 
+def test_a_source_that_hides_what_its_commands_do_is_doubted(new_cluster, new_redis):
+    cluster, (address, source) = new_cluster(servers=3, disks=False), new_redis()
+    source.pipeline([("RPUSH", "jobs", 1, 2, 3), ("HSET", "h", 1, 1), ("BLPOP", "jobs", 1)])
+    assert source.call("ACL", "SETUSER", "default", "-command") == "OK"
+
+    def importing(*command):
+        return import_around(cluster, address, lambda: source.call(*command))
+
+    assert importing("LLEN", "jobs").returncode == 0
+    assert importing("PUBLISH", "channel", "news").returncode == 0
+    result = importing("BLPOP", "jobs", 1)
+    assert result.returncode == 1 and "ran blpop meanwhile" in result.stderr
+    result = importing("FLUSHALL")
+    assert result.returncode == 1 and "was written to meanwhile" in result.stderr
+
+
+def test_transactions_at_a_source_that_is_gimbal_are_noticed(new_cluster):
+    source, target = new_cluster(servers=3, disks=False), new_cluster(servers=3, disks=False)
+    key, name = key_in(0), source.tablet(0)["owner"]
+    owner = source.connect(name)
+
+    def importing(*commands):
+        return import_around(target, source[name].address, lambda: owner.pipeline(commands))
+
+    result = importing(("MULTI",), ("SET", key, 1), ("EXEC",))
+    assert result.returncode == 1 and "ran exec meanwhile" in result.stderr
+    result = importing(("TRANSACT", key, 0, 3, "SET", key, 2))
+    assert result.returncode == 1 and "ran transact meanwhile" in result.stderr
+    assert owner.call("GET", key) == "2"
+    assert importing(("GET", key)).returncode == 0
+    result = importing(("FLUSHALL",))
+    assert result.returncode == 1 and "was written to meanwhile" in result.stderr
+
+
 def test_an_expiry_that_reaches_a_replica_is_no_write(new_cluster, new_redis):
     cluster = new_cluster(servers=3, disks=False)
     with lagging_replica(new_redis) as (address, primary, _):

@@ -103,6 +103,16 @@ absl::Status CopyAll(const SourceLayout& layout, const SourceFacts& facts,
   return sink.Flush();
 }
 
+std::vector<std::string_view> UnclearCallsBetween(const SourceFacts& first,
+                                                  const SourceFacts& last) {
+  std::vector<std::string_view> names;
+  for (const auto& [name, calls] : last.unclear_calls) {
+    const auto before = first.unclear_calls.find(name);
+    if (before == first.unclear_calls.end() || before->second != calls) names.push_back(name);
+  }
+  return names;
+}
+
 }  // namespace
 
 absl::StatusOr<Tally> ImportRedis(const Options& options, const Endpoint& source,
@@ -147,6 +157,12 @@ absl::StatusOr<Tally> ImportRedis(const Options& options, const Endpoint& source
     sink.tally().doubt =
         "keys were deleted or expired meanwhile, which a writable replica cannot tell apart, so "
         "deleted ones may have been copied: set replica-read-only there, and import again";
+  } else if (const auto names = UnclearCallsBetween(at_first, *facts);
+             !names.empty() && options.keep == Keep::kNone) {
+    sink.tally().doubt = fmt::format(
+        "the source ran {} meanwhile, and does not tell whether that wrote, so writes may be "
+        "missing: stop those clients, or have a Redis allow COMMAND, and import again",
+        fmt::join(names, ", "));
   }
   return sink.tally();
 }

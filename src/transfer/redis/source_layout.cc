@@ -173,16 +173,31 @@ absl::Status AddKeyspaceFacts(const Endpoint& at, Link& link, SourceFacts& facts
   return absl::OkStatus();
 }
 
-// By the source's own word, unless it has hidden that command or COMMAND.
-absl::StatusOr<bool> IsAWrite(std::string_view name, Link& link) {
+enum class Effect : uint8_t { kNone, kWrite, kUnclear };
+
+// For a source that has hidden that command, or COMMAND.
+Effect EffectByName(std::string_view name) {
+  if (const Command* command = FindCommand(name)) {
+    const bool writes = command->access == Access::kWrite || command->routing == Routing::kFlush;
+    return writes ? Effect::kWrite : Effect::kNone;
+  }
+  // Replicas, sentinels and monitors send these all the time. No subcommand writes what is copied.
+  const bool is_upkeep = name == "replconf" || name == "publish" || Contains(name, "|");
+  return is_upkeep ? Effect::kNone : Effect::kUnclear;
+}
+
+absl::StatusOr<Effect> EffectOf(std::string_view name, bool source_is_gimbal, Link& link) {
+  // Unlike Redis, it does not count the commands inside a transaction.
+  if (source_is_gimbal)
+    return name == "exec" || name == "transact" ? Effect::kUnclear : EffectByName(name);
   const auto reply = link.Call({"COMMAND", "INFO", name});
   if (!reply.ok()) return reply.status();
   // [[name, arity, flags, ...]]
-  if (const auto& all = (*reply)->elements; !all.empty() && all[0].elements.size() > 2) {
-    return std::ranges::count(all[0].elements[2].elements, "write", &RespValue::text) > 0;
-  }
-  const Command* command = FindCommand(name);
-  return command != nullptr && command->access == Access::kWrite;
+  const auto& all = (*reply)->elements;
+  if (all.empty() || all[0].elements.size() <= 2) return EffectByName(name);
+  const bool writes =
+      std::ranges::count(all[0].elements[2].elements, "write", &RespValue::text) > 0;
+  return writes ? Effect::kWrite : Effect::kNone;
 }
 
 // A primary sends these to its replicas for keys and fields that expire.
@@ -201,6 +216,7 @@ absl::Status AddChanges(Link& link, Role role, SourceFacts& facts) {
     return reply.status();
   }
   facts.evicted_keys += FigureAfter("\nevicted_keys:", (*reply)->text);
+  const bool is_gimbal = Contains((*reply)->text, "\ngimbal_");
   if (reply = link.Call({"INFO", "commandstats"}); !reply.ok()) return reply.status();
   // A line is like "cmdstat_set:calls=3,usec=20". What scripts call is counted too.
   constexpr std::string_view kMark = "cmdstat_";
@@ -208,14 +224,15 @@ absl::Status AddChanges(Link& link, Role role, SourceFacts& facts) {
   for (std::string line; std::getline(lines, line);) {
     if (!line.starts_with(kMark)) continue;
     const std::string name = line.substr(kMark.size(), line.find(':') - kMark.size());
+    const uint64_t calls = FigureAfter(":calls=", line);
     if (role != Role::kPrimary && MayBeAnExpiry(name)) {
-      if (role == Role::kWritableReplica)
-        facts.deletions_or_expiries += FigureAfter(":calls=", line);
+      if (role == Role::kWritableReplica) facts.deletions_or_expiries += calls;
       continue;
     }
-    const absl::StatusOr<bool> writes = IsAWrite(name, link);
-    if (!writes.ok()) return writes.status();
-    if (*writes) facts.writes += FigureAfter(":calls=", line);
+    const absl::StatusOr<Effect> effect = EffectOf(name, is_gimbal, link);
+    if (!effect.ok()) return effect.status();
+    if (*effect == Effect::kWrite) facts.writes += calls;
+    if (*effect == Effect::kUnclear && calls > 0) facts.unclear_calls[name] += calls;
   }
   return absl::OkStatus();
 }

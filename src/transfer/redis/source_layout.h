@@ -39,7 +39,9 @@ struct SourceFacts {
   uint64_t writes = 0;
   // At a replica that takes writes of its own, where its primary's expiries look the same.
   uint64_t deletions_or_expiries = 0;
-  // A server that may have keys does not tell those three.
+  // By name, the commands of which the source does not tell whether they wrote.
+  std::map<std::string, uint64_t> unclear_calls;
+  // A server that may have keys tells none of those.
   bool hides_changes = false;
   // The least that one of its servers can take before it evicts, as far as they tell.
   uint64_t spare_bytes = UINT64_MAX;
