@@ -14,8 +14,10 @@ class Absence {
  public:
   static constexpr size_t kKeys = 1200;
 
-  explicit Absence(Story& s)
+  // Without deletions half is overwritten, and the complete members can tell what has changed.
+  explicit Absence(Story& s, bool deletes = true)
       : s_(s),
+        deletes_(deletes),
         kept_(room::HideLackOfMemory(s)),
         no_pulls_(s.Lose<SlotPull>([this](auto& pull) { return IsKeptEmpty(pull.from); })),
         no_sizes_(s.Lose<SizeReply>([this](auto& size) { return IsKeptEmpty(size.to); })) {
@@ -33,10 +35,12 @@ class Absence {
     }
     stand_in = s.tablet().filling.front();
     for (size_t i = 0; i < kKeys; i += 4) {
-      Send({"DEL", Key(i)}, ":1");
+      deletes ? Send({"DEL", Key(i)}, ":1") : Send({"SET", Key(i), "new"}, "+OK");
       Send({"SET", Key(i + 1), "new"}, "+OK");
-      Send({"SET", Key(kKeys + i), "brief"}, "+OK");
-      Send({"DEL", Key(kKeys + i)}, ":1");
+      if (deletes) {
+        Send({"SET", Key(kKeys + i), "brief"}, "+OK");
+        Send({"DEL", Key(kKeys + i)}, ":1");
+      }
       s.RunFor(4ms);
     }
     s.RunFor(2s);
@@ -52,6 +56,11 @@ class Absence {
     return s_.Lose<SlotChunk>();
   }
 
+  void LetOthersHaveTheSlot() {
+    only_it_pulls = false;
+    kept_.Lift();
+  }
+
   void AwaitTheEnd() {
     const auto has_ended = [&] {
       ExpectWithinBudgets(s_);
@@ -60,9 +69,9 @@ class Absence {
     Expect(s_.RunUntil(has_ended, 30s), "the tablet did not settle");
     for (const NodeId member : Nodes(s_.tablet().members)) {
       for (size_t i = 0; i < 2 * kKeys; i += i < kKeys ? 1 : 4) {
-        const bool is_gone = i % 4 == 0;
+        const bool is_gone = i >= kKeys || (deletes_ && i % 4 == 0);
         s_.See(s_.console.Send(Address::Of(member), {"GET", Key(i)}, /*read_only=*/true),
-               is_gone ? Story::kNil : (i % 4 == 1 ? "new" : "old"));
+               is_gone ? Story::kNil : (i % 4 <= 1 ? "new" : "old"));
       }
     }
   }
@@ -80,6 +89,7 @@ class Absence {
   }
 
   Story& s_;
+  bool deletes_;
   Obstacle kept_;
   Obstacle no_pulls_;
   Obstacle no_sizes_;
@@ -98,6 +108,42 @@ void TwoCrashesInACatchUpLoseNothing(Story& s) {
   s.Crash(absence.members[1]);
   s.RunFor(kRecoveryBound);
   absence.only_it_pulls = false;
+  stalled.Lift();
+  absence.AwaitTheEnd();
+}
+
+// With a disk it must wait for a second member to save a copy. Without one it goes on.
+void ACrashBeforeACatchUpLeavesRoomForWrites(Story& s) {
+  Absence absence(s, /*deletes=*/false);
+  const auto has_it = [&](const Nodes& nodes) {
+    return std::ranges::count(nodes, NumberOf(absence.members[2]), NumberOf) > 0;
+  };
+  auto stalled = s.Lose<SlotChunk>();
+  s.faults.EndAll();
+  s.Await("its seat", [&] { return has_it(s.tablet().members) && s.tablet().started; });
+  s.Crash(absence.members[0]);
+  s.RunFor(kRecoveryBound);
+  stalled.Lift();
+  const MemoryPool& pool = s.ServerOf(absence.members[2]).pool();
+  Expect(!s.RunUntil([&] { return pool.Room() < pool.Budget() / 32; }, 10s), "it has filled up");
+  s.See(s.console.Send({"SET", Absence::Key(1), "new"}), "+OK");
+  Expect(s.cluster.shape().disks || !has_it(s.tablet().filling), "it has not caught up");
+  s.faults.EndAll();
+  absence.only_it_pulls = false;
+  s.Await("it to catch up", [&] { return !has_it(s.tablet().filling); });
+  absence.AwaitTheEnd();
+}
+
+// It thins its old copy beside the only complete member, which then crashes too.
+void TheLastCompleteMemberCrashesInACatchUp(Story& s) {
+  Absence absence(s);
+  s.Crash(absence.members[0]);
+  s.RunFor(kRecoveryBound);
+  auto stalled = absence.ComeBackHalfWay();
+  Expect(s.cluster.map().CountCompleteCopies(s.tablet()) == 1, "two members are complete");
+  s.Crash(absence.members[1]);
+  s.RunFor(kRecoveryBound);
+  absence.LetOthersHaveTheSlot();
   stalled.Lift();
   absence.AwaitTheEnd();
 }
@@ -176,6 +222,11 @@ std::vector<Script> CatchUpStories() {
       {"a-restarted-member-makes-room-for-its-changes", ChangesTakeTheRoomOfWhatTheyReplace, disks},
       {"two-crashes-in-a-catch-up-lose-nothing", TwoCrashesInACatchUpLoseNothing, small},
       {"two-crashes-in-a-catch-up-with-disks-lose-nothing", TwoCrashesInACatchUpLoseNothing, disks},
+      {"a-crash-does-not-stop-a-catch-up", ACrashBeforeACatchUpLeavesRoomForWrites, small},
+      {"a-catch-up-that-awaits-a-second-disk-leaves-room-for-writes",
+       ACrashBeforeACatchUpLeavesRoomForWrites, disks},
+      {"the-last-complete-member-crashes-in-a-catch-up", TheLastCompleteMemberCrashesInACatchUp,
+       small},
       {"a-catch-up-goes-on-after-a-shutdown", ACatchUpGoesOnFromTheDisk<false>, disks},
       {"a-catch-up-goes-on-after-a-loss-of-power", ACatchUpGoesOnFromTheDisk<true>, disks},
       {"full-servers-take-back-a-rewritten-slot",

@@ -68,6 +68,7 @@ class BulkPuller {
   void GiveUp(Fill& fill, Slot slot);
   bool MakeRoomBesideLoadedCopies(Fill& fill, Pull& pull, const SlotPart& part);
   size_t BytesUntilReplaced(Slot slot) const;
+  bool WouldFillTheServer(const Fill& fill, NodeId donor, const SlotPart& part) const;
   bool MakeRoomInPlace(const Fill& fill, SlotTask& task, const SlotPart& part);
   bool AdmitBesideOldCopy(const Fill& fill, Pull& pull, const SlotPart& part);
   void PutOff(Fill& fill, Pull& pull, const SlotPart& part);

@@ -9,6 +9,7 @@
 #include "base/marks.h"
 #include "tablet/fill/bulk_puller.h"
 #include "tablet/fill/thinning.h"
+#include "wire/memory_limits.h"
 
 namespace gimbal {
 namespace {
@@ -30,19 +31,6 @@ constexpr Duration kIdleBeforeTrying = 500ms;
 // These bound how much of an old copy's log is looked at for one part.
 constexpr size_t kDroppingStepBytes = 16 * 1024;
 constexpr size_t kDroppingStepsMax = 64;
-
-// A donor that is not a complete member cannot say whether its changes will fit, and the part that
-// has come is not given back. So many such changes must not take the last room for writes.
-bool WouldFillTheServer(const Context& context, const Copy& copy, NodeId donor,
-                        const SlotPart& part) {
-  const Tablet* tablet = context.map.FindTablet(part.slot);
-  if (tablet == nullptr || part.next.after == Version{} || part.status == SlotPart::Status::kEnd ||
-      (Includes(tablet->members, donor) && !Includes(tablet->filling, donor))) {
-    return false;
-  }
-  const size_t share = context.pool.Budget() / kFewChangesShare;
-  return copy.NeededBytes() > share && context.pool.Room() < share / 2;
-}
 
 // A fill that was interrupted leaves an unfinished copy, which stays for the writes after its
 // `since`. What it had pulled is no part of that, and is not on its disk either. So where memory is
@@ -90,6 +78,23 @@ void BulkPuller::OnSize(const SizeReply& reply) {
   asked->second.bytes = std::min<uint64_t>(reply.bytes, context_.pool.Budget());
 }
 
+// A donor that is not a complete member cannot say whether its changes will fit, and the part that
+// has come is not given back. Nor can they take the room of the old copy while the disk needs that.
+// So many such changes must not take the last room for writes.
+bool BulkPuller::WouldFillTheServer(const Fill& fill, NodeId donor, const SlotPart& part) const {
+  const Tablet* tablet = context_.map.FindTablet(part.slot);
+  if (tablet == nullptr || part.next.after == Version{} || part.status == SlotPart::Status::kEnd) {
+    return false;
+  }
+  const bool is_complete = Includes(tablet->members, donor) && !Includes(tablet->filling, donor);
+  // In a recovery or such a move, the second disk may have to be this one.
+  const bool awaits_a_disk = !fills_.MayAbsorb(fill) && !tablet->IsRecovering() &&
+                             !RestsOnItsDonors(context_.map, *tablet);
+  if (is_complete && !awaits_a_disk) return false;
+  const size_t share = context_.pool.Budget() / kFewChangesShare;
+  return slots_[part.slot].copy->NeededBytes() > share && context_.pool.Room() < share / 2;
+}
+
 // Returns whether the changes can take the room of what they replace: they leave some to writes, or
 // have taken none.
 bool BulkPuller::MakeRoomInPlace(const Fill& fill, SlotTask& task, const SlotPart& part) {
@@ -118,7 +123,7 @@ bool BulkPuller::AdmitBesideOldCopy(const Fill& fill, Pull& pull, const SlotPart
   std::erase_if(replacing_,
                 [&](Slot slot) { return slots_[slot].replica == nullptr || remaining(slot) == 0; });
   if (MakeRoomInPlace(fill, pull.tasks.front(), part)) return true;
-  if (WouldFillTheServer(context_, *slots_[part.slot].copy, pull.donor, part)) return false;
+  if (WouldFillTheServer(fill, pull.donor, part)) return false;
   const size_t room = context_.pool.RoomForCopies();
   // What was admitted as a sweep of only the changes may begin again as one of the whole slot.
   const bool begins = part.from.copy != part.next.copy || part.from.after != part.next.after;
@@ -160,8 +165,8 @@ void BulkPuller::PutOff(Fill& fill, Pull& pull, const SlotPart& part) {
   pull.tasks.pop_front();
   DropWhatEarlierFillsPulled(context_, *slots_[task.slot].copy,
                              kDroppingStepsMax * kDroppingStepBytes);
-  const bool is_too_much = part.next.after == Version{} ||
-                           WouldFillTheServer(context_, *slots_[task.slot].copy, pull.donor, part);
+  const bool is_too_much =
+      part.next.after == Version{} || WouldFillTheServer(fill, pull.donor, part);
   if (is_too_much && fills_.KeptThrough(task.slot) != Version{}) {
     if (!Includes(task.passed_over, pull.donor)) {
       task.passed_over.push_back(pull.donor);

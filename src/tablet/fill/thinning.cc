@@ -26,13 +26,14 @@ Keys KeysOfPendingEntries(const Copy& copy) {
 
 }  // namespace
 
-// A thinned copy is no state to go back to. So two members must be whole, or else the later writes
-// be with the donors of a move. And one that a recovery has limited would be void at once.
+// A thinned copy is no state to go back to. So a member must be whole, or two in a recovery, or
+// else the later writes be with the donors of a move. And one that a recovery has limited would be
+// void at once.
 bool MayThin(const Context& context, const Copy& copy) {
   const Copy* old = copy.CompleteOlder();
   const Tablet* tablet = context.map.FindTablet(copy.slot);
   return old != nullptr && old->ceiling == Copy::kNoCeiling && !old->frozen && tablet != nullptr &&
-         (context.map.CountCompleteCopies(*tablet) >= kCopies - 1 ||
+         (context.map.CountCompleteCopies(*tablet) >= (tablet->IsRecovering() ? kCopies - 1 : 1) ||
           RestsOnItsDonors(context.map, *tablet));
 }
 
