@@ -138,12 +138,24 @@ std::optional<Nodes> Placement::Complete(const Tablet& old, SlotRange slots, Nod
   return members;
 }
 
+std::optional<ServerId> Placement::BestOf(const Servers& candidates, const Tablet& old,
+                                          const Nodes& members) const {
+  if (candidates.empty()) return std::nullopt;
+  const Vacancy seat{old,
+                     old.slots,
+                     members,
+                     Need::kVital,
+                     census_.memory().SizeOf(old.slots),
+                     census_.BurdenOf(old.slots).weight};
+  const auto rank = [&](const ServerInfo* server) { return RankOf(server->id, seat); };
+  return std::ranges::min(candidates, {}, rank)->id;
+}
+
 std::optional<Placement::Rank> Placement::RankOf(ServerId id, const Vacancy& seat) const {
   const auto& [old, slots, members, need, size, weight] = seat;
   const MemoryAccount& memory = census_.memory();
   Nodes joined = members;
   joined.push_back({id});
-  if (context_.detector.AnyBroken(joined)) return std::nullopt;
   const ServerInfo& server = context_.Server(id);
   const double lacking = memory.Lacking(id, slots, size);
   const double overflow = std::clamp(lacking - memory.Room(id), 0.0, lacking);
@@ -181,10 +193,12 @@ double Placement::BurdenWith(ServerId id, double weight) const {
 
 std::optional<ServerId> Placement::Recruit(const Vacancy& seat, const Nodes& avoid) const {
   const Nodes& members = seat.members;
+  if (context_.detector.AnyBroken(members)) return std::nullopt;
   std::optional<std::pair<Rank, ServerId>> best;
   size_t fit_seen = 0;
   const auto consider = [&](ServerId id) {
     if (NodeOn(members, id) || NodeOn(avoid, id) || !context_.map().IsLive(id)) return;
+    if (!context_.detector.Reaches(id, members)) return;
     const std::optional<Rank> rank = RankOf(id, seat);
     if (!rank) return;
     if (rank->fit && !rank->adds_no_machine) ++fit_seen;

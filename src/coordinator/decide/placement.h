@@ -57,6 +57,10 @@ class Placement {
   std::optional<Nodes> Complete(const Tablet& old, SlotRange slots, Nodes members, Need need,
                                 const Nodes& avoid = {}) const;
 
+  // The best of `candidates` to join `members`, whatever links are broken.
+  std::optional<ServerId> BestOf(const Servers& candidates, const Tablet& old,
+                                 const Nodes& members) const;
+
   // A copy belongs to a shard, so a server that has one of `old` keeps that shard. Otherwise it is
   // one that has little to do, and if possible is linked to the other members already.
   NodeId BackupShard(ServerId server, const Tablet& old) const {

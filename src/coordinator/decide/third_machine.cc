@@ -61,6 +61,13 @@ Tablet ProposeLogMembers(const Tablet& old, const Nodes& members, const Nodes& w
   return next;
 }
 
+Nodes CompleteBackupsFirst(const Tablet& tablet) {
+  Nodes members = tablet.members;
+  std::stable_partition(members.begin() + 1, members.end(),
+                        [&](NodeId member) { return !Includes(tablet.filling, member); });
+  return members;
+}
+
 class ThirdMachines {
  public:
   ThirdMachines(const Context& context, const Roster& roster) : context_(context), roster_(roster) {
@@ -73,12 +80,36 @@ class ThirdMachines {
     }
   }
 
+  // A log member adds only one machine. So if all the copies are on one, a backup goes to a second.
+  std::optional<Tablet> Spread(const Tablet& tablet) {
+    if (up_.empty() || context_.map().CountMachines(tablet.members) > 1 || !MayGetAnEpoch(tablet)) {
+      return {};
+    }
+    hub_.reset();
+    Servers others = ServersThatAddAMachine(tablet);
+    Census& census = placement().census();
+    std::erase_if(others, [&](const ServerInfo* server) {
+      return MayBeGone(server->id) || context_.reports.Find(server->id) == nullptr ||
+             census.memory().RoomAfter(server->id, tablet.slots) < 0;
+    });
+    Nodes members = CompleteBackupsFirst(tablet);
+    members.resize(kCopies - 1);
+    const std::optional<ServerId> second = placement().BestOf(others, tablet, members);
+    if (!second) return {};
+    members.push_back(placement().BackupShard(*second, tablet));
+    Tablet next = Propose(tablet, tablet.slots, members);
+    census.Remove(tablet);
+    census.Add(next);
+    return next;
+  }
+
   // The tablet as it must be, if it is not.
   std::optional<Tablet> Correct(const Tablet& tablet) {
     Servers others = ServersInReach(tablet);
     if (others.empty() && tablet.log_members.empty() && !tablet.third_machine_is_full) return {};
     bool is_full = !others.empty() && MustRefuse(tablet, others);
     std::erase_if(others, [&](const ServerInfo* server) { return MayBeGone(server->id); });
+    is_full |= LacksTwoMachines(tablet, others) && MayServe(tablet);
     const Nodes wanted = !MayGetAnEpoch(tablet) ? tablet.log_members
                          : is_full              ? Nodes()
                                                 : ChooseLogMembers(tablet, others);
@@ -100,8 +131,7 @@ class ThirdMachines {
   bool IsCutOff(ServerId id, const Tablet& tablet) const {
     if (hub_) {
       return context_.detector.IsBroken(id, hub_->server) ||
-             apart_.contains(
-                 std::minmax(context_.Server(id).host, context_.Server(hub_->server).host));
+             AreApart(context_.Server(id).host, context_.Server(hub_->server).host);
     }
     return std::ranges::any_of(tablet.members, [&](NodeId member) {
       return context_.detector.IsBroken(id, member.server) ||
@@ -117,10 +147,7 @@ class ThirdMachines {
     if (!others.empty() || up_.empty() || context_.map().CountMachines(tablet.members) >= kCopies) {
       return others;
     }
-    Nodes hubs = tablet.members;
-    std::stable_partition(hubs.begin() + 1, hubs.end(),
-                          [&](NodeId member) { return !Includes(tablet.filling, member); });
-    for (const NodeId member : hubs) {
+    for (const NodeId member : CompleteBackupsFirst(tablet)) {
       if (!MayBeAHub(context_, tablet, member) ||
           !context_.detector.Reaches(member.server, tablet.members)) {
         continue;
@@ -141,6 +168,22 @@ class ThirdMachines {
       return HasCopyOn(context_, tablet, server->host) || IsCutOff(server->id, tablet);
     });
     return others;
+  }
+
+  // It is on one, although one of `others` and a server that either reaches would make three.
+  bool LacksTwoMachines(const Tablet& tablet, const Servers& others) const {
+    if (others.empty() || context_.map().CountMachines(tablet.members) > 1) return false;
+    const std::string& first = context_.Server(tablet.Owner().server).host;
+    return std::ranges::any_of(others, [&](const ServerInfo* second) {
+      return std::ranges::any_of(up_, [&](const ServerInfo* third) {
+        return third->host != first && third->host != second->host && !MayBeGone(third->id) &&
+               !(AreApart(third->host, first) && AreApart(third->host, second->host));
+      });
+    });
+  }
+
+  bool AreApart(std::string_view one, std::string_view other) const {
+    return apart_.contains(std::minmax(one, other));
   }
 
   // Any other acknowledges nothing until a repair or a recovery has given it an epoch.
@@ -218,10 +261,10 @@ class ThirdMachines {
         })->id;
     given_[best] += memory().SizeOf(tablet.slots);
     Mark("coordinator.seated_a_log_member");
-    if (!placement_) placement_.emplace(context_);
-    return {placement_->BackupShard(best, tablet)};
+    return {placement().BackupShard(best, tablet)};
   }
 
+  Placement& placement() { return placement_ ? *placement_ : placement_.emplace(context_); }
   const MemoryAccount& memory() { return memory_ ? *memory_ : memory_.emplace(context_); }
 
   const Context& context_;
@@ -244,6 +287,17 @@ class ThirdMachines {
 
 void KeepWritesOnThreeMachines(const Context& context, const Roster& roster) {
   ThirdMachines machines(context, roster);
+  Change spread{{}, Urgency::kVital, Cause::kRepair, "all its copies were on one machine"};
+  for (const Tablet& old : context.map().tablets()) {
+    if (std::optional<Tablet> next = machines.Spread(old))
+      spread.tablets.push_back(*std::move(next));
+  }
+  if (!spread.tablets.empty()) {
+    context.events.Add("repair", "{} tablets on one machine send a copy to a second",
+                       spread.tablets.size());
+  }
+  context.operations->Write(std::move(spread));
+
   // Only a repair may take a tablet from its move.
   Change carried_on{.urgency = Urgency::kVital};
   Change taken{{}, Urgency::kVital, Cause::kRepair, "its member on a third machine had to go"};

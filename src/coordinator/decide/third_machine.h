@@ -9,7 +9,8 @@ namespace gimbal::coordination {
 // recorded map lets a write be acknowledged on two. Call this before each batch is taken, so that
 // it holds whatever the planners have chosen. See journal/writes-beside-a-full-third-machine.md.
 //
-// A tablet whose members share a machine gets one of these:
+// A tablet whose members are all on one machine first has a backup replaced by a server on a
+// second, and refuses writes if none has room. One whose members share a machine gets one of these:
 // - a log member on a third, if its copy can soon go there: a server there has room for it, or one
 //   that was told to stop is expected back;
 // - Tablet::third_machine_is_full otherwise, or if not even the new writes have room there.

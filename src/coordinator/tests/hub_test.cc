@@ -112,6 +112,15 @@ TEST_P(SecondFault, NorDoesAStop) {
   EXPECT_TRUE(AllServeFrom("c"));
 }
 
+TEST_F(Hubs, TheRebootOfTheirMachinePutsNoWriteOnTwo) {
+  FormAndCut("aaabbbccc");
+  for (const char* name : {"s7", "s8", "s9"}) Kill(name);
+  Run(10s);
+  AddServer("s7").fills = false;
+  EXPECT_FALSE(WritesOnTwoOfThreeWithin(5s));
+  EXPECT_TRUE(AllServeFrom("c"));
+}
+
 TEST_F(Hubs, AMachineThatWasCutOffIsSeatedAtOnceHoweverOften) {
   FormOn("aabbcc");
   Flap(10);

@@ -97,6 +97,39 @@ TEST_F(Machines, ARebootedOneGetsEveryWriteFromTheMapThatAdmitsIt) {
   EXPECT_TRUE(Healthy());
 }
 
+class TwoReboots : public Machines {
+ protected:
+  void LoseAllButTheFirst() {
+    FormOn("aaabbbccc");
+    server("s9").leaving = true;
+    Run(1s);
+    for (const char* name : {"s4", "s5", "s6", "s7", "s8", "s9"}) Kill(name);
+    Run(10s);
+  }
+};
+
+TEST_F(TwoReboots, BothGetEveryWriteFromTheMapThatAdmitsThem) {
+  LoseAllButTheFirst();
+  AddServer("s4").fills = false;
+  AddServer("s7").fills = false;
+  EXPECT_FALSE(WritesOnTwoOfThreeWithin(5s));
+  EXPECT_EQ(SlotsRefusingWrites(), 0);
+  server("s4").fills = server("s7").fills = true;
+  EXPECT_FALSE(WritesOnTwoOfThreeWithin(20s));
+  EXPECT_EQ(SlotsSharing(), 0);
+}
+
+TEST_F(TwoReboots, WritesAreRefusedIfNeitherHasRoomThoughAServerIsExpectedBack) {
+  LoseAllButTheFirst();
+  memory_budget_ = bytes_per_slot_;
+  AddServer("s4");
+  AddServer("s7");
+  EXPECT_FALSE(WritesOnTwoOfThreeWithin(5s));
+  const MapVersion version = map().version();
+  Run(5s);
+  EXPECT_EQ(map().version(), version);
+}
+
 TEST_F(Machines, OneThatIsCutOffCountsAsDownAndTheStatusSaysSo) {
   FormOn("aabbc");
   for (const char* peer : {"s1", "s2", "s3", "s4"}) Cut(peer, "s5");
