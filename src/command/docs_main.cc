@@ -20,7 +20,7 @@ error texts included, except where this page says otherwise; a test compares the
 - A key may have 64 KiB, a value 1 MiB, a request 8 MiB in 65,536 arguments, and a reply 16 MiB, or 8 on a server that is nearly full.
 - A request whose work is estimated at over 30 ms gets an error and changes nothing. That allows an `MSET` or `MGET` of as many short
   keys as fit in a request, but not a `DEL` of more than about 55,000.
-- A hash, a set or a sorted set may have 10,000,000 elements. [collections.md](collections.md) has their limits and costs.
+- A hash, a list, a set or a sorted set may have 10,000,000 elements. [collections.md](collections.md) has their limits and costs.
 - All the keys of a command must be in one slot. Give them the same `{hash tag}`.
 - A write is acknowledged once three servers have it, and every read is linearizable.
 - A full server refuses writes. It never evicts.
@@ -32,7 +32,7 @@ Every write to a key, by any command, gives it a higher version than it ever had
 
 `ONCE client seq@born` names a request. `client` and `seq` are unsigned 64-bit integers, with `seq` rising for each `client`.
 `born` is the Unix time in milliseconds at the first attempt, and is the same in every repeat. A repeat
-within 60 s returns the first outcome and changes nothing, across moves and crashes. `CONFLICT` is an outcome; the other errors are not.
+within 60 s returns the first outcome and changes nothing, across moves and crashes. Of the errors, only `CONFLICT` and a script's that came with a write are outcomes.
 
 A request with other commands or keys than the one that first had the name gets `ERR`, and is not run; its other arguments are not compared. That takes a second record, of 50 bytes.
 The 10^16 values of `seq` from 18400000000000000000 on are not checked: they are reserved for the proxy, the C++ client and the tools, whose ids are random and secret.
@@ -47,7 +47,7 @@ the same in every repeat; with a later one, a repeat may be applied again.
 
 The command `ONCE` does the same for any other write, as in `ONCE 7 1@1800000000000 0 INCR visits`, and with `TRANSACT` for a whole
 transaction. The reply is stored for 75 s on three servers, and counts against their memory. An owner that has
-been paused or has received the slot lately keeps it for longer.
+been paused or has received the slot lately keeps it for longer, and none for less than 72 s.
 
 ## Errors
 
@@ -57,7 +57,7 @@ been paused or has received the slot lately keeps it for longer.
 | `MOVED <slot> <host:port>` | ask there | no |
 | `TRYAGAIN <ms> <why>` | ask again after that long | no |
 | `ERR`, `WRONGTYPE`, `CROSSSLOT`, `OOM`, `NOAUTH` | refused | no |
-| `CLUSTERDOWN` | more than two copies were lost; an operator must act | no |
+| `CLUSTERDOWN` | more than two copies were lost; one must return, or an operator act | no |
 | `APPLIED <error>` | a script wrote, and then returned that error | yes |
 | `UNCERTAIN`, or a broken connection | repeat it with the same `ONCE` | perhaps |
 )";
