@@ -74,4 +74,4 @@ By reading, the heap was trimmed only above 249, which left 32 MiB for a turn. W
 - **A slow election was not reported.** Since 61db8c7e a coordinator asks a member for its status after each failed call. A member without a leader answers that, which ended the count of failures before the election had. Such an answer no longer counts; `AMembersStatusDoesNotEndAnElection` fails without that.
 - **A merge passed for a flap.** The test of partitions compared all epochs over 2 s, and two neighbours with the same members became one tablet just then. It now allows exactly that one epoch, with the same owner and members.
   In that run the first links to be reported also got a sound server's seats replaced, besides those of the one that was cut off. That cost copying, and is not traced.
-- **A filler reached 1.119 of its budget**, where 1.1 is allowed, after nine tenths of its keys were deleted behind a kill without a witness. That is [M10](bugs/bug-tombstones-outgrow-a-waiting-filler.md), which is open, and shows only at times with so many deletions. That case is now an expected failure, with the same limit, and the same deletions after a witnessed kill must pass.
+- **A filler reached 1.119 of its budget**, where 1.1 is allowed, after nine tenths of its keys were deleted behind a kill without a witness. That is [M10](bugs/bug-tombstones-outgrow-a-waiting-filler.md), which is open, and shows only at times with so many deletions. That case was made an expected failure, until [the refusals behind it](bugs/bug-tombstones-outgrow-a-waiting-filler.md#deletions-that-only-outran-the-filler) were mended.

@@ -50,3 +50,13 @@ We looked for a way to admit the rest, and built none of these:
 | Give them up with disks, after a witnessed death | `WAITAOF` has counted the dead server's disk and the filler's as one copy. |
 | Store a 128-bit digest in place of a long key | It would pass every test here, since their keys are long. A key of 30 bytes gains next to nothing, and 0.2.0 cannot read such records. |
 | Keep 8 bytes for each key beside the store | The limit would be several times further off. But the filler cannot name those keys to others, so it would need a new exchange that patches the missing member's copy, and a place on the disk. |
+
+## Deletions that only outran the filler
+
+The process test that deletes nine keys in ten, with no witness, failed in 3 runs of 12 on a crowded machine, at 1.107 to 1.118 of the budget. In each of those, over 3,500 deletions had got `OOM`, and the keys that were left were then copied.
+Nothing needed refusing there: the tombstones outweighed the rest, so the copies were about to end and free them. The client had only reached the limit first.
+
+Such deletions now wait, as writes do for [a move that their tombstones outrun](bug-a-capped-move-filled-its-target-with-tombstones.md). An overrun server says that it expects room while such a fill gets on.
+It also says so for the first second, since it learns that a copy ends smaller only with the next size that it hears. So where no copy can end, the refusal comes a second later than it did. A read of an expired key does not wait.
+
+`deletions-wait-for-a-filler-that-they-outrun` and `deletions-wait-for-a-filler-to-hear-its-size` got `OOM` before. The process test is a plain one again: in 36 runs of its load no deletion was refused, and none ended above 1.06. No tombstone is given up for this.

@@ -197,6 +197,25 @@ void DeleteBesideAPausedMember(Story& s) {
   for (; deleted < kKeys; ++deleted) s.See(s.console.Send({"DEL", key(deleted)}), ":1");
 }
 
+// Most keys go, so the filler can end its copy and free their tombstones. But the deletions come
+// faster than it hears the new size, or than it pulls.
+template <bool kPullsSlowly>
+void DeletionsWaitForAFillerThatTheyOutrun(Story& s) {
+  constexpr int kKeys = 800;
+  const auto key = [slots = s.tablet().slots](int i) {
+    return KeyIn(slots.first + i % slots.Size(), fmt::format("{:k<60000}", i));
+  };
+  s.traffic.Hush();
+  for (int i = 0; i < kKeys; ++i) s.See(s.console.Send({"SET", key(i), "1"}), "+OK");
+  FullFiller filler(s, Strike::kPause);
+  auto late = kPullsSlowly ? s.Hold<SlotChunk>(60ms) : s.Hold<SizeReply>(500ms);
+  for (int i = 0; i < kKeys * 19 / 20; ++i) s.See(s.console.Send({"DEL", key(i)}), ":1");
+  s.Saw("owner.awaited_an_overrun_member");
+  late.Lift();
+  s.Await("the repair", [&] { return s.tablet().IsSettled(); });
+  filler.ballast->Delete(1);
+}
+
 // The filler has these keys, so their deletion gives it memory back.
 void AnOverrunFillerLetsItsOwnKeysBeDeleted(Story& s) {
   const auto key = [](int i) { return LongKey(i, 60'000); };
@@ -331,6 +350,10 @@ std::vector<Script> TombstoneStories() {
        DeletionsLeaveAWaitingFillerWithinItsMemory, small},
       {"reset-connections-prove-no-crash", ResetConnectionsProveNoCrash, small},
       {"an-overrun-filler-lets-its-own-keys-be-deleted", AnOverrunFillerLetsItsOwnKeysBeDeleted,
+       kLarge},
+      {"deletions-wait-for-a-filler-that-they-outrun", DeletionsWaitForAFillerThatTheyOutrun<true>,
+       kLarge},
+      {"deletions-wait-for-a-filler-to-hear-its-size", DeletionsWaitForAFillerThatTheyOutrun<false>,
        kLarge},
       {"a-move-in-waves-keeps-its-room", AMoveInWavesKeepsItsRoom<Meanwhile::kNothing>, small},
       {"queued-waves-keep-room-for-new-keys", AMoveInWavesKeepsItsRoom<Meanwhile::kTheRangeGrows>,

@@ -455,7 +455,8 @@ Demand SlotTransaction::MemoryDemand() {
   }
   return {.bytes = added_bytes - std::min(added_bytes, freed_bytes),
           .deletes = added_records <= replaced_records,
-          .tombstone_bytes = written_bytes_ + writes_.size() * kRecordOverheadBytes};
+          .tombstone_bytes = written_bytes_ + writes_.size() * kRecordOverheadBytes,
+          .expires = !expired_.empty()};
 }
 
 size_t SlotTransaction::ReplacedBytes(Version after) {

@@ -80,9 +80,7 @@ def fill_with_long_keys(client):
 
 
 @pytest.mark.parametrize("last_digits, witnessed", [
-    ("123456789", True), ("0123", True),
-    pytest.param("123456789", False, marks=known_issue(
-        "journal/bugs/bug-tombstones-outgrow-a-waiting-filler.md", strict=False)),
+    ("123456789", True), ("0123", True), ("123456789", False),
     pytest.param("0123", False,
                  marks=known_issue("journal/bugs/bug-tombstones-outgrow-a-waiting-filler.md"))])
 def test_deletions_leave_a_waiting_filler_within_its_memory(new_cluster, last_digits, witnessed):

@@ -95,7 +95,12 @@ class MemoryPool {
   bool IsOverrun() const;
   // Until then, a fill that is about to free them is worth waiting for.
   void ExpectRoomUntil(Instant until) { room_expected_until_ = until; }
-  bool ExpectsRoom(Instant now) const { return now < room_expected_until_.load(); }
+  // One that they overrun before then may still find that it can.
+  void AwaitOverrunUntil(Instant until) { overrun_awaited_until_ = until; }
+  bool ExpectsRoom(Instant now) const {
+    return now < room_expected_until_.load() ||
+           (now < overrun_awaited_until_.load() && IsOverrun());
+  }
 
   // The allocator keeps freed pages for a second. If the process is well over its budget, this
   // gives them back at once, which can take milliseconds. Otherwise it costs one system call.
@@ -136,6 +141,7 @@ class MemoryPool {
   std::atomic<size_t> snapshots_ = 0;
   std::atomic<size_t> tombstones_ = 0;
   std::atomic<Instant> room_expected_until_ = Instant::min();
+  std::atomic<Instant> overrun_awaited_until_ = Instant::min();
   RegionList regions_;
   std::unique_ptr<Pager> pager_;
 };

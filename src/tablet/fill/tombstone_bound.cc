@@ -102,6 +102,8 @@ void TombstoneBound::Tick(Instant now) {
     Measure();
     Judge();
   }
+  // Whether a fill ends smaller goes by its size, and the last deletions are not in that yet.
+  if (published_ > 0 && !pool.IsOverrun()) context_.pool.AwaitOverrunUntil(now + kGetsOnFor);
   EraseSome();
 }
 

@@ -14,6 +14,7 @@ namespace gimbal {
 //   no tombstones. If they still outrun it, writes wait for it and are not refused.
 // - One that has no room to end gives them up, if the other copies are all that is promised.
 // - Otherwise the server says that it is overrun, and its owners order nothing that adds to it.
+//   Deletions wait while it may yet end a fill, and are then refused.
 class TombstoneBound {
  public:
   TombstoneBound(Context& context, SlotTable& slots, Fills& fills)

@@ -27,6 +27,16 @@ Admission::Verdict Admission::Admit(Demand demand, size_t uncommitted) {
   return Verdict::kLater;
 }
 
+Admission::Verdict Admission::AwaitOverrunMembers() {
+  const auto stays_overrun = [](const Member& member) {
+    return member.room.is_overrun && !member.room.is_expected;
+  };
+  if (std::ranges::any_of(members_, stays_overrun)) return Verdict::kNoRoom;
+  Mark("owner.awaited_an_overrun_member");
+  awaits_room_ = true;
+  return Verdict::kLater;
+}
+
 Admission::Verdict Admission::AdmitOrRefuse(Demand demand, size_t uncommitted) {
   if (demand.bytes == 0) return Verdict::kNow;
   if (demand.replaced > 0 && demand.bytes <= LeastRoom().leeway) {

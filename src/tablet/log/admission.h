@@ -21,6 +21,8 @@ struct Demand {
   size_t replaced = 0;
   // Of an entry that stores no value: what it adds to a member that has none of its keys.
   size_t tombstone_bytes = 0;
+  // It logs an expiry, so it may be a read's.
+  bool expires = false;
 };
 
 // An owner's account of its members' memory. Many owners write to one server, and none sees what
@@ -50,6 +52,8 @@ class Admission {
   bool TakeWaitForLeeway() { return std::exchange(awaits_leeway_, false); }
   // The same for room that a member expects. Nothing tells when that has come.
   bool TakeWaitForRoom() { return std::exchange(awaits_room_, false); }
+  // For a deletion that an overrun member cannot take now: kLater if it expects to free memory.
+  Verdict AwaitOverrunMembers();
   bool IsOverrun(size_t member) const { return members_[member].room.is_overrun; }
 
   // Every member has each record with a later version, or has reserved the room for it.

@@ -86,7 +86,8 @@ Admission::Verdict Owner::Admit(Demand demand, absl::FunctionRef<size_t(Version)
     const Version joined = lacks == Version{} ? StartOf(ref().epoch) : lacks;
     if (!only_deletes || replaced_after(joined) < demand.tombstone_bytes) {
       Mark("owner.spared_an_overrun_member");
-      return Admission::Verdict::kNoRoom;
+      return only_deletes && !demand.expires ? admission_.AwaitOverrunMembers()
+                                             : Admission::Verdict::kNoRoom;
     }
   }
   const size_t uncommitted = log().bytes() + unacked_bytes_;
