@@ -87,6 +87,7 @@ else()
           "an-overload-of-few-links-changes-no-member:the overload has changed the map"
           "a-long-overload-of-few-links-changes-no-member:the overload has changed the map"
           "a-link-that-fills-up-again-changes-no-member:a member has been replaced"
+          "a-member-catches-up-after-its-replacement-has-ended:nobody can tell the changes"
           "an-overrun-filler-stops-no-deletion:a deletion was refused"
           "chunks-that-come-out-of-order-are-not-wasted:most chunks were wasted"
           "new-keys-make-way-for-the-deletions-behind-them:the member has not caught up"

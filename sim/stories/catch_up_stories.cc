@@ -148,6 +148,20 @@ void TheLastCompleteMemberCrashesInACatchUp(Story& s) {
   absence.AwaitTheEnd();
 }
 
+// Its replacement has the changes, but drops their tombstones when it is complete itself.
+void AMemberCatchesUpAfterItsReplacementHasEnded(Story& s) {
+  Absence absence(s);
+  s.Crash(absence.members[0]);
+  s.RunFor(kRecoveryBound);
+  auto stalled = s.Lose<SlotPull>(From(absence.members[2]));
+  s.faults.EndAll();
+  s.Await("its seat", [&] { return Includes(s.tablet().members, absence.members[2]); });
+  absence.only_it_pulls = false;
+  s.Await("its replacement", [&] { return !Includes(s.tablet().filling, absence.stand_in); });
+  stalled.Lift();
+  Expect(s.RunUntil([&] { return s.tablet().IsSettled(); }, 15s), "nobody can tell the changes");
+}
+
 template <bool kLosesPower>
 void ACatchUpGoesOnFromTheDisk(Story& s) {
   Absence absence(s);
@@ -210,29 +224,35 @@ void FullServersTakeBackARewrittenSlot(Story& s) {
   for (int i = 0; i < 800; ++i) s.See(s.console.Send({"GET", key(i)}), later);
 }
 
+constexpr Shape kSmall{.chunk_bytes = 64 * kKiB, .memory_budget = 16 * kMiB};
+
 }  // namespace
 
+std::vector<Script> KnownCatchUpStories() {
+  return {{"a-member-catches-up-after-its-replacement-has-ended",
+           AMemberCatchesUpAfterItsReplacementHasEnded, kSmall}};
+}
+
 std::vector<Script> CatchUpStories() {
-  const Shape small{.chunk_bytes = 64 * kKiB, .memory_budget = 16 * kMiB};
-  Shape disks = small;
+  Shape disks = kSmall;
   disks.disks = true;
   disks.backlog_bytes = 64 * kMiB;
   return {
-      {"a-paused-member-makes-room-for-its-changes", ChangesTakeTheRoomOfWhatTheyReplace, small},
+      {"a-paused-member-makes-room-for-its-changes", ChangesTakeTheRoomOfWhatTheyReplace, kSmall},
       {"a-restarted-member-makes-room-for-its-changes", ChangesTakeTheRoomOfWhatTheyReplace, disks},
-      {"two-crashes-in-a-catch-up-lose-nothing", TwoCrashesInACatchUpLoseNothing, small},
+      {"two-crashes-in-a-catch-up-lose-nothing", TwoCrashesInACatchUpLoseNothing, kSmall},
       {"two-crashes-in-a-catch-up-with-disks-lose-nothing", TwoCrashesInACatchUpLoseNothing, disks},
-      {"a-crash-does-not-stop-a-catch-up", ACrashBeforeACatchUpLeavesRoomForWrites, small},
+      {"a-crash-does-not-stop-a-catch-up", ACrashBeforeACatchUpLeavesRoomForWrites, kSmall},
       {"a-catch-up-that-awaits-a-second-disk-leaves-room-for-writes",
        ACrashBeforeACatchUpLeavesRoomForWrites, disks},
       {"the-last-complete-member-crashes-in-a-catch-up", TheLastCompleteMemberCrashesInACatchUp,
-       small},
+       kSmall},
       {"a-catch-up-goes-on-after-a-shutdown", ACatchUpGoesOnFromTheDisk<false>, disks},
       {"a-catch-up-goes-on-after-a-loss-of-power", ACatchUpGoesOnFromTheDisk<true>, disks},
       {"full-servers-take-back-a-rewritten-slot",
        FullServersTakeBackARewrittenSlot,
        {.tablets_per_shard = 8, .chunk_bytes = 16 * kKiB, .memory_budget = room::kBudget}},
-      {"a-thinned-copy-alone-is-only-salvaged", AThinnedCopyAloneIsOnlySalvaged, small},
+      {"a-thinned-copy-alone-is-only-salvaged", AThinnedCopyAloneIsOnlySalvaged, kSmall},
       {"a-thinned-copy-on-a-disk-is-only-salvaged", AThinnedCopyAloneIsOnlySalvaged, disks}};
 }
 

@@ -45,6 +45,7 @@ std::vector<Script> TombstoneStories();
 std::vector<Script> KnownOverloadStories();
 std::vector<Script> KnownTombstoneStories();
 std::vector<Script> KnownProgressStories();
+std::vector<Script> KnownCatchUpStories();
 std::vector<Script> UnattendedStories();
 
 std::vector<Case> Stories() {
@@ -82,6 +83,7 @@ std::vector<Case> Stories() {
   for (const Script& script : KnownOverloadStories()) cases.push_back(CaseOf("known", script));
   for (const Script& script : KnownTombstoneStories()) cases.push_back(CaseOf("known", script));
   for (const Script& script : KnownProgressStories()) cases.push_back(CaseOf("known", script));
+  for (const Script& script : KnownCatchUpStories()) cases.push_back(CaseOf("known", script));
   return cases;
 }
 
