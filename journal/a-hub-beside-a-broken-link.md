@@ -15,7 +15,7 @@ They need not. Entries go from the owner to each backup, and the owner's reads n
 That member is the *hub*. `ChooseMembers` takes it only if the usual choice would be on fewer machines, or there is none, as among three servers.
 A backup that lacks the other's promise, while the owner answers it, sends reads to the owner. A backup of 0.2.0 holds them, and then answers `TRYAGAIN`.
 
-After a second fault the recruit must reach all the survivors, so the members share a machine. `KeepWritesOnThreeMachines` then seats a log member that one of them reaches, and makes that one the owner.
+After a second fault [a recruit is seated around the hub](bugs/bug-a-recruit-is-never-seated-around-a-hub.md). If none has room, one must reach all the survivors, so the members share a machine. `KeepWritesOnThreeMachines` then seats a log member that one of them reaches, and makes that one the owner.
 It asks that no link at all be broken between those two machines. Otherwise a machine that is cut off wholly would be tried through each member in turn.
 
 **What was wrong.** A server that got SIGTERM beside the broken link kept its copies for good: every server that could take them was accused by a peer, and so passed over. A broken link now explains an accusation there too.
@@ -25,6 +25,6 @@ It asks that no link at all be broken between those two machines. Otherwise a ma
 **The cost.** While the link is broken, one machine owns every tablet and answers every read. Those tablets are not at rest, so the balancer and drains wait, moves are refused, and a limping member or a filler that lacks memory keeps its seat.
 The backups' disks are dated by their promises, so their times stand still; the owner's does not. None of that was measured.
 
-**What is left.** A machine that reaches neither of the others counts as lost, and writes then go on, on two. After a crash beside the broken link, [the older keys are on two machines](bugs/bug-a-recruit-is-never-seated-around-a-hub.md) until it is mended.
+**What is left.** A machine that reaches neither of the others counts as lost, and writes then go on, on two. After a crash beside the broken link, the older keys are on two machines if the third has no room.
 
 The tests are in `src/coordinator/tests/hub_test.cc`, with `Machines/BrokenLinks` and the story `a-write-beside-a-broken-link-outlives-any-two-machines` and the two after it.

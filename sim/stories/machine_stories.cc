@@ -144,6 +144,24 @@ void ACrashBesideABrokenLinkLeavesWritesOnThreeMachines(Story& s) {
   s.See("GET k", "kept");
 }
 
+template <size_t kSeat>
+void AnOldKeyOutlivesARestartBesideABrokenLink(Story& s) {
+  s.See("SET k kept", "+OK");
+  CutTheFirstTwoMachinesApart(s);
+  ServerProcess& leaver = s.ServerOf(s.tablet().members[kSeat]);
+  s.faults.Terminate(leaver);
+  s.Await("the server to exit", [&] { return !leaver.alive(); });
+  s.cluster.StartServer(leaver.host());
+  s.RunFor(5s);
+  for (const Tablet& tablet : s.cluster.map().tablets()) {
+    Expect(tablet.IsSettled() && s.cluster.map().IsOnThreeMachines(tablet),
+           "older keys are on two machines");
+  }
+  for (ServerNumber number = 4; number < 10; ++number) s.faults.Crash(s.cluster.server(number));
+  ExpectServiceBy(s, s.world.now() + kRecoveryBound);
+  s.See("GET k", "kept");
+}
+
 }  // namespace
 
 std::vector<Script> MachineStories() {
@@ -166,6 +184,10 @@ std::vector<Script> MachineStories() {
        ACrashBesideABrokenLinkLeavesWritesOnThreeMachines<0>, three_machines},
       {"a-crash-beside-a-broken-link-leaves-writes-on-three-machines",
        ACrashBesideABrokenLinkLeavesWritesOnThreeMachines<1>, three_machines},
+      {"an-old-key-outlives-a-hubs-restart", AnOldKeyOutlivesARestartBesideABrokenLink<0>,
+       three_machines},
+      {"an-old-key-outlives-a-restart-beside-a-broken-link",
+       AnOldKeyOutlivesARestartBesideABrokenLink<1>, three_machines},
   };
 }
 

@@ -6,6 +6,7 @@
 
 #include "coordinator/decide/census.h"
 #include "coordinator/decide/context.h"
+#include "coordinator/decide/machine_cuts.h"
 
 namespace gimbal::coordination {
 
@@ -40,6 +41,9 @@ class Placement {
   const Nodes& leavers() const { return leavers_; }
   Census& census() { return census_; }
   const Census& census() const { return census_; }
+  const MachineCuts& cuts() const {
+    return cuts_ ? *cuts_ : cuts_.emplace(context_, context_.Willing());
+  }
 
   enum class Need {
     // Only a willing server with room.
@@ -136,6 +140,8 @@ class Placement {
   // Of the live servers.
   size_t machines_ = 0;
   Nodes leavers_;
+  // Few rounds need it.
+  mutable std::optional<MachineCuts> cuts_;
   // The places of the live servers that have no zone, in order of address.
   absl::flat_hash_map<ServerId, size_t> places_;
 };

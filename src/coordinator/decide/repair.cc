@@ -238,6 +238,27 @@ void Repair::Review() {
   }
 }
 
+void Repair::ReconsiderHubs() {
+  left_to_hubs_.clear();
+  std::vector<Tablet> cases;
+  for (const Tablet& tablet : context_.map().tablets()) {
+    if (context_.detector.AnyBroken(AllInTheLog(tablet)) && tablet.IsSettled() &&
+        context_.map().CountMachines(tablet.members) < kCopies &&
+        MayChange(context_, tablet, Urgency::kOptional)) {
+      cases.push_back(tablet);
+    }
+  }
+  if (cases.empty()) return;
+  Placement placement(context_);
+  for (const Tablet& tablet : cases) {
+    const std::optional<Nodes> members = ApartAroundAHub(context_, placement, tablet);
+    if (!members) continue;
+    Replace(placement, tablet, {Propose(tablet, tablet.slots, *members)}, "copies share a host",
+            Urgency::kOptional);
+  }
+  EndRound();
+}
+
 void Repair::ReplaceStragglers(const std::set<ServerId>& forced) {
   std::vector<Straggler> stragglers = stragglers_.Find();
   if (stragglers.empty()) return;

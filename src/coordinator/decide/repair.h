@@ -25,8 +25,9 @@ class Repair {
   Repair(const Context& context, Absentees& absentees) : context_(context), absentees_(absentees) {}
 
   void Review();
-  // The next review looks for better members for the tablets that have a hub, too.
-  void ReconsiderHubs() { left_to_hubs_.clear(); }
+  // The next review looks for better members for the tablets that have a hub, too. Those that reach
+  // their third machine only through a hub get a copy there, since the balancer leaves them alone.
+  void ReconsiderHubs();
   // Only with a server that will do better, since their tablets serve as they are. `forced` are
   // being drained even if copies must then share a machine.
   void ReplaceStragglers(const std::set<ServerId>& forced);

@@ -1,5 +1,7 @@
 #include "coordinator/decide/succession.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <set>
 #include <string_view>
@@ -106,6 +108,54 @@ std::optional<Nodes> ChooseLinkedMembers(const Context& context, const Placement
   return ChooseMembersExcept(context, placement, tablet, tablet.members);
 }
 
+bool Stays(const Context& context, NodeId node) {
+  return context.IsRunning(node.server) && !context.IsLeaving(node.server);
+}
+
+// The most complete first.
+std::vector<Nodes> PairsThatStay(const Context& context, const Tablet& tablet) {
+  std::vector<Nodes> pairs;
+  for (size_t second = 1; second < tablet.members.size(); ++second) {
+    for (size_t first = 0; first < second; ++first) {
+      const Nodes pair = {tablet.members[first], tablet.members[second]};
+      if (Stays(context, pair[0]) && Stays(context, pair[1])) pairs.push_back(pair);
+    }
+  }
+  std::ranges::stable_sort(pairs, std::greater(),
+                           [&](const Nodes& pair) { return CountComplete(tablet, pair); });
+  return pairs;
+}
+
+// `find_hub` is given a pair and a recruit, and names the hub among them if they will do.
+std::optional<Nodes> RecruitAroundAHub(
+    const Context& context, const Placement& placement, const Tablet& tablet,
+    absl::FunctionRef<std::optional<NodeId>(const Nodes&)> find_hub) {
+  for (Nodes members : PairsThatStay(context, tablet)) {
+    Servers candidates = context.Willing();
+    std::erase_if(candidates, [&](const ServerInfo* server) {
+      const ServerId id = server->id;
+      // A broken link explains an accusation.
+      return NodeOn(tablet.members, id) || context.IsLeaving(id) ||
+             (context.detector.IsAccused(id) && context.detector.CountBroken(id) == 0) ||
+             !find_hub({members[0], members[1], {id}});
+    });
+    const std::optional<ServerId> recruit = placement.BestOf(candidates, tablet, members);
+    if (!recruit) continue;
+    const bool is_hub = find_hub({members[0], members[1], {*recruit}})->server == *recruit;
+    members.push_back(is_hub ? placement.OwnerShard(*recruit, tablet)
+                             : placement.BackupShard(*recruit, tablet));
+    return OwnedBy(*find_hub(members), members);
+  }
+  return std::nullopt;
+}
+
+std::optional<NodeId> FindHub(const Context& context, const Tablet& tablet, const Nodes& three) {
+  const auto hub = std::ranges::find_if(three, [&](NodeId node) {
+    return context.detector.Reaches(node.server, three) && MayBeAHub(context, tablet, node);
+  });
+  return hub == three.end() ? std::nullopt : std::optional(*hub);
+}
+
 }  // namespace
 
 size_t CountComplete(const Tablet& tablet, const Nodes& nodes) {
@@ -115,17 +165,34 @@ size_t CountComplete(const Tablet& tablet, const Nodes& nodes) {
 std::optional<Nodes> AroundAHub(const Context& context, const Tablet& tablet) {
   if (!context.detector.IsAnyBroken()) return std::nullopt;
   const Nodes three = BestThree(context.map(), context.Live(tablet.members));
-  const auto stays = [&](NodeId node) {
-    return context.IsRunning(node.server) && !context.IsLeaving(node.server);
-  };
+  const auto stays = [&](NodeId node) { return Stays(context, node); };
   if (three.size() < kCopies || !context.detector.AnyBroken(three) ||
       !std::ranges::all_of(three, stays) || IsOverdue(context, tablet)) {
     return std::nullopt;
   }
-  const auto hub = std::ranges::find_if(three, [&](NodeId node) {
-    return context.detector.Reaches(node.server, three) && MayBeAHub(context, tablet, node);
-  });
-  return hub == three.end() ? std::nullopt : std::optional(OwnedBy(*hub, three));
+  const std::optional<NodeId> hub = FindHub(context, tablet, three);
+  return hub ? std::optional(OwnedBy(*hub, three)) : std::nullopt;
+}
+
+std::optional<Nodes> ApartAroundAHub(const Context& context, const Placement& placement,
+                                     const Tablet& tablet) {
+  const auto are_apart = [&](NodeId one, NodeId other) {
+    return placement.cuts().AreApart(context.Server(one.server).host,
+                                     context.Server(other.server).host);
+  };
+  const auto find_hub = [&](const Nodes& three) -> std::optional<NodeId> {
+    if (context.map().CountMachines(three) < kCopies) return std::nullopt;
+    for (const NodeId hub : three) {
+      const Nodes ends = Without(three, hub);
+      if (are_apart(ends[0], ends[1]) && !are_apart(hub, ends[0]) && !are_apart(hub, ends[1]) &&
+          context.detector.Reaches(hub.server, ends) && MayBeAHub(context, tablet, hub) &&
+          placement.census().memory().RoomAfter(three.back().server, tablet.slots) >= 0) {
+        return hub;
+      }
+    }
+    return std::nullopt;
+  };
+  return RecruitAroundAHub(context, placement, tablet, find_hub);
 }
 
 bool MayBeAHub(const Context& context, const Tablet& tablet, NodeId member) {
@@ -137,7 +204,17 @@ std::optional<Nodes> ChooseMembers(const Context& context, const Placement& plac
                                    const Tablet& tablet) {
   const std::optional<Nodes> linked = ChooseLinkedMembers(context, placement, tablet);
   const std::optional<Nodes> around = AroundAHub(context, tablet);
-  return around && (!linked || IsOnFewerMachines(context, *linked, *around)) ? around : linked;
+  std::optional<Nodes> best =
+      around && (!linked || IsOnFewerMachines(context, *linked, *around)) ? around : linked;
+  if (!context.detector.IsAnyBroken()) return best;
+  // After a stall no hub is tried while there is another way.
+  if (best && (context.map().CountMachines(*best) >= kCopies || IsOverdue(context, tablet))) {
+    return best;
+  }
+  if (auto apart = ApartAroundAHub(context, placement, tablet)) return apart;
+  if (best) return best;
+  return RecruitAroundAHub(context, placement, tablet,
+                           [&](const Nodes& three) { return FindHub(context, tablet, three); });
 }
 
 std::optional<Nodes> ChooseMembersAfterLoss(const Context& context, const Placement& placement,

@@ -17,8 +17,13 @@ std::optional<Nodes> AroundAHub(const Context& context, const Tablet& tablet);
 // Apart from its links to the other members.
 bool MayBeAHub(const Context& context, const Tablet& tablet, NodeId member);
 
-// The best survivors, owner first, and then recruits that reach them; or AroundAHub(), if that is
-// on more machines. Nothing if there are neither.
+// Two of its members and a recruit with room, on three machines of which two are cut apart. The hub
+// comes first, and may be the recruit.
+std::optional<Nodes> ApartAroundAHub(const Context& context, const Placement& placement,
+                                     const Tablet& tablet);
+
+// The best survivors, owner first, and then recruits that reach them; or AroundAHub() or else
+// ApartAroundAHub(), if that is on more machines. Failing all, any recruit that gives it a hub.
 std::optional<Nodes> ChooseMembers(const Context& context, const Placement& placement,
                                    const Tablet& tablet);
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/marks.h"
+#include "coordinator/decide/machine_cuts.h"
 #include "coordinator/decide/operations.h"
 #include "coordinator/decide/placement.h"
 #include "coordinator/decide/proposal.h"
@@ -75,7 +76,6 @@ class ThirdMachines {
       for (const ServerId peer : context.detector.CutOffFrom(server->id)) {
         if (!context.map().IsLive(peer)) continue;
         broken_.emplace(server->id, context.Server(peer).host);
-        apart_.emplace(std::minmax(server->host, context.Server(peer).host));
       }
     }
   }
@@ -131,7 +131,7 @@ class ThirdMachines {
   bool IsCutOff(ServerId id, const Tablet& tablet) const {
     if (hub_) {
       return context_.detector.IsBroken(id, hub_->server) ||
-             AreApart(context_.Server(id).host, context_.Server(hub_->server).host);
+             cuts_.AreApart(context_.Server(id).host, context_.Server(hub_->server).host);
     }
     return std::ranges::any_of(tablet.members, [&](NodeId member) {
       return context_.detector.IsBroken(id, member.server) ||
@@ -177,13 +177,9 @@ class ThirdMachines {
     return std::ranges::any_of(others, [&](const ServerInfo* second) {
       return std::ranges::any_of(up_, [&](const ServerInfo* third) {
         return third->host != first && third->host != second->host && !MayBeGone(third->id) &&
-               !(AreApart(third->host, first) && AreApart(third->host, second->host));
+               !(cuts_.AreApart(third->host, first) && cuts_.AreApart(third->host, second->host));
       });
     });
-  }
-
-  bool AreApart(std::string_view one, std::string_view other) const {
-    return apart_.contains(std::minmax(one, other));
   }
 
   // Any other acknowledges nothing until a repair or a recovery has given it an epoch.
@@ -272,8 +268,7 @@ class ThirdMachines {
   const Servers up_ = ServersIfCopiesCanShare(context_.map());
   // For each broken link of a server, the host at its other end.
   std::multiset<std::pair<ServerId, std::string_view>> broken_;
-  // The pairs of hosts that any broken link joins.
-  std::set<std::pair<std::string_view, std::string_view>> apart_;
+  const MachineCuts cuts_{context_, up_};
   // Of the tablet that is being corrected, if its log member can reach no other member.
   std::optional<NodeId> hub_;
   // The sizes of the tablets whose logs it has just been given.

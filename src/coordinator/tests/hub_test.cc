@@ -112,6 +112,46 @@ TEST_P(SecondFault, NorDoesAStop) {
   EXPECT_TRUE(AllServeFrom("c"));
 }
 
+TEST_P(SecondFault, ACrashLeavesEveryCopyOnThreeMachines) {
+  FormAndCut("aabbcc");
+  Kill(GetParam());
+  EXPECT_FALSE(EverSharesWithin(5s));
+  EXPECT_TRUE(ServesWithout({GetParam()}) && AllServeFrom("c"));
+  AddServer(GetParam());
+  CutMachines('a', 'b');
+  EXPECT_FALSE(EverSharesWithin(5s));
+  ExpectNoChangeFor(20s);
+}
+
+TEST_P(SecondFault, SoDoesAStop) {
+  FormAndCut("aabbcc");
+  server(GetParam()).leaving = true;
+  EXPECT_FALSE(EverSharesWithin(5s));
+  EXPECT_EQ(StatusOf(GetParam()).copies, 0);
+}
+
+TEST_F(Hubs, OneOfThreeServersIsTheHubAgainAfterEachRestart) {
+  FormAndCut("abc");
+  for (int time = 0; time < 2; ++time) {
+    Kill("s3");
+    Run(5s);
+    AddServer("s3");
+    Run(2s);
+    EXPECT_TRUE(AllServeFrom("c"));
+    EXPECT_EQ(StatusOf("s3").slots_owned, kSlotCount);
+  }
+  ExpectNoChangeFor(20s);
+}
+
+TEST_F(Hubs, AFourthServerTakesTheSeatOfOneThatIsLost) {
+  FormAndCut("abc");
+  Kill("s3");
+  hosts_["s4"] = "d";
+  AddServer("s4");
+  Run(2s);
+  EXPECT_TRUE(AllServeFrom("d"));
+}
+
 TEST_F(Hubs, TheRebootOfTheirMachinePutsNoWriteOnTwo) {
   FormAndCut("aaabbbccc");
   for (const char* name : {"s7", "s8", "s9"}) Kill(name);
@@ -119,6 +159,17 @@ TEST_F(Hubs, TheRebootOfTheirMachinePutsNoWriteOnTwo) {
   AddServer("s7").fills = false;
   EXPECT_FALSE(WritesOnTwoOfThreeWithin(5s));
   EXPECT_TRUE(AllServeFrom("c"));
+}
+
+TEST_F(Hubs, CopiesArePartedAgainAfterThatReboot) {
+  FormAndCut("aaabbbccc");
+  for (const char* name : {"s7", "s8", "s9"}) Kill(name);
+  Run(10s);
+  AddServer("s7");
+  EXPECT_FALSE(WritesOnTwoOfThreeWithin(5s));
+  EXPECT_EQ(SlotsSharing(), 0);
+  EXPECT_TRUE(AllServeFrom("c"));
+  ExpectNoChangeFor(20s);
 }
 
 TEST_F(Hubs, AMachineThatWasCutOffIsSeatedAtOnceHoweverOften) {
