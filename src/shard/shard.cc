@@ -190,6 +190,7 @@ void Shard::On(NodeId from, const MapCheck& check) {
 }
 
 void Shard::On(NodeId from, const MapChecked& checked) {
+  tablets_.On(from, checked);
   if (map_follower_.OnChecked(from, checked)) waitlist_.OnChanged(kAllSlots);
   if (map_confirmer_.OnChecked(from, checked)) commands_.sweep_relay().WakeAll();
 }
