@@ -24,3 +24,8 @@ That was b8472bd9. An independent model tester of the latest fixes found two reg
 - Two servers on different machines that were cut from their peers stopped writes for 5.4 s, where it had been 1 s.
 
 So lateness must be weighed by place, as silence is, and congestion needs an end. The stories in `sim/stories/overload_stories.cc` show the bug.
+
+`story/one-slow-zone-stops-no-tablet` and `story/two-servers-cut-from-their-peers-cost-under-2-s` guard against the two regressions. With b8472bd9's detector put back, each failed in six seeds of six.
+
+The first needs its stall of a second. In the simulator a round trip that rises smoothly to 0.4 s leaves no link silent, so nobody is replaced, no promise arrives in time, and reads fail for as long as it lasts.
+Real processes did not show that. With steady round trips of 380, 410, 440 and 500 ms they called the links broken, and served. Why they did was not traced.

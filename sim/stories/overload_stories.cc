@@ -104,6 +104,39 @@ void ACutInAnOverloadIsRepaired(Story& s) {
       "an end to be replaced", [&] { return s.tablet().members != members; }, 33s);
 }
 
+// A queue builds up around one zone until a round trip takes 0.5 s, and then stalls for a moment,
+// as TCP does. Most round trips are late for good, but the other zones have three sound servers.
+Tally OneSlowZoneStopsNoTablet(World& world) {
+  Scenario s(world, {.servers = 5, .zones = 3}, {});
+  const auto is_slow = [](NodeId node) { return NumberOf(node) % 3 == 0; };
+  const auto crosses = [&](const Envelope& e) {
+    return !e.from.IsCoordinator() && !e.to.IsCoordinator() && is_slow(e.from) != is_slow(e.to);
+  };
+  std::list<Obstacle> queue;
+  while (queue.size() < 10) {
+    queue.emplace_back(world.network, crosses, 25ms);
+    s.RunFor(500ms);
+  }
+  queue.emplace_back(world.network, crosses, 1s);
+  s.RunFor(1s);
+  queue.pop_back();
+  s.RunFor(10s);
+  for (int looks = 0; looks < 20; ++looks) ExpectServiceBy(s, world.now() + kRecoveryBound);
+  queue.clear();
+  return Conclude(s);
+}
+
+// They still reach the coordinators. Among three machines that looks much like full links.
+Tally TwoServersCutFromTheirPeersCostUnder2s(World& world) {
+  Scenario s(world, {.servers = 6, .servers_per_machine = 2}, {});
+  s.RunFor(4s);
+  for (const ServerNumber cut : {0, 2}) {
+    for (ServerNumber peer = 0; peer < 6; ++peer) s.faults.Cut(cut, peer);
+  }
+  ExpectServiceBy(s, world.now() + kRecoveryBound);
+  return Conclude(s);
+}
+
 }  // namespace
 
 constexpr Shape kManyInZones{.servers = 21, .zones = 3};
@@ -119,6 +152,13 @@ std::vector<Script> KnownOverloadStories() {
 std::vector<Script> OverloadStories() {
   return {{"a-crash-in-an-overload-is-acted-on", ACrashInAnOverloadIsActedOn, kManyInZones},
           {"a-cut-in-an-overload-is-repaired", ACutInAnOverloadIsRepaired, kManyInZones}};
+}
+
+// They need fewer servers than a Story has.
+std::vector<Case> SmallOverloadCases() {
+  return {{"story/one-slow-zone-stops-no-tablet", OneSlowZoneStopsNoTablet},
+          {"story/two-servers-cut-from-their-peers-cost-under-2-s",
+           TwoServersCutFromTheirPeersCostUnder2s}};
 }
 
 }  // namespace gimbal::sim

@@ -31,6 +31,7 @@ std::vector<Script> RerunStories();
 std::vector<Script> SalvageStories();
 std::vector<Script> DeathStories();
 std::vector<Script> OverloadStories();
+std::vector<Case> SmallOverloadCases();
 std::vector<Script> OverwriteStories();
 std::vector<Script> PaceStories();
 std::vector<Script> PlacingStories();
@@ -74,6 +75,7 @@ std::vector<Case> Stories() {
   for (const Script& script : TombstoneStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : CatchUpStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : OverloadStories()) cases.push_back(CaseOf("story", script));
+  for (const Case& one : SmallOverloadCases()) cases.push_back(one);
   for (const Script& script : OverwriteStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : UnattendedStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : EvidenceStories()) cases.push_back(CaseOf("story", script));
