@@ -1,5 +1,6 @@
 #include "scheduler/scheduler.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -121,6 +122,11 @@ TEST(Scheduler, UnhurriedBulkDataGetsLessButOnlyAmongRequestsAndNotInARepair) {
   EXPECT_NEAR(unhurried(90, false), 0.01, 0.001);
   EXPECT_NEAR(unhurried(100, false), 0.01, 0.002);
   EXPECT_EQ(unhurried(60, true), BulkTimeAt(60, true));
+}
+
+TEST(Scheduler, KnownIssueAMoveAmongRequestsGetsThreePercent) {
+  const double share = BulkTimeAt(90, /*repairing=*/false, /*unhurried=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(share, 0.029), "");
 }
 
 TEST(Scheduler, UnhurriedBulkDataSavesUpForNoBurstAmongRequests) {
