@@ -58,7 +58,7 @@ In 88040025 a second move took the range back to its old members while clients f
 
 None was kept. The cause lay earlier: [fillers heard their size 750 ms late](bug-fillers-asked-each-other-for-the-size.md). With that mended, both named seeds and 3,000 from 9100000 pass.
 
-That swarm has therefore lost its allowance for donors. The swarms with faults keep theirs, and were not tried without it. All still delete data while three copies would pass the limit for writes.
+That swarm has therefore lost its allowance for donors. The swarms with faults keep theirs only [in runs that can meet this bug](../what-the-judges-excuse.md). All still delete data while three copies would pass the limit for writes.
 
 **What is left** is the slot whose halves fit together nowhere after a cancel: `known/the-halves-of-a-slot-meet-in-a-full-cluster`.
 

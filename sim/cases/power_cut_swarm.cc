@@ -20,7 +20,8 @@ constexpr size_t kBallastBytes = 100'000;
 // time. So a write that got no answer may not take effect after its key was seen without it.
 // The disks have not had their time if every member's had an alarm from then until the cut, without
 // a break, and some disk has really fallen behind. That is less than the promise excuses, which
-// asks only about alarms at the cut. With the backlog of a real disk, no alarm excuses anything.
+// asks only about alarms at the cut; such a loss is the known issue J10. With the backlog of a real
+// disk, no alarm excuses anything.
 class PowerCutSwarm {
  public:
   PowerCutSwarm(World& world, DiskBacklog backlog)

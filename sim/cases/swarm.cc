@@ -27,7 +27,6 @@ class Swarm {
         hot_(traffic.workload.slots),
         sigterms_(options.sigterms),
         limps_(options.limps),
-        excuses_donors_(!options.crowded_moves),
         scale_(options.collections ? kCollectionScale : 1),
         scenario_(world, DrawShape(random_, options), traffic),
         nemesis_(scenario_, hot_) {}
@@ -44,11 +43,7 @@ class Swarm {
         std::move(keys));
   }
 
-  // Two crashes beside a restart make slots wait for it.
-  void PlanRestarts() {
-    nemesis_.PlanRestarts();
-    losses_ = Losses::kBeyondPromise;
-  }
+  void PlanRestarts() { nemesis_.PlanRestarts(); }
 
   void AddClockFaults() {
     nemesis_.AddClockFaults();
@@ -124,7 +119,9 @@ class Swarm {
       ballast_->ExpectIntact();
     }
     if (scanner_) scenario_.Await("the scans to end", [&] { return scanner_->IsIdle(); });
-    return Conclude(scenario_, losses_);
+    const Tally tally = Conclude(scenario_, Losses::kBeyondPromise);
+    ExpectClusterDownOnlyIn(scenario_, beyond_two_losses_);
+    return tally;
   }
 
   Tally RunCrowdedMoves() {
@@ -146,7 +143,7 @@ class Swarm {
     scenario_.RunFor(500ms);
     AwaitHealing();
     ballast_->ExpectIntact();
-    return Conclude(scenario_, losses_);
+    return Conclude(scenario_);
   }
 
  private:
@@ -191,7 +188,9 @@ class Swarm {
   }
 
   void OrderMove() {
-    scenario_.OrderMove(DrawMove());
+    const MoveRequest move = DrawMove();
+    has_asked_for_new_backups_ |= move.new_backups;
+    scenario_.OrderMove(move);
     MaybeSteer();
   }
 
@@ -239,7 +238,10 @@ class Swarm {
       OrderMove();
       scenario_.RunFor(random_.Scale(200us, 50ms));
     }
-    if (ballast_ && random_.Chance(0.3)) ballast_->FillTo(1);
+    if (ballast_ && random_.Chance(0.3)) {
+      ballast_->FillTo(1);
+      may_meet_m5_ = has_asked_for_new_backups_;
+    }
     scenario_.RunFor(20ms);
     AwaitHealing();
     if (!ballast_) ExpectNoErrorsYet(scenario_);
@@ -262,9 +264,7 @@ class Swarm {
       return server.running() && !server.HasBeenTerminated();
     });
     const double fullness = ballast_->Fullness();
-    // What donors hold of tablets that lack two copies or more counts against it: see
-    // journal/bugs/bug-donors-hold-what-their-fills-need.md.
-    const double excused = excuses_donors_ ? ballast_->HeldByDonors() : 0;
+    const double excused = may_meet_m5_ ? ballast_->HeldByDonors() : 0;
     return fullness <= kFullnessWithRoom || (is_whole && fullness + excused <= kFullnessOfWrites);
   }
 
@@ -384,10 +384,14 @@ class Swarm {
 
   // Far more than is promised to be survived in time, but never a wrong answer.
   void Storm() {
-    losses_ = Losses::kBeyondPromise;
+    const uint64_t faults_before = scenario_.faults.count();
+    Instant third_loss_at = Instant::max();
     scenario_.world.network.weather.loss = random_.OneOf({0.0, 0.02, 0.1, 0.3});
+    // A network that loses messages can cut off any number of servers.
+    const uint64_t faults_needed = scenario_.world.network.weather.loss > 0 ? 0 : kCopies;
     scenario_.cluster.etcd().flakiness = random_.OneOf({0.0, 0.0, 0.1, 0.3});
     for (int64_t steps = random_.Between(4, 14); steps > 0; --steps) {
+      const Instant step_at = scenario_.world.now();
       const uint64_t choice = random_.Below(10);
       if (sigterms_ && random_.Chance(0.3)) nemesis_.Terminate();
       if (choice < 3) {
@@ -397,8 +401,12 @@ class Swarm {
       } else {
         scenario_.faults.EndAll();
       }
+      if (scenario_.faults.count() - faults_before >= faults_needed) {
+        third_loss_at = std::min(third_loss_at, step_at);
+      }
       Dawdle();
     }
+    beyond_two_losses_.push_back({third_loss_at, scenario_.world.now() + kRecoveryBound});
   }
 
   void CalmDown() {
@@ -424,7 +432,6 @@ class Swarm {
   const SlotRange hot_;
   const bool sigterms_;
   const bool limps_;
-  const bool excuses_donors_;
   const size_t scale_;
   // How likely each kind of order is in this run.
   const double new_backups_ = random_.OneOf({0.0, 0.4, 1.0});
@@ -438,8 +445,13 @@ class Swarm {
   std::optional<Scanner> scanner_;
   std::optional<LateRepeats> late_repeats_;
   std::optional<Ballast> ballast_;
-  Losses losses_ = Losses::kTolerable;
+  // From each storm's third loss until the copies have had their time to return.
+  std::vector<Stretch> beyond_two_losses_;
   int crowds_ = 0;
+  bool has_asked_for_new_backups_ = false;
+  // Clients have filled the cluster amid a move to new backups, which is the known issue M5. Only
+  // then does what donors hold count against the room to heal.
+  bool may_meet_m5_ = false;
   bool waves_ = false;
   bool upkeep_running_ = false;
   std::vector<std::string> draining_;

@@ -166,10 +166,23 @@ void ExpectPromisesKept(Scenario& scenario, Losses losses, bool ends_with_read_b
                                    .outages = scenario.faults.outages(),
                                    .cluster_down_allowed = losses == Losses::kBeyondPromise,
                                    .ends_with_read_back = ends_with_read_back});
+  Expect(!ends_with_read_back || verdict.keys_out_of_reach == 0,
+         "{} keys got CLUSTERDOWN from a cluster that had settled", verdict.keys_out_of_reach);
   if (verdict.Passed()) return;
   const check::Violation& first = verdict.examples.front();
   throw Failure(fmt::format("broken promise: {}\nkey {}\n{}", check::NameOf(first.promise),
                             first.key, first.counterexample));
+}
+
+void ExpectClusterDownOnlyIn(Scenario& scenario, std::span<const Stretch> stretches) {
+  for (const check::Operation& op : scenario.traffic.history()) {
+    if (op.outcome != check::Outcome::kClusterDown) continue;
+    const auto covers_it = [&](const Stretch& stretch) {
+      return stretch.from <= op.completed && op.invoked <= stretch.to;
+    };
+    if (std::ranges::any_of(stretches, covers_it)) continue;
+    throw Failure("CLUSTERDOWN without three losses: " + check::Describe(op, Instant{}));
+  }
 }
 
 void ExpectServiceBy(Scenario& scenario, Instant deadline, Ballast* ballast) {

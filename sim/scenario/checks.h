@@ -2,6 +2,7 @@
 
 // What every kind of case demands of a cluster. Each throws Failure.
 
+#include <span>
 #include <string_view>
 
 #include "sim/scenario/ballast.h"
@@ -35,6 +36,14 @@ enum class Losses : uint8_t { kTolerable, kBeyondPromise };
 
 // Judges the workload's history so far.
 void ExpectPromisesKept(Scenario& scenario, Losses losses, bool ends_with_read_back = true);
+
+struct Stretch {
+  Instant from;
+  Instant to;
+};
+
+// Every request of the workload that got CLUSTERDOWN was waiting at some time in one of these.
+void ExpectClusterDownOnlyIn(Scenario& scenario, std::span<const Stretch> stretches);
 
 // Ends every fault and reads every key back. Then the history must keep every promise, the cluster
 // must be healthy, each tablet's copies must be identical, and no other copy may be left.

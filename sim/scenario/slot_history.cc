@@ -16,6 +16,11 @@ std::string List(const std::vector<WriteId>& writes) {
   return fmt::format("[{}]", fmt::join(writes, " "));
 }
 
+// Whether the effect is on that name, or on the collection of that element.
+bool Touches(const Effect& effect, const std::string& name) {
+  return name == effect.name || name.starts_with(effect.name + "/");
+}
+
 void Apply(const Effect& effect, SlotContents& contents) {
   switch (effect.kind) {
     case Effect::Kind::kSet:
@@ -25,9 +30,7 @@ void Apply(const Effect& effect, SlotContents& contents) {
       contents[effect.name] += effect.value;
       return;
     case Effect::Kind::kErase:
-      std::erase_if(contents, [&](const auto& entry) {
-        return entry.first == effect.name || entry.first.starts_with(effect.name + "/");
-      });
+      std::erase_if(contents, [&](const auto& entry) { return Touches(effect, entry.first); });
   }
 }
 
@@ -42,6 +45,17 @@ void SlotHistory::OnAcknowledged(WriteId id, Instant now) {
   const bool is_late = writes_[id].era != era_;
   writes_[id].is_owed |= !is_late;
   answers_.push_back({.era = writes_[id].era, .at = now, .writes = {id}, .is_in_doubt = is_late});
+}
+
+std::vector<Effect> SlotHistory::LastingSetsOf(WriteId id) const {
+  std::vector<Effect> sets;
+  for (WriteId later = id; later < writes_.size(); ++later) {
+    for (const Effect& effect : writes_[later].effects) {
+      std::erase_if(sets, [&](const Effect& set) { return Touches(effect, set.name); });
+      if (later == id && effect.kind == Effect::Kind::kSet) sets.push_back(effect);
+    }
+  }
+  return sets;
 }
 
 void SlotHistory::OnSeen(const SlotView& view, Instant now) {

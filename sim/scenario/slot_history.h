@@ -58,6 +58,8 @@ class SlotHistory {
   WriteId OnSent(std::vector<Effect> effects, Instant now);
   void OnAcknowledged(WriteId id, Instant now);
   void OnRefused(WriteId id) { writes_[id].is_refused = true; }
+  // What that write set, and nothing that was sent after it has touched.
+  std::vector<Effect> LastingSetsOf(WriteId id) const;
   // Throws Failure unless the view keeps both rules.
   void OnSeen(const SlotView& view, Instant now);
 

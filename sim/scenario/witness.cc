@@ -1,5 +1,6 @@
 #include "sim/scenario/witness.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
@@ -50,15 +51,14 @@ void AddElements(std::string_view collection, const RespValue& pairs, SlotConten
 
 // Adds what a copy or one of its pending entries has, and returns the writes that those are.
 std::set<WriteId> AddToStock(std::string_view run, Witness::Stock& stock) {
+  const std::string whole(run);
   std::map<Version, WriteId> ids;
   std::vector<Record> records;
   while (const std::optional<Record> record = TakeRecord(run)) {
     if (record->key.space != KeySpace::kUser) continue;
     const std::optional<WriteId> id = WriteMarkedBy(*record);
     if (id) ids[record->version] = *id;
-    if (id || std::ranges::count(kStrings, NameIn(record->key.bytes)) > 0) {
-      records.push_back(*record);
-    }
+    records.push_back(*record);
   }
   std::set<WriteId> writes;
   for (const Record& record : records) {
@@ -67,6 +67,7 @@ std::set<WriteId> AddToStock(std::string_view run, Witness::Stock& stock) {
     stock.records[id->second][std::string(record.key.bytes)] = record.version;
     writes.insert(id->second);
   }
+  for (const WriteId id : writes) stock.runs[id].push_back(whole);
   return writes;
 }
 
@@ -229,20 +230,39 @@ void Witness::NoteLoaded() {
 
 void Witness::BeginEra(const Stocks& stocks, Salvage salvage) {
   std::map<std::string, Version> salvaged;
+  std::map<std::string, std::string> values;
   while (const std::optional<Record> record = TakeRecord(salvage)) {
+    values[std::string(record->key.bytes)] += record->value;
     Version& newest = salvaged[std::string(record->key.bytes)];
     newest = std::max(newest, record->version);
   }
   const auto is_salvaged = [&](const auto& held) { return salvaged[held.first] >= held.second; };
   for (const auto& [slot, stock] : stocks) {
     Holdings holdings{.whole_copies = stock.whole_copies};
-    for (const auto& [id, records] : stock.records) {
+    const auto look_for = [&](WriteId id, const Stock& where) {
+      // A copy that is filling may have a write's key without the pages that it changed.
+      const auto is_left_out = [&](const Effect& set) {
+        const std::vector<std::string> path = absl::StrSplit(set.name, '/');
+        if (path.size() == 1) return false;
+        const std::string key = KeyIn(slot, path[0]);
+        const std::string& text = path[0] == kHash ? set.value : path[1];
+        const auto has_it = [&](const std::string& run) {
+          return absl::StrContains(run, key) && absl::StrContains(run, text);
+        };
+        return std::ranges::any_of(where.runs.at(id), has_it) &&
+               !absl::StrContains(values[key], text);
+      };
+      if (std::ranges::all_of(where.records.at(id), is_salvaged) &&
+          std::ranges::none_of(histories_.at(slot).LastingSetsOf(id), is_left_out)) {
+        holdings.salvaged.insert(id);
+      }
+    };
+    for (const WriteId id : stock.records | std::views::keys) {
       holdings.held.insert(id);
-      if (std::ranges::all_of(records, is_salvaged)) holdings.salvaged.insert(id);
+      look_for(id, stock);
     }
-    for (const auto& [id, records] : loaded_[slot].records) {
-      if (holdings.held.contains(id)) continue;
-      if (std::ranges::all_of(records, is_salvaged)) holdings.salvaged.insert(id);
+    for (const WriteId id : loaded_[slot].records | std::views::keys) {
+      if (!holdings.held.contains(id)) look_for(id, loaded_[slot]);
     }
     histories_.at(slot).BeginEra(holdings);
   }

@@ -31,6 +31,8 @@ class Witness {
   // What the running servers have of a slot: for each write, the records that are left of it.
   struct Stock {
     std::map<WriteId, std::map<std::string, Version>> records;
+    // All the records of each copy or entry that has the write, with the pages of collections.
+    std::map<WriteId, std::vector<std::string>> runs;
     std::vector<std::set<WriteId>> whole_copies;
   };
   using Stocks = std::map<Slot, Stock>;

@@ -1,6 +1,7 @@
 """Episodes of `gimbal restart` and `gimbal maintenance`, called as those of episodes.py are."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import cluster
@@ -23,20 +24,38 @@ def has_no_seat(run: Any, name: str) -> bool:
 
 
 def excuse(
-    crashes: dict[str, Any], away: str, tablets: list[Any], servers: int, healed: float
+    crashes: dict[str, Any], away: str, tablets: list[Any], servers: int, back: float
 ) -> dict[str, Any]:
-    """The fields that say what the judge allows after two crashes in the restart of `away`."""
+    """The fields that say what the judge allows after two crashes in the restart of `away`.
+
+    Until it is back, the tablets of all three wait for it, which is the known issue F15.
+    """
     missing = {away, *crashes["hit"]}
     concerned = [
         t["slots"]
         for t in tablets
         if away in (held := {t["owner"], *t["backups"]}) and held <= missing
     ]
-    # The 2 s need three live servers, but a tablet with a live copy never says CLUSTERDOWN.
-    others = {"style": crashes.get("style"), "t1": crashes["t1"]}
-    if servers - len(missing) < 3:
-        others = {"style": "strain", "t1": healed}
-    return {"style": "beyond", "t1": healed, "only": concerned, "elsewhere": others}
+    # The 2 s need three live servers.
+    waiting = concerned if servers - len(missing) >= 3 else [[0, 16383]]
+    if servers - len(crashes["hit"]) < 3:
+        back = max(back, crashes["t1"])
+    return {"waiting": waiting, "t_back": max(back, crashes["t0"])}
+
+
+def when_back(run: Any, name: str, before: Any) -> float:
+    """Waits until a new process of that name is up with its disk."""
+
+    def is_back() -> bool:
+        server = server_status(run, name)
+        return bool(
+            server["incarnation"] != before
+            and server["state"] == "up"
+            and server["disk"]["present"]
+        )
+
+    until(is_back, now() + 90, f"{name} to be back", 0.05)
+    return now()
 
 
 def restart(run: Any, who: Roles, mover: Any, role: str, *faults: str) -> None:
@@ -54,7 +73,9 @@ def restart(run: Any, who: Roles, mover: Any, role: str, *faults: str) -> None:
     if command.poll() is not None:
         kind = "absence" if command.returncode else "rig"
         raise Problem(kind, f"gimbal restart ended with {command.returncode} before any fault")
-    episodes.machines(run, who, None, *faults)
+    with ThreadPoolExecutor(1) as pool:
+        back = pool.submit(when_back, run, name, before)
+        episodes.machines(run, who, None, *faults)
     if run.store.finish(command, 90) is not None:
         if server_status(run, name)["incarnation"] == before:
             run.problem("absence", f"gimbal restart succeeded, and {name} is the old process")
@@ -64,7 +85,7 @@ def restart(run: Any, who: Roles, mover: Any, role: str, *faults: str) -> None:
     f["t1"] = now()
     for event in run.events[first:]:
         if event["e"] == "fault" and len(faults) > 1:
-            event |= excuse(event, name, tablets, len(run.store.servers), now())
+            event |= excuse(event, name, tablets, len(run.store.servers), back.result())
 
 
 def maintenance(run: Any, who: Roles, mover: Any, role: str, how: str, *faults: str) -> None:

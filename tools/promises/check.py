@@ -15,9 +15,9 @@ One JSON object a line; times are seconds on one monotonic clock. A line without
   err, ro        first word of the error (TIMEOUT, BROKEN, CONNECT, BAD are the client's); READONLY read
 Other lines have "e": meta, fault, move, scan, stall, synced (WAITAOF counted a disk for the write of v), or problem for what the runner itself saw. A fault's "style" is
   beyond         more is down than the promises cover, until its t1: CLUSTERDOWN is allowed, and outages are not judged
-  strain         a server limps or is overloaded: outages are not judged, since probes give up after 0.25 s
+  strain         a server limps, is overloaded or is waited for: outages are not judged, since probes give up after 0.25 s
   blip           one of a series: an outage counts from the latest one's start
-With "only", a list of slot ranges, the style holds for those; for other slots the fields in "elsewhere" replace the fault's own.
+With "waiting", a list of slot ranges, it is a strain for those slots until its t_back.
 """
 import bisect, collections, gzip, itertools, json, multiprocessing, os, sys
 import losses
@@ -97,7 +97,7 @@ def action_of(o, seen):
     f, cond, ver = o["f"], o.get("cond"), o.get("ver")
     if f in READS:
         return "see", o["got"], None, ver
-    lapsing = lambda v: v if v in seen or o["out"] == "ok" or o.get("surely_set") else UNREAD_PX
+    lapsing = lambda v: v if v in seen or o["out"] == "ok" else UNREAD_PX
     if "of" in o:
         return "lapse", lapsing(o["of"]), None, None
     if "expiry" in o:
@@ -231,14 +231,6 @@ def check_key(ops):
     racing = [o for o in ops if "race" in o and o["out"] in ("ok", "unknown")]
     lapses = {o["v"]: {"f": "del", "k": o["k"], "out": o["out"], "of": o["v"], "t0": o["t0"] + o["px"] / 1000 - RACE_SLACK_S,
                        "t1": o["t1"] + o["px"] / 1000 + RACE_SLACK_S} for o in racing}
-    for o in racing:
-        lapse, unsure = lapses[o["v"]], {"out": "unknown", "surely_set": o["out"] == "ok"}
-        steps, due = [s for s in o.get("steps", ()) if o["t0"] < s["t1"]], lapse["t1"] if o["out"] == "ok" else INF
-        back = min((s["t0"] for s in steps if s["ahead"] < 0), default=INF)
-        if any(s["t0"] < due for s in steps):  # a clock was wrong in its life, so it may expire whenever it likes; but only once, and for every reader
-            lapse |= unsure | {"t0": o["t0"]}
-        elif back < INF and not any(r["f"] in READS and r["out"] == "ok" and due < r["t0"] and r["t1"] < back for r in ops):
-            lapse |= unsure  # nobody looked before a clock went back, so it may expire late
     for o in ops:
         if (lapse := lapses.get(o.get("got"))) and lapse["out"] == "ok" and o["t0"] > lapse["t1"]:
             bad("expired-visible", lapse, o)
@@ -337,14 +329,18 @@ def excused(o, faults):
 
 def felt_in(first, last, f):
     """The fault as it is judged for those slots."""
-    return f if "only" not in f or any(a <= last and first <= b for a, b in f["only"]) else f | f["elsewhere"]
+    waits = any(a <= last and first <= b for a, b in f.get("waiting", ()))
+    return f | {"style": "strain", "t1": f["t_back"]} if waits else f
 
 
 def check_answers(ops, faults, meta):
     """Rules about single replies: in time, in the interface's words, and not from a server that is on its own."""
     lonely, cuts = [f for f in faults if f.get("alone")], [f for f in faults if "t_asked" in f]
-    waits_for_others = lambda o: o["srv"] in ("p1", "p2") and ("pipe" in o or "mget" in o)  # a proxy answers in order, across slots
-    felt = lambda o: faults if waits_for_others(o) else [felt_in(o["slot"], o["slot"], f) for f in faults]
+    batches = collections.defaultdict(set)  # a proxy answers a pipeline or an MGET in order, across slots
+    batch = lambda o: o["srv"] in ("p1", "p2") and ("pipe" in o or "mget" in o) and (o["c"], o.get("pipe", o["t0"]))
+    for o in filter(batch, ops):
+        batches[batch(o)].add(o["slot"])
+    felt = lambda o: [felt_in(slot, slot, f) for slot in batches.get(batch(o), [o["slot"]]) for f in faults]
     during = lambda o, *styles: [f for f in felt(o) if f.get("style") in styles and f["t0"] <= o["t1"] and o["t0"] <= f["t1"]]
     lost = lambda o: o["t1"] >= meta.get("copies_lost_at", INF) and any(a <= o["slot"] <= b for a, b in meta.get("lost", [(0, 16383)]))
     for o in ops:
@@ -483,9 +479,6 @@ def check(history):
               if (sound := slots_in(f["lost_slots"]) - slots_in(f["may_lose"]))]
     nodes = collections.Counter(n["what"] for n in other["node"])
     found += [("too-few", f"{nodes[what]} whole '{what}' at the nodes") for what in meta.get("node_need", ()) if nodes[what] < 10]
-    steps = [s for f in faults for s in f.get("steps", ())]
-    for o in ops if steps else ():
-        "race" in o and o.update(steps=steps)
     if len(ops) > 20_000:
         with multiprocessing.get_context("fork").Pool(min(8, len(os.sched_getaffinity(0)))) as pool:
             per_key = pool.map(check_share, range(SHARES), chunksize=1)

@@ -587,7 +587,7 @@ class Run:
             t = datetime.datetime.fromisoformat(stamp + "+00:00").timestamp() - self.wall
             self.tally["downs"] += 1
             if self.meta.get("t0", t) < t < self.meta["t1"] and not any(
-                    server in f["hit"] and f["t0"] - 0.1 < t < f["t1"] + 3 or f.get("style") == "beyond" and "only" not in f and f["t0"] < t < f["t1"] for f in faults):
+                    server in f["hit"] and f["t0"] - 0.1 < t < f["t1"] + 3 or f.get("style") == "beyond" and f["t0"] < t < f["t1"] for f in faults):
                 self.problem("ejected", f"{name} has {server} down at {t - self.began:.1f} s ({stamp}), though no fault had hit it")
 
     def end_bench(self):

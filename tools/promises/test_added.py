@@ -8,20 +8,15 @@ put, get = lambda t, v, **fields: op("set", t, v=v, **fields), lambda t, v, **fi
 
 
 class Tests(unittest.TestCase):
-    def test_a_key_expires_at_any_time_but_stays_expired(self):
-        first = put(1, "a", px=5000, race=True, steps=[{"t0": 0, "t1": 1.5, "ahead": 3600}])
-        self.assertFalse(check.check_key([first, get(2, None)]))
-        self.assertFalse(check.check_key([first, get(50, "a")]))
-        self.assertTrue(check.check_key([first, get(2, None), get(3, "a")]))
-        self.assertTrue(check.check_key([first, put(2, "b"), get(3, None)]))
+    def test_a_key_expires_on_time_across_a_step_of_a_clock(self):
+        def kinds(*reads):
+            step = {"e": "fault", "what": "step", "t0": 0, "t1": 9, "steps": [{"t0": 0, "t1": 9, "ahead": 3600}]}
+            ops = [o | {"c": "c", "srv": "s1"} for o in (put(1, "a", px=5000, race=True), *reads)]
+            return set(check.check([step, {"e": "meta", "min_ok": 0}, *ops])["violations"]) - {"unread"}
 
-    def test_a_key_that_meets_no_wrong_clock_expires_on_time(self):
-        first = put(1, "a", px=5000, race=True, steps=[{"t0": 0, "t1": 0.5, "ahead": 3600}, {"t0": 20, "t1": 30, "ahead": -3600}])
-        self.assertTrue(check.check_key([first, get(2, None)]))
-        self.assertTrue(check.check_key([first, get(7, "a")]))
-        self.assertFalse(check.check_key([first, get(5, "a"), get(7, None)]))
-        self.assertFalse(check.check_key([first, get(21, "a")]))
-        self.assertTrue(check.check_key([first, get(7, None), get(21, "a")]))
+        self.assertFalse(kinds(get(5, "a"), get(7, None)))
+        self.assertTrue(kinds(get(2, None)))
+        self.assertTrue(kinds(get(7, "a")))
 
     def test_a_paused_proxy_may_be_silent_but_may_not_refuse(self):
         pause = {"t0": 10, "t1": 90, "down": {"p2": {"t0": 10, "t1": 90}}}
@@ -36,9 +31,9 @@ class Tests(unittest.TestCase):
                    {"slots": [10, 19], "owner": "s1", "backups": ["s2", "s4"]},
                    {"slots": [20, 29], "owner": "s4", "backups": ["s2", "s3"]}]
 
-        def kinds(servers, *ops, silent=None):
+        def kinds(servers, *ops, silent=None, back=10):
             crashes = {"e": "fault", "what": "x", "hit": ["s2", "s3"], "t0": 2, "t1": 5}
-            crashes |= absences.excuse(crashes, "s1", tablets, servers, healed=10)
+            crashes |= absences.excuse(crashes, "s1", tablets, servers, back)
             history = [crashes, {"e": "meta", "min_ok": 0, "gimbal": True, "t0": 0, "t1": 20, "max_outage": 2,
                                  "readers": {"0": "0-9", "10": "10-19", "20": "20-29"}}, *ops]
             history += [get(t, None, k=str(first), slot=first, role="reader", c="c", srv="s4")
@@ -46,7 +41,12 @@ class Tests(unittest.TestCase):
             return set(check.check(history)["violations"]) - {"unread"}
 
         refused = lambda slot, err, srv="s4": op("get", 3, slot=slot, c="c", srv=srv, out="fail", err=err)
-        self.assertFalse(kinds(7, refused(5, "CLUSTERDOWN"), refused(5, "TRYAGAIN", "p1"), silent=0))
+        self.assertFalse(kinds(7, refused(5, "TRYAGAIN", "p1"), silent=0))
+        self.assertEqual(kinds(7, refused(5, "CLUSTERDOWN")), {"clusterdown"})
+        self.assertEqual(kinds(7, silent=0, back=3), {"outage"})
+        piped = lambda *slots: [refused(slot, "TRYAGAIN", "p1") | {"pipe": 1, "i": i} for i, slot in enumerate(slots)]
+        self.assertFalse(kinds(7, *piped(5, 10)))
+        self.assertEqual(kinds(7, *piped(10, 20)), {"proxy-gave-up"})
         for other in (10, 20):
             self.assertEqual(kinds(7, silent=other), {"outage"})
             self.assertEqual(kinds(7, refused(other, "TRYAGAIN", "p1")), {"proxy-gave-up"})
