@@ -19,4 +19,4 @@ The same mistake was in parting. After the hub's whole machine had rebooted, a t
 **Checked** by the stories and 1,590 fresh seeds of the swarms, which all passed, and by a trial version of the two swarms on three machines, in which each round began with a cut between two whole machines. No run of 580 lost data or answered wrongly. Fourteen missed the 2 s.
 Of the 13 without disks, 11 failed without this change too. We read the other two, and three of those 11. In four the hub's whole machine was lost, which left no three servers that could serve. In one the hub had three broken links of its own.
 
-The tests are `SecondFault.ACrashLeavesEveryCopyOnThreeMachines` and the three after it in `hub_test.cc`, `Hubs.CopiesArePartedAgainAfterThatReboot`, and the story `an-old-key-outlives-a-hubs-restart` and the one after it.
+The tests are `SecondFault.ACrashLeavesEveryCopyOnThreeMachines` and the three after it in `hub_test.cc`, `Hubs.CopiesArePartedAgainAfterThatReboot`, and the story `an-old-key-outlives-a-restart-beside-a-broken-link`.

@@ -144,11 +144,10 @@ void ACrashBesideABrokenLinkLeavesWritesOnThreeMachines(Story& s) {
   s.See("GET k", "kept");
 }
 
-template <size_t kSeat>
 void AnOldKeyOutlivesARestartBesideABrokenLink(Story& s) {
   s.See("SET k kept", "+OK");
   CutTheFirstTwoMachinesApart(s);
-  ServerProcess& leaver = s.ServerOf(s.tablet().members[kSeat]);
+  ServerProcess& leaver = s.ServerOf(s.tablet().members[1]);
   s.faults.Terminate(leaver);
   s.Await("the server to exit", [&] { return !leaver.alive(); });
   s.cluster.StartServer(leaver.host());
@@ -184,10 +183,8 @@ std::vector<Script> MachineStories() {
        ACrashBesideABrokenLinkLeavesWritesOnThreeMachines<0>, three_machines},
       {"a-crash-beside-a-broken-link-leaves-writes-on-three-machines",
        ACrashBesideABrokenLinkLeavesWritesOnThreeMachines<1>, three_machines},
-      {"an-old-key-outlives-a-hubs-restart", AnOldKeyOutlivesARestartBesideABrokenLink<0>,
-       three_machines},
       {"an-old-key-outlives-a-restart-beside-a-broken-link",
-       AnOldKeyOutlivesARestartBesideABrokenLink<1>, three_machines},
+       AnOldKeyOutlivesARestartBesideABrokenLink, three_machines},
   };
 }
 

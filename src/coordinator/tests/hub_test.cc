@@ -138,7 +138,9 @@ TEST_F(Hubs, OneOfThreeServersIsTheHubAgainAfterEachRestart) {
     AddServer("s3");
     Run(2s);
     EXPECT_TRUE(AllServeFrom("c"));
-    EXPECT_EQ(StatusOf("s3").slots_owned, kSlotCount);
+    for (const Tablet& tablet : map().tablets()) {
+      EXPECT_EQ(tablet.Owner().server, server("s3").info.id);
+    }
   }
   ExpectNoChangeFor(20s);
 }
