@@ -37,6 +37,11 @@ std::string RedirectTargets::Steer(const Redirected& request, std::string moved,
   return target.moved;
 }
 
+bool RedirectTargets::Reaches(Slot slot, const InputPlace& place) const {
+  const auto found = targets_.find(slot);
+  return found != targets_.end() && place.silence < found->second.until_silence;
+}
+
 void RedirectTargets::ForgetBefore(const InputPlace& place) {
   if (place.silence >= until_silence_) decltype(targets_)().swap(targets_);
 }

@@ -32,6 +32,7 @@ class RedirectTargets {
   std::string Steer(const Redirected& request, std::string moved, const ClusterMap& map,
                     Instant now);
 
+  bool Reaches(Slot slot, const InputPlace& place) const;
   bool empty() const { return targets_.empty(); }
   // As for PipelineStops.
   void ForgetBefore(const InputPlace& place);

@@ -119,6 +119,73 @@ TEST_F(RedirectedPipelineTest, IsNotSentBackToAnOwnerFromBeforeThisServer) {
   EXPECT_EQ(Targets("SET k 3\r\n"), "5");
 }
 
+// The old owner serves until the new one seals it.
+class ReturningSlotTest : public RedirectedPipelineTest {
+ protected:
+  void Propose(Cause cause = Cause::kOperator) {
+    const Membership last{
+        kAllSlots, static_cast<Epoch>(version_), {{ServerId{4}}, {ServerId{2}}, {ServerId{3}}}};
+    const MapVersion from = version_++;
+    Tablet proposal{
+        kAllSlots, static_cast<Epoch>(version_), {{ServerId{1}}, {ServerId{2}}, {ServerId{3}}}};
+    proposal.history = {last};
+    proposal.cause = cause;
+    Publish({.cluster = 1, .from = from, .to = version_, .tablets = {proposal}});
+    Turns(5, 1ms);
+  }
+
+  static constexpr std::string_view kPipeline = "SET k 1\r\nSET k 2\r\nSET k 3\r\n";
+};
+
+TEST_F(ReturningSlotTest, IsTakenOverOnceThePipelineHasGoneToItsOldOwner) {
+  EXPECT_EQ(Targets(kPipeline), "444");
+  Propose();
+  Client& other = Connect("SET k 0\r\n");
+  for (int part = 0; part < 3; ++part) {
+    Turns(20, 10ms);
+    EXPECT_EQ(Targets(kPipeline), "444");
+  }
+  Turns(29, 10ms);
+  EXPECT_FALSE(has_sent_a_seal_);
+  Turns(2, 10ms);
+  EXPECT_TRUE(has_sent_a_seal_);
+  EXPECT_EQ(other.output, "");
+}
+
+TEST_F(ReturningSlotTest, IsNotKeptAwayByAPipelineThatNeverEnds) {
+  EXPECT_EQ(Targets(kPipeline), "444");
+  Propose();
+  for (int part = 0; part < 9; ++part) {
+    Turns(10, 10ms);
+    EXPECT_EQ(Targets(kPipeline), "444");
+  }
+  EXPECT_FALSE(has_sent_a_seal_);
+  Turns(10, 10ms);
+  EXPECT_TRUE(has_sent_a_seal_);
+  EXPECT_EQ(Targets(kPipeline), "");
+}
+
+TEST_F(ReturningSlotTest, DoesNotWaitForLoneRequests) {
+  for (int request = 0; request < 3; ++request) EXPECT_EQ(Targets("SET k 1\r\n"), "4");
+  Propose();
+  EXPECT_TRUE(has_sent_a_seal_);
+  EXPECT_EQ(Targets(kPipeline), "");
+}
+
+TEST_F(ReturningSlotTest, DoesNotWaitInARepair) {
+  EXPECT_EQ(Targets(kPipeline), "444");
+  Propose(Cause::kRepair);
+  EXPECT_TRUE(has_sent_a_seal_);
+  EXPECT_EQ(Targets(kPipeline), "");
+}
+
+TEST_F(ReturningSlotTest, DoesNotWaitForAnOwnerThatIsDown) {
+  EXPECT_EQ(Targets(kPipeline), "444");
+  MakeOwner(4, /*down=*/4);
+  Propose();
+  EXPECT_TRUE(has_sent_a_seal_);
+}
+
 // As a server does that goes on after a pause, and finds both maps in its socket.
 TEST_F(RestartedShardTest, KeepsAnOrderToRestartThatEndsInTheSameTurn) {
   const auto publish = [&](ServerState state, PlannedAbsence absence) {

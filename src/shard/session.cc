@@ -199,6 +199,7 @@ void Session::Dispatch(Args args) {
             .keeps_order = !client_.multiplexed};
   ChargeMatching();
   call.may_be_relayed = services_.read_relay.IsExpected(client_, call.route);
+  call.follows_a_redirect = !redirects_.empty() && FollowsARedirect(call, places_.last());
   const bool is_stopped = IsStopped(call, args, out);
   if (call.route.command == nullptr || is_stopped || IsRefusedForItsRate(call.route, reply)) {
     services_.run_queue.Charge({});

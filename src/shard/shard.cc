@@ -57,7 +57,7 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
       expiry_waits_(context_, tablets_.slots(), waitlist_),
       commands_(*this, options.users, group_->node_state()),
       executor_(context_, options_.server, tablets_, map_follower_, expiry_waits_, expirer_,
-                group_->hot_keys(options.index)),
+                group_->hot_keys(options.index), group_->directory().redirect_windows()),
       services_{context_.self, clock,          commands_,
                 executor_,     waitlist_,      run_queue_,
                 meters_,       runner_,        forwarder_,
@@ -66,6 +66,10 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
       forwarder_(services_) {
   context_.disk_counts = &disk_counts_;
   context_.deadline_now = [this] { return DeadlineNow(); };
+  context_.may_take_over = [this](const Tablet& proposal) {
+    return group_->directory().redirect_windows().MayTakeOver(map(), proposal,
+                                                              context_.clock.Now());
+  };
   context_.next_page = collection::Tree::NextPage;
   if (options.scripts_are_off) commands_.TurnScriptsOff();
   AddBackgroundTasks();
@@ -146,7 +150,8 @@ void Shard::OnMessage(NodeId from, const Message& message) {
 void Shard::On(NodeId from, const MapUpdate& update) {
   if (departure_ && from.IsCoordinator()) departure_->OnCoordinatorHeard(context_.clock.Now());
   if (!map_follower_.Apply(update)) return;
-  group_->directory().Follow(map().version(), update.tablets, options_.server.id);
+  group_->directory().Follow(map().version(), update.tablets, options_.server.id,
+                             context_.clock.Now());
   NoteOrderToRestart();
   map_confirmer_.OnMapChanged();
   commands_.sweep_relay().WakeAll();
