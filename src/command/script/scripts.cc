@@ -27,13 +27,19 @@ namespace {
 using script::Environment;
 using script::Sandbox;
 
+// Stock libraries send a request again after these. Some look no further than these letters.
+constexpr std::array<std::string_view, 4> kStartsOfRepeatedErrors = {"MOVED", "ASK", "READONLY",
+                                                                     "MASTERDOWN"};
+
 // What must stand before a script's error, so that it promises nothing false.
 std::string_view PrefixFor(std::string_view error, bool keeps_writes) {
   // The reply will have a space in place of each line break.
   const std::string_view first_word = error.substr(0, error.find_first_of(" \r\n"));
   const auto is_first = [&](std::string_view code) { return IsWord(first_word, code); };
-  const bool is_reserved =
-      std::ranges::any_of(kClustersErrorCodes, is_first) || error.starts_with(once::kTooNew);
+  const auto begins = [&](std::string_view start) { return error.starts_with(start); };
+  const bool is_reserved = std::ranges::any_of(kClustersErrorCodes, is_first) ||
+                           std::ranges::any_of(kStartsOfRepeatedErrors, begins) ||
+                           begins(once::kTooNew);
   if (!keeps_writes) return is_reserved ? "ERR " : "";
   return is_reserved || std::ranges::any_of(kRefusalCodes, is_first) ? "APPLIED " : "";
 }

@@ -85,6 +85,15 @@ TEST_F(ScriptTest, AnErrorThatComesWithWritesDoesNotSayThatNothingWasApplied) {
   }
 }
 
+TEST_F(ScriptTest, ItsOwnErrorMakesNoLibraryRunItAgain) {
+  for (const std::string error :
+       {"READONLY account", "MASTERDOWN x", "MOVED_OUT x", "ASK_TOO_LOW 5"}) {
+    const std::string end = "return redis.error_reply('" + error + "')";
+    EXPECT_EQ(Eval("redis.call('incr', 'k') " + end), "-APPLIED " + error + "\r\n");
+    EXPECT_EQ(Eval(end), "-ERR " + error + "\r\n");
+  }
+}
+
 TEST_F(ScriptTest, TheRefusalOfAnInnerNameIsNotTakenForThatOfItsOwn) {
   EXPECT_THAT(Eval("return redis.pcall('setv', 'k', 1, 'once', 1, '1@9000000')"),
               StartsWith("-ERR ERR the time in ONCE"));
