@@ -7,5 +7,8 @@
 
 A name led to another server for a moment, as when pods swap addresses. That server redirected each write to the same name, and the proxy sent it down the same connection again, for good.
 
-When a request has been retried eight times and is still redirected to the address that was dialled, the connection is made again, which looks the name up afresh.
-The test is `AConnectionThatKeepsRedirectingToItselfIsMadeAgain` in `src/client/clusters_test.cc`.
+The first fix made the connection again, which looks the name up afresh, when one request had been retried eight times. An independent model tester of clients found that a request with a timeout under about 0.8 s never gets that far.
+With `--timeout-ms 500`, half of all writes still failed 24 s after the cluster was healthy.
+
+Now the `Remote` keeps the count. It reconnects when an address has redirected to itself twice, between 0.5 s and a minute apart, whichever requests were told so.
+The tests are `AConnectionThatKeepsRedirectingToItselfIsMadeAgain` and `SoIsOneWhoseRequestsEachGiveUpSoon`, in `src/client/clusters_test.cc`.

@@ -198,5 +198,17 @@ TEST_F(ClustersTest, AConnectionThatKeepsRedirectingToItselfIsMadeAgain) {
   EXPECT_EQ(Await(true).version, 9);
 }
 
+TEST_F(ClustersTest, SoIsOneWhoseRequestsEachGiveUpSoon) {
+  Form(7, 10, {1, 0});
+  Connect({.timeout = 5ms});
+  RunUntil([&] { return Get() == "1"; });
+  const size_t accepted = shards_[1].accepted;
+  shards_[1].usual = Redirect("MOVED", 1);
+  RunUntil([&] {
+    EXPECT_NE(Set().outcome, Outcome::kOk);
+    return shards_[1].accepted > accepted;
+  });
+}
+
 }  // namespace
 }  // namespace gimbal::client

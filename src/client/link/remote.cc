@@ -26,6 +26,16 @@ Remote::Remote(Environment& environment, Remotes& all, Place place, uint32_t id)
       closing_(environment, [this] { ForEachPipeline(&Pipeline::CloseIfIdle); }),
       reconnecting_(environment, [this] { AbandonConnections(); }) {}
 
+void Remote::NoteRedirectToItself(Instant now) {
+  // Shards learn of a new map at different moments, so a short run of redirects proves nothing.
+  constexpr Duration kRunMin = 500ms;
+  constexpr Duration kRunMax = 60s;
+  if (!first_loop_at_ || now - *first_loop_at_ > kRunMax) first_loop_at_ = now;
+  if (now - *first_loop_at_ < kRunMin) return;
+  first_loop_at_.reset();
+  ReconnectSoon();
+}
+
 Pipeline::Takes Remote::MainConnectionsTake() const {
   const RemoteSettings& settings = all_.settings();
   if (!settings.multiplexes || IsSeed()) return Pipeline::Takes::kAllInOrder;

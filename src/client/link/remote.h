@@ -84,6 +84,8 @@ class Remote {
   // These take effect from an alarm, so they may be called with a reply in hand.
   void CloseIdleSoon() { closing_.Set(environment_.now()); }
   void ReconnectSoon() { reconnecting_.Set(environment_.now()); }
+  // If it keeps naming the address that was dialled, the name led to another server.
+  void NoteRedirectToItself(Instant now);
   // As if they had broken.
   void AbandonConnections();
 
@@ -139,6 +141,8 @@ class Remote {
   Environment::Alarm opening_;
   Environment::Alarm closing_;
   Environment::Alarm reconnecting_;
+  // Of the first redirect to itself in the present run of them.
+  std::optional<Instant> first_loop_at_;
   // Why the connection that broke last was refused, by TLS or as another cluster's, if it was.
   std::string refusal_;
 };

@@ -20,8 +20,6 @@ namespace {
 
 // Servers that keep pointing at each other are between maps, and asking faster will not help.
 constexpr int kPromptRedirectsMax = 5;
-// Shards learn of a new map at different moments, so a short run of redirects proves nothing.
-constexpr int kRetriesBeforeReconnecting = 8;
 // Until then, another copy is the better remedy.
 constexpr Duration kReadDoubtsMapAfter = 20ms;
 constexpr Duration kMapPoll = 1ms;
@@ -297,13 +295,11 @@ void Router::Redirect(Request& request, Remote& from, std::string_view error) {
   ++troubles_.counters.redirects;
   Remote* target = remotes_.Find(ReadRedirect(error));
   const Instant now = environment_.now();
+  if (target == &from) from.NoteRedirectToItself(now);
   // Past its deadline a write must not be sent: the servers may have forgotten an earlier attempt.
   if (target == nullptr || now >= request.deadline ||
       ++request.progress.redirects > kPromptRedirectsMax) {
     request.progress.redirects = 0;
-    // It keeps naming the address that was dialled, so the name led to another server.
-    if (target == &from && request.progress.retries >= kRetriesBeforeReconnecting)
-      from.ReconnectSoon();
     NoteTrouble(request, error);
     return Retry(request, &from, 0ns);
   }
