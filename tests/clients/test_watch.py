@@ -1,5 +1,7 @@
 """WATCH from the libraries that would send their transaction to a slot's new owner without it."""
 
+from subprocess import PIPE, Popen
+
 import pytest
 
 from harness import key_in, wait_until
@@ -91,3 +93,33 @@ def test_a_watched_exec_behind_a_redirected_command_is_nil(cluster):
     move(cluster)
     wait_until(lambda: str(owner.call("GET", KEY)).startswith("MOVED"), "the redirect")
     assert owner.pipeline([("GET", KEY), ("MULTI",), ("SET", KEY, 99), ("EXEC",)])[-1] is None
+
+
+RUBY_THAT_READS = """
+require 'redis'
+$stdout.sync = true
+client, key = Redis.new(cluster: ["redis://127.0.0.1:#{ARGV[0]}"]), ARGV[1]
+2.times do
+  client.watch(key) do
+    value = client.get(key).to_i
+    puts value
+    $stdin.gets
+    puts client.get(key)
+    p client.multi { |transaction| transaction.set(key, value - 1) }
+  end
+end
+"""
+
+
+@pytest.mark.parametrize("seat", ["outsider", "backup"])
+def test_a_read_does_not_lead_ruby_away_from_its_watch(cluster, seat):
+    other, tablet = cluster.client(), cluster.tablet(10)
+    target = cluster.outsiders(tablet)[0] if seat == "outsider" else tablet["backups"][0]
+    other.call("SET", KEY, 100)
+    command = ["ruby", "-e", RUBY_THAT_READS, str(cluster[tablet["owner"]].port), KEY]
+    with Popen(command, stdin=PIPE, stdout=PIPE, text=True) as ruby:
+        assert ruby.stdout.readline() == "100\n"
+        cluster.admin("move", "10", "--to", target)
+        other.call("DECRBY", KEY, 50)
+        assert ruby.communicate("\n\n")[0].split() == ["50", "nil", "50", "50", '["OK"]']
+    assert other.call("GET", KEY) == "49"

@@ -13,8 +13,11 @@ constexpr size_t kBytesPerWatch = 2 * sizeof(std::string);
 // Notes the keys' stamps, once the shard has vouched for reading them.
 class WatchKeys final : public Procedure {
  public:
-  WatchKeys(Args keys, ClientState& client)
-      : keys_(keys.begin(), keys.end()), client_(client), multi_(client.multi) {}
+  WatchKeys(Args watch, ClientState& client)
+      : keys_(watch.begin() + 1, watch.end()),
+        client_(client),
+        multi_(client.multi),
+        may_follow_moved_(MayFollowMoved(watch, client)) {}
 
   std::vector<Slot> NextRound(const RoundOutcome& last, Reply& reply) override {
     const Slot slot = SlotOfKey(keys_.front());
@@ -33,6 +36,7 @@ class WatchKeys final : public Procedure {
       return {};
     }
     multi_.AddSlot(slot);
+    if (may_follow_moved_) multi_.watch_follows_moved = slot;
     for (size_t i = 0; i < keys_.size(); ++i) {
       multi_.watched.push_back(std::move(keys_[i]));
       multi_.watched.push_back(std::to_string(stamps_[i]));
@@ -53,6 +57,7 @@ class WatchKeys final : public Procedure {
   std::vector<std::string> keys_;
   const ClientState& client_;
   MultiState& multi_;
+  const bool may_follow_moved_;
   std::vector<uint64_t> stamps_;
   bool begun_ = false;
 };
@@ -75,7 +80,7 @@ void Watch(NodeCall& call) {
     multi.NoteRefusedWatch(SlotOfKey(keys.front()));
     return call.reply.Error(kNoRoomForTransaction);
   }
-  call.client.procedure = std::make_unique<WatchKeys>(keys, call.client);
+  call.client.procedure = std::make_unique<WatchKeys>(call.args, call.client);
 }
 
 void Unwatch(NodeCall& call) {

@@ -23,6 +23,10 @@ std::string_view RefusalOfWatch(const ClientState& client) {
   return {};
 }
 
+bool MayFollowMoved(Args watch, const ClientState& client) {
+  return watch[0] == "watch" && client.library_name.empty() && !client.keeps_watch;
+}
+
 void EndFailedWatch(Slot slot, MultiState& multi, Reply& reply) {
   // It comes at once and may last, so a client that only saw nil would spin.
   if (HasCode(reply.Written(), "-CLUSTERDOWN")) return multi.NoteFailedWatch(slot);

@@ -13,6 +13,9 @@ namespace gimbal {
 // The error for this client's WATCH. It is empty if the client may watch.
 std::string_view RefusalOfWatch(const ClientState& client);
 
+// Whether the WATCH may be ruby-redis's, which keeps its connection until it is redirected.
+bool MayFollowMoved(Args watch, const ClientState& client);
+
 // For a WATCH that has no stamps, and an error in `reply`. Its EXEC may be on the way, and must not
 // run. If it has only timed out, the WATCH is taken, as one whose key has changed: a client that
 // got the error would not UNWATCH, and would leave that EXEC's failure to the connection's next
