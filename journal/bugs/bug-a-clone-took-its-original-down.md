@@ -33,3 +33,6 @@ At first `CLUSTER SLOTS` hid them too. An independent model tester of the latest
 It then counted as having lost them, so its `SCAN` listed every key, and its `FLUSHALL` emptied the cluster. Not counting that would let a client with that map sweep past the other servers, and refusing the map would keep stock clients out while one server is missing.
 
 So `CLUSTER SLOTS`, `SHARDS` and `NODES` of a half-started clone still name the original's servers, as in 0.2.0. The tests are `test_a_half_started_clone_shows_no_server_of_its_original`, which is expected to fail, and `test_a_cold_start_leaves_each_primary_only_its_own_slots`.
+
+No other rule can spare every cluster that is no clone. A half-started clone has a restored etcd, new processes at new addresses, and listed servers that are not heard. So has a cluster that is being started on other machines after a disaster.
+They differ only in whether the listed processes run, and a clone must not dial those.
