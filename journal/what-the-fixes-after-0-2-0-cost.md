@@ -26,4 +26,31 @@ A third set covers the look-up for each message from a peer, and the changes to 
 | capacity | 1.78, 1.83, 1.73 | 1.77, 1.75, 1.82 |
 | saturation | 2.16, 2.60, 2.80 | 2.45, 2.76, 3.02 |
 
-[Moves among requests are slower](each-move-by-itself.md) on purpose. This does not cover a caller's own `ONCE`, `WAITAOF`, the proxy, a fourth member that takes only the log, or the time of a failover.
+## Failovers and moves
+
+Again three runs each, in turn. The crashes are `./dev bench failover --fault kill kill-two --size 100M`, at half of each run's saturation. No request failed.
+The move is a new cluster's first: 546 MB off a hot source, under the outside generator's auctions at 500,000 keys a second, without shams. Its ratio is the worst of the four p99s.
+
+| | 389f8540 | d278499b |
+|---|---|---|
+| the outage after one kill, ms | 33, 35, 38 | 30, 25, 28 |
+| after two, ms | 36, 52, 46 | 53, 49, 87 |
+| the repair after one, MB/s | 330, 286, 305 | 319, 316, 311 |
+| p99 before that kill, µs | 289, 275, 271 | 243, 216, 240 |
+| p99 in that repair, µs | 536, 453, 492 | 521, 469, 517 |
+| the move, MB/s | 196, 869, 969 | 314, 328, 327 |
+| p99 before the move, µs | 356, 352, 360 | 631, 393, 377 |
+| the move's ratio | 1.45, 1.14, 1.26 | **2.08**, 1.15, **2.97** |
+
+[Moves among requests are slower](each-move-by-itself.md) on purpose. The two misses looked like harm from that change, so a throwaway build then switched its parts off in turn, on another machine, with a new cluster for each move:
+
+| | seconds | ratios |
+|---|---|---|
+| as it is | 1.6 to 2.0 | 1.15, 1.31, **1.57**, 1.06, 1.24, 1.09, 1.34, 1.19, 1.19, 0.97, **1.66**, 1.29 |
+| all of it off, as in 389f8540 | 0.5 to 0.6 | 1.19, 1.18, 1.08, 1.26, 1.28, **1.88**, 1.43, 1.21, 1.50, **1.54**, 1.39, 1.47 |
+| shards wake the relay and the pager | 1.6 to 1.7 | 1.19, 1.00, 1.31, 1.16, 1.11, 1.19 |
+| the old pace | 0.6 to 0.7 | 1.43, 1.13, 1.33, 1.39, **2.42**, 1.45 |
+
+Both ways missed twice in twelve, so the change was kept. The slower pace has the lower median, 1.22 against 1.34. Polling in place of waking showed no gain here. The two large misses did not repeat, and are not explained.
+
+None of this covers a caller's own `ONCE`, `WAITAOF`, the proxy, or a fourth member that takes only the log.
