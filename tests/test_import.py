@@ -3,6 +3,7 @@
 import json
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -359,3 +360,38 @@ def test_an_import_runs_no_write_after_a_command_that_fails(new_cluster, tmp_pat
         file.write_text(f"{failing}\nSET later x\n")
         assert transfer(cluster, "import", "--file", file).returncode == 1
         assert cluster.client().call("GET", "later") is None, failing
+
+
+def test_a_command_under_its_own_name_keeps_its_place_in_an_import(new_cluster, tmp_path):
+    cluster, file = new_cluster(servers=3, disks=False), tmp_path / "commands"
+    born = int(time.time() * 1000)
+    file.write_text(
+        "SET k first\nSET k second\nSET k third\n"
+        f"ONCE 1 1@{born} 0 EVAL \"redis.call('set', KEYS[1], 'last')\" 1 k\n"
+        "SET {b}from first\nSET {b}from second\nSET {b}from last\n"
+        f"ONCE 1 2@{born} 0 BITOP OR {{b}}to {{b}}from\n"
+    )
+    assert transfer(cluster, "import", "--file", file).returncode == 0
+    assert [cluster.client().call("GET", key) for key in ("k", "{b}to")] == ["last"] * 2
+
+
+def test_an_import_runs_no_write_after_one_that_costs_too_much(new_cluster, tmp_path):
+    cluster, file, size = new_cluster(servers=3, disks=False), tmp_path / "commands", 400_000
+    client = cluster.client()
+    for at in range(0, size, 5000):
+        scored = (word for i in range(at, at + 5000) for word in (i, f"member{i}"))
+        assert client.call("ZADD", "z", *scored) == 5000
+    rescored = (word for i in range(0, size, 13) for word in (str(i * 7919 % size), f"member{i}"))
+    words = ["ZADD", "z", *rescored]
+    costly = f"*{len(words)}\r\n" + "".join(f"${len(word)}\r\n{word}\r\n" for word in words)
+    file.write_text(costly + "".join(f"SET later{i} 1\n" for i in range(50)))
+    result = transfer(cluster, "import", "--file", file)
+    assert result.returncode == 1 and "would take too long" in result.stderr
+    assert client.pipeline([("GET", f"later{i}") for i in range(50)]) == [None] * 50
+
+
+def test_only_spaces_and_tabs_end_a_word_in_an_import(new_cluster, tmp_path):
+    cluster, file = new_cluster(servers=3, disks=False), tmp_path / "commands"
+    file.write_text("RPUSH list one\vtwo\tpage\f \vlast\r\n")
+    assert transfer(cluster, "import", "--file", file).returncode == 0
+    assert cluster.client().call("LRANGE", "list", 0, -1) == ["one\vtwo", "page\f", "last"]

@@ -146,6 +146,19 @@ def test_a_backup_between_two_restores_does_not_undo_the_second(new_cluster, tmp
     assert values() == ["wednesday" * 100] * 3
 
 
+def test_a_newer_file_does_not_shield_what_was_restored_with_it(new_cluster, tmp_path):
+    cluster = new_cluster(servers=3, disks=False)
+    client = cluster.client()
+    for day, key in (("monday", "{t}a"), ("tuesday", "{t}a"), ("wednesday", "{t}b")):
+        assert client.call("SET", key, day) == "OK"
+        assert transfer(cluster, "backup", tmp_path / day).returncode == 0
+        assert client.call("DEL", key) == 1
+    for days in (["monday", "wednesday"], ["tuesday"]):
+        files = [tmp_path / day for day in days]
+        assert transfer(cluster, "restore", "--keep-newer", "--slots", "0-16383", *files).returncode == 0
+    assert client.call("MGET", "{t}a", "{t}b") == ["tuesday", "wednesday"]
+
+
 def test_a_backup_can_be_seeded_with_a_proxy(new_cluster, tmp_path):
     cluster = new_cluster(servers=4, disks=False)
     records = load(cluster.client(), (0, 16383), 100)

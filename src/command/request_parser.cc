@@ -52,7 +52,8 @@ bool TakeWord(std::string_view& line, std::string& out) {
   while (!line.empty()) {
     const char c = line.front();
     line.remove_prefix(1);
-    if (quote == 0 && absl::ascii_isspace(c)) return true;
+    // As in Redis, other white space is skipped between words but does not end one.
+    if (quote == 0 && (c == ' ' || c == '\t' || c == '\r' || c == '\n')) return true;
     if (quote != 0 && c == quote) return line.empty() || absl::ascii_isspace(line.front());
     if (quote == 0 && (c == '"' || c == '\'')) {
       quote = c;

@@ -12,6 +12,18 @@ namespace {
 
 // Within the limits of keys, names and values alike.
 constexpr size_t kPlainWordBytesMax = 60 * 1024;
+// Far within the work that one request may do, in a collection of any size.
+constexpr size_t kPlainWordsMax = 2048;
+constexpr size_t kPlainBytesMax = 256 * 1024;
+
+bool IsSmall(Args args) {
+  size_t bytes = 0;
+  for (const std::string_view word : args) {
+    if (word.size() > kPlainWordBytesMax) return false;
+    bytes += word.size();
+  }
+  return args.size() <= kPlainWordsMax && bytes <= kPlainBytesMax;
+}
 
 bool IsATime(std::string_view word) {
   // It overflows in no unit.
@@ -81,10 +93,7 @@ constexpr auto kForms = std::to_array<Form>({
 
 std::optional<PlainWrite> AsPlainWrite(const Command& command, Args args) {
   const auto* form = std::ranges::find(kForms, command.name, &Form::name);
-  const auto is_long = [](std::string_view word) { return word.size() > kPlainWordBytesMax; };
-  if (form == kForms.end() || !form->fits(args) || std::ranges::any_of(args, is_long)) {
-    return std::nullopt;
-  }
+  if (form == kForms.end() || !form->fits(args) || !IsSmall(args)) return std::nullopt;
   return form->write;
 }
 

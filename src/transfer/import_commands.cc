@@ -11,6 +11,7 @@
 
 #include "client/resp_writer.h"
 #include "command/arguments.h"
+#include "command/request_check.h"
 #include "command/table.h"
 #include "transfer/backup_file.h"
 #include "transfer/cluster/record_sink.h"
@@ -207,6 +208,16 @@ bool HasOwnName(const Command& command, Args args) {
   return is_once(args[0]) || (takes_a_name && std::ranges::any_of(args.subspan(2), is_once));
 }
 
+// As a server finds it, which for ONCE depends on what that carries. One that a server would refuse
+// is sent all the same, so that it fails in its turn.
+std::string_view FirstKeyOf(const Command& command, Args args) {
+  std::string refusal;
+  Reply reply(refusal, Protocol::kResp2);
+  Duration work{};
+  const Route route = CheckRequest(args, {}, reply, work);
+  return args[route.slot ? route.key_at : command.keys.first];
+}
+
 absl::Status Queue(Args args, uint64_t number, std::vector<Step>& steps) {
   if (args.size() == 2 && IsWord(args[0], "select") && args[1] == "0") return absl::OkStatus();
   const Command* command = FindCommand(args[0]);
@@ -224,7 +235,7 @@ absl::Status Queue(Args args, uint64_t number, std::vector<Step>& steps) {
     job.repeats = client::Repeats::kByName;
   }
   const bool has_one_key = args.size() == 2 || command->keys.first == command->keys.last;
-  steps.push_back({std::string(args[command->keys.first]), has_one_key, command->may_only_remove,
+  steps.push_back({std::string(FirstKeyOf(*command, args)), has_one_key, command->may_only_remove,
                    AsPlainWrite(*command, args), std::move(job)});
   return absl::OkStatus();
 }

@@ -124,10 +124,20 @@ absl::StatusOr<std::optional<Version>> FindCut(std::span<const CheckedFile> file
   return all->HoldsAfter(*recovered) ? std::optional(all->cut) : std::nullopt;
 }
 
+// Of a key's records in each file.
+using Saved = std::vector<std::vector<Record>>;
+
+size_t FileWithTheNewest(const Saved& saved) {
+  const auto version = [](const std::vector<Record>& records) {
+    return records.empty() ? std::nullopt : std::optional(records.front().version);
+  };
+  return std::ranges::max_element(saved, {}, version) - saved.begin();
+}
+
 // It holds what all the files have of the slot in memory.
 absl::Status SendNewestOfSlot(std::span<CheckedFile> files, Slot slot, RecordSink& sink) {
   std::deque<std::string> buffers;
-  std::map<std::string_view, std::vector<std::vector<Record>>> keys;
+  std::map<std::string_view, Saved> keys;
   for (size_t i = 0; i < files.size(); ++i) {
     for (BackupPosition frame : files[i].FramesWith(slot)) {
       absl::StatusOr<std::string_view> run = files[i].ReadNext(frame, buffers.emplace_back());
@@ -142,7 +152,9 @@ absl::Status SendNewestOfSlot(std::span<CheckedFile> files, Slot slot, RecordSin
   const absl::StatusOr<std::optional<Version>> cut = FindCut(files, slot, sink);
   if (!cut.ok()) return cut.status();
   collection::TaggedRecords tagged;
+  std::vector<std::vector<std::string_view>> keys_by_file(files.size());
   for (auto& [key, saved] : keys) {
+    keys_by_file[FileWithTheNewest(saved)].push_back(key);
     std::erase_if(saved, [](const std::vector<Record>& records) { return records.empty(); });
     for (const std::vector<Record>& records : saved) {
       if (const auto tag = collection::TagIn(records.back()))
@@ -154,10 +166,16 @@ absl::Status SendNewestOfSlot(std::span<CheckedFile> files, Slot slot, RecordSin
     if (status.ok()) status = sink.Add(record);
   };
   const auto is_kept = [&](const auto& records) { return records.front().version <= *cut; };
-  for (const auto& [key, saved] : keys) {
-    if (std::ranges::all_of(saved, is_kept) || collection::JoinSaved(saved, add, tagged)) continue;
-    sink.tally().LeaveOut(key,
-                          "a collection of which these files have only a part, which was restored");
+  for (const std::vector<std::string_view>& of_a_file : keys_by_file) {
+    for (const std::string_view key : of_a_file) {
+      const Saved& saved = keys.at(key);
+      if (std::ranges::all_of(saved, is_kept) || collection::JoinSaved(saved, add, tagged))
+        continue;
+      sink.tally().LeaveOut(
+          key, "a collection of which these files have only a part, which was restored");
+    }
+    // To a later restore, all the records of one command are as new as the newest of them.
+    sink.EndRun(slot);
   }
   return status;
 }

@@ -80,6 +80,11 @@ absl::Status RecordSink::Add(const Record& record) {
   return unflushed_bytes_ < kReadAheadBytes ? absl::OkStatus() : Deliver();
 }
 
+void RecordSink::EndRun(Slot slot) {
+  const auto run = runs_.find(slot);
+  if (run != runs_.end() && !run->second.empty()) Queue(slot, run->second);
+}
+
 void RecordSink::Queue(Slot slot, std::string& run, std::optional<Part> part) {
   const std::string key = part ? collection::KeyForPart(slot, part->number) : ShortKeyOf(slot);
   courier_.Add(slot,

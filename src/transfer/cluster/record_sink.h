@@ -24,6 +24,8 @@ class RecordSink {
 
   // The parts of a collection must come in their order.
   absl::Status Add(const Record& record);
+  // What is added to the slot from now on goes in another command.
+  void EndRun(Slot slot);
   // Returns when all that was added is stored, and fails if a recovery may have undone some.
   absl::Status Flush();
   absl::StatusOr<Epoch> LastRecoveryOf(Slot slot);
