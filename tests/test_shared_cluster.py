@@ -86,6 +86,22 @@ def test_no_command_reaches_another_teams_keys(log_in):
     assert log_in("b").call("GET", FOREIGN) == "theirs" and a.call("GET", OWN) == "ours!"
 
 
+def test_a_proxy_whose_own_login_has_patterns_refuses_a_flush(new_cluster):
+    cluster = new_cluster(servers=3, kind=SecureCluster)
+    password = cluster.secrets.values["password"]
+    with cluster.secrets["users"].open("a") as users:
+        users.write(f"\nads read-write {password} ~ads:*\n")
+    for server in cluster.servers:
+        os.kill(server.pid, signal.SIGHUP)
+    wait_until(lambda: all("reloaded" in s.log() for s in cluster.servers), "the reload")
+    owner = cluster.connect(cluster.tablet(slot_of(FOREIGN))["owner"])
+    assert owner.pipeline([("AUTH", password), ("SET", FOREIGN, "theirs")]) == ["OK", "OK"]
+    proxy = cluster.connect(cluster.add_proxy("--cluster-user", "ads", "--timeout-ms", 50_000).name)
+    assert proxy.call("AUTH", password) == "OK"
+    assert code(proxy.call("FLUSHALL")) == "NOPERM"
+    assert owner.call("GET", FOREIGN) == "theirs"
+
+
 def test_a_scan_lists_only_ones_own_keys(log_in):
     assert [sorted(log_in(user).scan()) for user in ("a", "b", "default")] == [
         [OWN],

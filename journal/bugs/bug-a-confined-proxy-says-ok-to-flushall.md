@@ -1,12 +1,15 @@
-# `FLUSHALL` says `OK` and deletes nothing, if the proxy's login has key patterns
+# `FLUSHALL` said `OK` and deleted nothing, if the proxy's login had key patterns
 
 - Row: none
-- State: open
+- State: fixed
 - Found by: an independent model tester of the clients
-- Cost: none yet
+- Cost: one more read in a flush that finds no key; not measured
 
 The proxy's login was confined to `ads:*`, and the cluster had only other keys. `FLUSHALL` gave `OK`, and `DBSIZE` then 1. A server refuses that user with `NOPERM`. 0.2.0 does the same.
 
-By reading, `Flush` in `src/client/sweeps.cc` finds keys by `GIMBAL SCAN`, which hides foreign ones, so it never sends the command that would be refused. The C++ client shares that code. No fix has been tried.
+`Flush` in `src/client/sweeps.cc` finds keys by `GIMBAL SCAN`, which hides foreign ones, so it never sent the command that would be refused. The C++ client shares that code.
 
-Expected failure: `tests/open/scripts/proxy_with_a_confined_login_says_ok_to_flushall.py`.
+A flush that has found no key now reads the last slot with `SLOTDUMP`, which is refused to exactly the users from whom a scan hides keys. It then answers `NOPERM`. A `SLOTFLUSH` would have shown the same,
+but is a write, which a full server may refuse. A flush that does find one of the login's own keys ends with `UNCERTAIN` and the server's `NOPERM`, as before.
+
+`test_a_proxy_whose_own_login_has_patterns_refuses_a_flush` fails without the fix.

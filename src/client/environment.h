@@ -107,6 +107,8 @@ class Environment {
   virtual std::unique_ptr<Stream> NewStream(Stream::Listener& listener) = 0;
   // As far as is known without waiting.
   virtual size_t CountAddresses(const std::string& host) = 0;
+  // So that its first dial need not wait for a name server. False if `host` is not a name.
+  virtual bool LookUpAhead(const std::string& /*host*/) { return false; }
 
   // One turn: Flush(), wait for input, BeginInput(), give the streams' input to their listeners,
   // RingAlarms() and Flush().

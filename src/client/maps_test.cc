@@ -1,5 +1,7 @@
 // What the client does while its map is large, out of date, or names nobody for a slot.
 
+#include <gtest/gtest-spi.h>
+
 #include "client/client_testing.h"
 
 namespace gimbal::client {
@@ -23,7 +25,40 @@ class MapsTest : public ClientTest {
     shards_[1].usual = Redirect("MOVED", 2);
     shards_[2].usual = ":9\r\n";
   }
+
+  // Shard 3 has a name and no slots. Returns whether a dial of it would find its address at once.
+  bool KnowsANewServersAddress(Options options) {
+    SetMembers({0});
+    map_.replace(map_.rfind("127.0.0.1"), 9, "localhost");
+    Reactor reactor;
+    options.seeds = {shards_[0].address()};
+    client_.emplace(std::move(options), static_cast<Environment&>(reactor));
+    RunUntil([&] { return client_->ready() && !reactor.resolver().LookingUpFor({"localhost"}); });
+    const bool knows = reactor.resolver().Find({"localhost"}).has_value();
+    client_.reset();
+    return knows;
+  }
 };
+
+TEST_F(MapsTest, AServerIsLookedUpBeforeItHasSlots) {
+  EXPECT_TRUE(KnowsANewServersAddress({.looks_up_ahead = true}));
+}
+
+// See journal/bugs/bug-a-move-to-a-new-server-waits-for-a-lost-name-server.md.
+TEST_F(MapsTest, KnownIssueAnyClientLooksAServerUpBeforeItHasSlots) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(KnowsANewServersAddress({})), "");
+}
+
+TEST_F(MapsTest, AClientThatLooksUpAheadSoonAsksForTheMapAgain) {
+  SetMembers({0});
+  map_.replace(map_.rfind("127.0.0.1"), 9, "localhost");
+  Connect({.looks_up_ahead = true});
+  const Instant by = Reactor::Now() + 1600ms;
+  const uint64_t loads = client_->counters().map_loads;
+  RunUntil([&] { return Reactor::Now() > by; });
+  client_->Poll();
+  EXPECT_GT(client_->counters().map_loads, loads);
+}
 
 TEST_F(MapsTest, AClientInTroubleFetchesAMegabyteOfMapsASecondAtMost) {
   SetMembers({0});

@@ -103,10 +103,26 @@ class Flush : public std::enable_shared_from_this<Flush> {
         Empty(next_slot_++, 0);
       }
     } else if (cursor == "0") {
-      Finish();
+      next_slot_ == 0 ? FinishIfTheScanWasWhole() : Finish();
     } else {
       ScanFrom(cursor);
     }
+  }
+
+  // A scan hides others' keys from a user with patterns. Such a user may not read a whole slot.
+  void FinishIfTheScanWasWhole() {
+    const std::array<std::string_view, 3> words{"SLOTDUMP", ShortKeyOf(kAllSlots.last), "0"};
+    router_.Submit({.verb = Verb::kRead, .key = words[1], .timeout = StepTimeout(), .words = words},
+                   [self = shared_from_this()](const Result& result) { self->OnDump(result); });
+  }
+
+  void OnDump(const Result& result) {
+    if (result.outcome == Outcome::kRefused && result.error.starts_with("NOPERM")) {
+      return done_({.outcome = Outcome::kRefused,
+                    .error = "NOPERM this user has no permissions to run the 'flushall' command"});
+    }
+    NoteOutcome(result);
+    Finish();
   }
 
   void NoteTablets() {

@@ -169,7 +169,11 @@ Remote* Remotes::AddServer(std::optional<HostAndPort> first, int64_t ports, std:
 
 void Remotes::SetCurrent(std::vector<Remote*> servers) {
   std::vector<bool> stays(all_.size());
-  for (const Remote* server : servers) stays[server->id()] = true;
+  expects_names_ = false;
+  for (const Remote* server : servers) {
+    stays[server->id()] = true;
+    if (settings_.looks_up_ahead) expects_names_ |= environment_.LookUpAhead(server->place().host);
+  }
   for (Remote* server : std::exchange(current_, std::move(servers))) {
     if (!stays[server->id()] && settings_.multiplexes) server->CloseIdleSoon();
   }

@@ -45,6 +45,7 @@ struct RemoteSettings {
   bool sets_deadlines = false;
   // See Options.
   bool large_apart = false;
+  bool looks_up_ahead = false;
 };
 
 // Somewhere that a client sends requests, with its connections and its speed.
@@ -163,6 +164,8 @@ class Remotes {
   // The servers of the latest map.
   const std::vector<Remote*>& current() const { return current_; }
   void SetCurrent(std::vector<Remote*> servers);
+  // Whether a server that joins is likely to have a name that should be looked up at once.
+  bool expects_names() const { return expects_names_; }
   // One for each address that a seed's name is known to have.
   const std::vector<Remote*>& Seeds();
 
@@ -191,6 +194,7 @@ class Remotes {
   std::vector<size_t> addresses_of_seed_;
   ClusterTime time_;
   uint64_t cluster_changes_ = 0;
+  bool expects_names_ = false;
 };
 
 }  // namespace gimbal::client

@@ -63,6 +63,11 @@ std::unique_ptr<Stream> Reactor::NewStream(Stream::Listener& listener) {
 
 size_t Reactor::CountAddresses(const std::string& host) { return resolver_.FindAll({host}).size(); }
 
+bool Reactor::LookUpAhead(const std::string& host) {
+  resolver_.Prefetch({host});
+  return !Address::FromNumeric({host});
+}
+
 bool Reactor::LeaveParent() {
   const uint64_t forks = CountForks().as_child;
   if (std::exchange(forks_seen_, forks) == forks) return false;

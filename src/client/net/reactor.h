@@ -31,6 +31,7 @@ class Reactor final : public Environment {
   uint64_t forks() const override;
   std::unique_ptr<Stream> NewStream(Stream::Listener& listener) override;
   size_t CountAddresses(const std::string& host) override;
+  bool LookUpAhead(const std::string& host) override;
   void Poll(Duration wait) override;
 
   // Returns true, once, in the child of a fork(). The reactor then no longer watches the sockets

@@ -23,6 +23,9 @@ constexpr Duration kBackoffMax = 20ms;
 // Reading from a backup a little longer than needed costs less than thousands of clients polling.
 constexpr Duration kMapLifetimeWhileFilling = 400ms;
 constexpr Duration kMapLifetimeWhileChanging = 20ms;
+// A new server gets slots once the coordinator has looked its name up and dialled it. The client's
+// own look-up ends at most about this much later.
+constexpr Duration kMapLifetimeWithNames = 1s;
 constexpr Duration kMapLifetime = 10s;
 // A read is looked at again after each hedging delay, this many times, and then ever more rarely.
 constexpr int kPromptLooks = 2;
@@ -64,7 +67,8 @@ class GimbalPolicy final : public NamingPolicy {
 
   Duration MapLifetime(const SlotRoutes& routes) override {
     if (routes.changing()) return Jittered(kMapLifetimeWhileChanging);
-    return Jittered(routes.filling() ? kMapLifetimeWhileFilling : kMapLifetime);
+    if (routes.filling()) return Jittered(kMapLifetimeWhileFilling);
+    return Jittered(routes.expects_names() ? kMapLifetimeWithNames : kMapLifetime);
   }
 
   Remote* Choose(const Request& request, std::span<const RouteMember> route, Instant now) override {

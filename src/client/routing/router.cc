@@ -52,6 +52,7 @@ RemoteSettings SettingsFor(const Options& options, const RoutingPolicy& policy) 
   }
   if (options.is_batch)
     AppendCommand({"CLIENT", "CAPA", "BATCH"}, settings.greeting.emplace_back());
+  settings.looks_up_ahead = options.looks_up_ahead;
   policy.Configure(settings);
   return settings;
 }
