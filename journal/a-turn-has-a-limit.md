@@ -2,7 +2,7 @@
 
 [One meter and one budget](one-meter-one-budget.md) have since replaced these limits.
 
-A connection gets 16 KiB of requests a turn, which was taken to bound the turn. It bounds only ordinary requests. A reviewer sent 3,000
+A connection gets 16 KiB of requests a turn, which was taken to bound the turn. It bounds only ordinary requests. A model reviewer sent 3,000
 short, costly ones in a pipeline, and timed a `PING` on another connection (one run each, on a busy machine):
 
 | request | before | after |

@@ -30,7 +30,7 @@ To say that a slot is lost shows state, so it is a read, and [reads need promise
 | rule | |
 |---|---|
 | promises from all the other members, as for a value | A real loss that leaves fewer than three servers would answer `TRYAGAIN` for ever, and tell the operator nothing. |
-| **from all that its map does not call down** | Kept. To be fooled, it needs a map with one member down but not yet replaced, while it and the third are cut off together. A reviewer showed that this can be within two faults at a time; we have not seen it, and the cost is a refusal. |
+| **from all that its map does not call down** | Kept. To be fooled, it needs a map with one member down but not yet replaced, while it and the third are cut off together. A model reviewer showed that this can be within two faults at a time; we have not seen it, and the cost is a refusal. |
 
 The bug was older than the cure, which only made it likelier. The simulator had not met it in 100,000 seeds: it needs a slot to leave all three of its servers within one cut, and then a pull to beat the map.
 

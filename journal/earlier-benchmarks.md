@@ -385,7 +385,18 @@ Small tablets are [slowed on purpose](../docs/moves.md#pace), and larger ones mo
 
 There are earlier runs, [in waves](moving-in-waves.md#measurements) and [with other workloads](pace-by-spare-time.md#other-workloads).
 
-## A crash, while light loads were batched too
+## A crash, before 0.2.0
+
+`./dev bench failover --fault kill --size 100M` killed one of five servers with disks, under 200,000 to 240,000 single requests a second from stock clients. No request failed.
+
+| | Gimbal | 0.1.0 |
+|---|---|---|
+| the longest outage of any slots, ms | 43, 45, 28 | 423, 409, 459 |
+| the repair, MB/s, counted from the kill | 361, 398, 380 | 105, 112, 122 |
+| p99 before the kill, µs | 237, 285, 317 | 221, 176, 178 |
+| p99 in the repair, µs | 584, 571, 562 | 331, 239, 256 |
+
+Gimbal's p99s there are from three later runs, at 190,000 to 290,000 requests a second, whose repairs ran at 285 to 331 MB/s. 0.1.0 did not run beside those.
 
 The runs of 97d6fac1 that gave outages of 43, 45 and 28 ms had a p99 of 1,112, 952 and 1,051 µs before the kill, and 1,174, 1,150 and 1,150 µs in the repair.
-Shards then [batched their replication](cheap-writes.md) at light loads too. [benchmarks.md](../docs/benchmarks.md#a-crash) has the p99 of three later runs.
+Shards then [batched their replication](cheap-writes.md) at light loads too.

@@ -15,7 +15,7 @@ The outcomes are model-labelled, by reading the documents and the code:
 
 | | what 0.2.0's documents said | outcome |
 |---|---|---|
-| S1 | Three servers may be only two machines. | **fixed** for new writes, by [a log member](writes-beside-a-full-third-machine.md) and [a hub](a-hub-beside-a-broken-link.md). **bug** for older keys: J2 and its neighbours |
+| S1 | Three servers may be only two machines. | **fixed** for new writes, by [a log member](writes-beside-a-full-third-machine.md) and [a hub](a-hub-beside-a-broken-link.md). **bug** for older keys: J2 |
 | S2 | Maintenance is one of the two crashes. | **kept**: the operator has stopped that server, so two crashes make three. `gimbal restart` and SIGTERM use up none |
 | S3 | Without memory, older data stays at two copies. | **kept**: a third copy needs room, and the status foretells that. **bug** where there is some: J50, M2 |
 | S4 | Reads need clock rates within 2%, and a clock that runs. | **bug**: J19, J20, J33 |
@@ -73,5 +73,5 @@ The outcomes are model-labelled, by reading the documents and the code:
 | X15 | Two servers of three cannot write, or cannot serve. | **worded**: they cannot serve, since a tablet needs three |
 | X16 | Batching costs 1 ms, or 1.4. | **worded**: up to 1.4 |
 | X17 | Only `CONFLICT` is a `ONCE` outcome, or other errors too; it is kept for 75 s, or 80. | **worded**: an error that came with a write is one too, and it is kept for 75 s |
-| X18 | Every request is answered within 2 s, but not `WAITAOF` or `GIMBAL DIGEST`. | **kept** for `WAITAOF`, as in Redis. **bug** for `GIMBAL DIGEST`, which has no test |
+| X18 | Every request is answered within 2 s, but not `WAITAOF` or `GIMBAL DIGEST`. | **kept** for `WAITAOF`, as in Redis. **bug** for `GIMBAL DIGEST` |
 | X19 | Restart by SIGTERM, or by `gimbal restart`. | **worded**: [upgrades.md](../docs/upgrades.md#a-server) says when to use which |

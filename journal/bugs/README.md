@@ -29,7 +29,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [The proxy and the C++ client can miss that a server stood still](bug-a-client-can-miss-that-its-server-stood-still.md) | open | none |
 |  | [A proxy wrote to a cluster that was made from copies of its own cluster's disks](bug-a-client-followed-a-copy-of-its-cluster.md) | partly fixed | after a rebuild of the map, clients come back through a seed, after at least 1 s, and a `gimbal backup` that spans it fails. A coordinator of format 3 forgets what the new tag is made of (docs/upgrades.md). One more command on each new connection, which a server refuses until it has heard of the client's term |
 |  | [Starting a clone took its running original down](bug-a-clone-took-its-original-down.md) | partly fixed | a look-up in the map for each message from a peer, and up to 256 KiB a shard. When servers and coordinators all start anew, the first map comes one report later. Not measured |
-|  | [A crash in a catch-up stops all writes](bug-a-crash-in-a-catch-up-stops-all-writes.md) | open | none yet |
+|  | [A digest of much data takes over 2 s](bug-a-digest-of-much-data-takes-over-2-s.md) | open | none |
 |  | [A disk that was given up came back, and tore a slot without a name](bug-a-disk-that-was-given-up-tore-a-slot.md) | partly fixed | after a recovery that was cut short, more slots are named that may be whole. A second recovery pulls again what the first had not finished. Each copy takes 8 more bytes. No field or note is added. None of this was measured. |
 |  | [A failed WATCH aborts a later transaction on its connection](bug-a-failed-watch-aborts-a-later-transaction.md) | partly fixed | a `WATCH` no longer says that its slot is in trouble; the next read does |
 |  | [A full server refuses HEXPIRE](bug-a-full-server-refused-hexpire.md) | partly fixed | none measured |
@@ -40,26 +40,26 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A limp near the limit is found late on a crowded machine](bug-a-limp-near-the-limit-is-found-late.md) | open | none |
 |  | [A limping owner's heir held requests while it tried a recruit](bug-a-limpers-heir-held-requests-for-its-recruit.md) | partly fixed | one more epoch, in which the limper is a backup, if the heir and the recruit share no tablet; not measured |
 |  | [A lossy machine was seated as a log member again and again](bug-a-lossy-machine-was-seated-again-and-again.md) | open | none |
-|  | [A machine that a cut leaves alone does not know the time](bug-a-machine-that-is-left-alone-does-not-know-the-time.md) | open | none |
+|  | [A machine that a cut leaves alone does not know the time](bug-a-machine-that-is-left-alone-does-not-know-the-time.md) | open | 8 bytes in each answer to a check of the map; beside such a cut, a coordinator's wrong clock makes keys live longer |
 |  | [Half of the servers or more go on serving after `accept-loss` has given them up](bug-a-majority-that-is-given-up-serves-on.md) | open | none |
 |  | [A move between throttled servers on a very slow link can eject sound members](bug-a-move-on-a-very-slow-link-ejects-members.md) | open | none |
 |  | [A move without faults shows some requests other errors than `MOVED`](bug-a-move-shows-sweeps-other-errors-than-moved.md) | partly fixed | none |
+|  | [A move to a new server waits for a lost name server](bug-a-move-to-a-new-server-waits-for-a-lost-name-server.md) | partly fixed | where servers have host names, each thread of a proxy asks for the map's changes every 1 to 1.5 s instead of every 10 to 15 s; not measured |
+|  | [A pipeline's read at a replica overtakes its write](bug-a-pipelines-read-at-a-replica-overtakes-its-write.md) | open, and no server can mend it | none |
 |  | [A power cut behind three disk alarms loses more than a second](bug-a-power-cut-behind-three-alarms-loses-more.md) | open; no fix is possible within the promises | none |
 |  | [A proxy whose seeds are all gone does not find a cluster whose map was rebuilt](bug-a-proxy-without-a-seed-misses-a-rebuilt-map.md) | open | none |
-|  | [A recruit is never seated around a hub](bug-a-recruit-is-never-seated-around-a-hub.md) | open | none |
 |  | [A repair that cannot fit makes no third copies at all](bug-a-repair-that-cannot-fit-makes-no-copies.md) | open | none |
 |  | [A restore after a loss cannot know what was lost](bug-a-restore-after-a-loss-cannot-know-what-was-lost.md) | open | none |
 |  | [A second power cut revives the evidence of failing disks](bug-a-second-cut-revives-old-disk-failures.md) | open | none yet |
 |  | [After a second power cut, the decider of a recovery needed a slot twice](bug-a-second-recovery-needed-a-slot-twice.md) | partly fixed | a decider that has no room for a slot twice folds up to 64 MiB in one step, and briefly holds a few times that beyond its `--memory`; unmeasured |
 |  | [One server of a cloned cluster stopped all failover](bug-a-server-of-a-copy-stopped-all-failover.md) | partly fixed | a note in etcd for an hour after such a server was last heard |
 |  | [A slot can run out of epochs](bug-a-slot-runs-out-of-epochs.md) | partly fixed | a slot can no longer be moved, merged, drained or taken off a limping server in its last 4,096 epochs |
-|  | [A slot that came back reordered a pipeline](bug-a-slot-that-came-back-reordered-a-pipeline.md) | partly fixed | a cancel right after a handover takes up to 0.5 s longer: 0.7 s in place of 0.15 s |
+|  | [A slot that came back reordered a pipeline](bug-a-slot-that-came-back-reordered-a-pipeline.md) | partly fixed | a cancel right after a handover takes up to 0.5 s longer: 0.7 s in place of 0.15 s. A move to a server that is redirecting a pipeline for the tablet waits for up to 1 s, and other requests that go to that server are held meanwhile. 256 KiB a server |
 |  | [A leap of 4 s ended keys early](bug-a-small-leap-ended-keys-early.md) | partly fixed | after a thread has stalled for 0.2 s, requests that need the time wait for one or two round trips to its peers |
 |  | [A sound minority stops serving if the coordinators are down too](bug-a-sound-minority-stops-without-a-coordinator.md) | open | none |
 |  | [A stalled pipeline goes on behind its refusal](bug-a-stalled-pipeline-goes-on.md) | open, and no server can mend it | none |
 |  | [A stock client waits out its own timeouts for a lost zone](bug-a-stock-client-waits-for-a-lost-zone.md) | open | none |
 |  | [A scan was answered by another server than was dialled](bug-a-sweep-was-answered-by-the-wrong-server.md) | partly fixed | a sweep's request under a name that is not the server's own goes through the list of servers; not measured |
-|  | [A tablet on one machine gets only one log member](bug-a-tablet-on-one-machine-gets-one-log-member.md) | open | none |
 |  | [A very slow clock holds requests for too long](bug-a-very-slow-clock-holds-requests-too-long.md) | open | none |
 |  | [A write outlived its deadline at a frozen machine](bug-a-write-outlived-its-deadline-at-a-frozen-machine.md) | partly fixed | a false alarm brings the deadlines already given nearer by its length; one more load for each write with a deadline, not measured |
 |  | [An import missed writes to its source, and a file that was cut](bug-an-import-missed-later-writes-and-a-cut-file.md) | partly fixed | a rehearsal while writers run exits with 1 |
@@ -76,10 +76,12 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [HMGET indexed a whole hash, which the meter undercharged](bug-hmget-indexed-a-whole-hash.md) | partly fixed | a transaction may hold about half as many `HMGET`s or `HSET`s of many names on a very large hash; any single one still fits |
 |  | [HRANDFIELD walked a hash that had an expired field](bug-hrandfield-walked-a-hash-with-an-expired-field.md) | partly fixed | none measured |
 |  | [HSCAN no longer gives all fields at once](bug-hscan-no-longer-gives-all-fields.md) | open | none |
+|  | [ioredis runs commands on a key in reverse after a crash](bug-ioredis-reorders-commands-after-a-crash.md) | open | none yet |
 |  | [Libraries lose their watch with their connection to the proxy](bug-libraries-lose-their-watch-with-the-proxy.md) | partly fixed | a stop can take one timeout longer if a connection keeps a watch |
 |  | [ioredis and redis-py split a pipeline in a move](bug-libraries-split-a-pipeline-in-a-move.md) | open | none |
 |  | [Two libraries' scans miss a primary that leaves](bug-library-scans-miss-a-primary-that-leaves.md) | partly fixed | node-redis's scans fail whenever a primary comes or goes, also where no key would have been missed |
 |  | [Keys are deleted early if half of the clocks are wrong](bug-most-clocks-being-wrong-ends-keys.md) | open | none |
+|  | [Nobody can tell a full member its changes](bug-nobody-can-tell-a-full-member-its-changes.md) | open | none yet |
 |  | [node-redis gets errors in a drain](bug-node-redis-gets-errors-in-a-drain.md) | open | none |
 |  | [The notes of expired fields filled a recovered cluster](bug-notes-of-expired-fields-filled-a-cluster.md) | partly fixed | in a slot that was once recovered, up to four more lookups for each hash that is deleted or is written again in one transaction, and for each key that is flushed; an expiry there rewrites one or two records of up to 768 bytes; not measured |
 |  | [Keys outlive their expiry if only two machines are heard, and one clock is wrong](bug-of-two-clocks-the-wrong-one-is-unknown.md) | open | none |
@@ -87,7 +89,10 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [Random choices never settled in a move](bug-random-choices-never-settled-in-a-move.md) | partly fixed | a script that has waited for eight pulls may see a TIME from up to 1.5 s earlier |
 |  | [Recoveries and rebalancing crawl on starved cores](bug-recoveries-and-rebalancing-crawl-on-starved-cores.md) | partly fixed | between throttled servers a move now builds a queue on a slow link, which a tester saw peak at 86 to 316 ms on links of 8 to 16 Mbit/s, against 8 to 214 before; the effect on requests is unmeasured. In a recovery, a tablet whose decider has not finished gets its other copies after the other repairs; that is unmeasured too |
 |  | [redis-py's asyncio client counts twice in a move](bug-redis-py-asyncio-counts-twice-in-a-move.md) | open | none |
+|  | [redis-py's asyncio client repeats a pipeline](bug-redis-py-asyncio-repeats-a-pipeline.md) | open, and no server can mend it | none |
+|  | [redis-py 4.3.4's pipelines fail for good after a server has gone](bug-redis-py-pipelines-fail-for-good.md) | open, and no server can mend it | none |
 |  | [redis-py 4.3 scans and flushes past a primary](bug-redis-py-sweeps-past-a-primary.md) | open | none |
+|  | [ruby-redis left its watch behind in a move](bug-ruby-left-its-watch-behind-in-a-move.md) | partly fixed | a second round trip for reads of a slot that has left, on a connection that still has such a watch there; a test for each request. Not measured |
 |  | [ruby-redis's pipelines count twice in a move](bug-ruby-redis-repeats-a-pipeline-in-a-move.md) | open | none |
 |  | [On saturated cores the check sees outages of over 2 s with no fault near](bug-saturated-cores-give-outages-of-over-2-s.md) | open | none |
 |  | [Separate restores hid newer data](bug-separate-restores-hide-newer-data.md) | partly fixed | a hidden record for 30 days for each `SLOTLOAD NEWER` that stores anything, and a look-up when a large collection is deleted. Not measured |
@@ -97,6 +102,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [Two crashes in a restart gave CLUSTERDOWN](bug-two-crashes-in-a-restart-gave-clusterdown.md) | partly fixed | if the restarted server never returns, the slot says `CLUSTERDOWN` only once its plan has lapsed |
 |  | [An etcd that was restored beside a cut-off one gave a slot two owners](bug-two-etcds-gave-a-slot-two-owners.md) | partly fixed | two more calls to etcd in a takeover, not measured. After a restore, nothing is failed over while three servers or more are unheard |
 |  | [Two faults during a move cost over 2 s](bug-two-faults-in-a-move-cost-over-2-s.md) | open | none |
+|  | [Two unreachable servers of one machine excused each other](bug-two-servers-of-a-machine-excused-each-other.md) | partly fixed | a firewall that is put before a machine which the coordinator has reached makes all its servers `unreachable`, as it did a single one |
 |  | [Upgrading before mending spread a wrong copy](bug-upgrading-before-mending-spread-a-wrong-copy.md) | partly fixed | writers stop for the search before the upgrade |
 | L1 | [Copies came to share a machine while the cluster said that it was healthy](bug-copies-shared-a-machine-in-a-healthy-cluster.md) | fixed | While copies share a machine no server is ready, so a rolling restart waits; parting copies data with the balancer off too, and may take a server's room to serve; a tablet with an unheard member or a full target may stay unsettled rather than share a machine; a new note in etcd, `forced-drains`. |
 | L2 | [A move with new backups put all three copies on one machine](bug-a-move-put-all-copies-on-one-machine.md) | fixed | Such a move is refused. |
@@ -198,6 +204,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | P24 | [A name that did not resolve stalled failovers and commands](bug-a-silent-name-stalled-http-calls.md) | fixed | a name that has moved costs one more failed call |
 | P25 | [A capped move holds up a rebalance and a drain](bug-a-capped-move-holds-up-a-rebalance-and-a-drain.md) | fixed | one more request to the coordinator for each round of a rebalance |
 | P25 | [Capped moves starved a drain](bug-capped-moves-starved-a-drain.md) | fixed | a shard may take part in two of the balancer's copies beside any number of capped moves; the effect on latency is unmeasured |
+|  | [A backup between two restores undid the second](bug-a-backup-between-restores-undid-the-second.md) | fixed | one more look-up for a key that `--keep-newer` would replace. Not measured |
 |  | [A backup chased expiring fields and keys](bug-a-backup-chased-expiring-fields.md) | fixed | none measured |
 |  | [In a recovery a backup frees its copy although the other backup has none](bug-a-backup-freed-its-copy-while-the-other-had-none.md) | fixed | two backups without room, whose disks are too old for just the changes, both wait |
 |  | [A backup redirected reads of keys that had just expired](bug-a-backup-redirected-reads-of-expired-keys.md) | fixed | format 4 has two more messages, `ExpiryWanted` and `ExpiryRefused`; such a read is held for a round trip or two, and for 500 ms if the owner does not answer |
@@ -219,11 +226,13 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A capped move keeps a server that was told to stop](bug-a-capped-move-keeps-a-leaver.md) | fixed | none |
 |  | [A client that was polled seldom never connected to a name](bug-a-client-that-polled-seldom-never-connected.md) | fixed | none |
 |  | [A comment at the top of a file became the token](bug-a-comment-became-the-token.md) | fixed | a cluster whose peer secret was such a comment needs a shutdown to change it |
+|  | [`FLUSHALL` said `OK` and deleted nothing, if the proxy's login had key patterns](bug-a-confined-proxy-says-ok-to-flushall.md) | fixed | one more read in a flush that finds no key; not measured |
 |  | [A user with key patterns could run `SLOWLOG LEN`](bug-a-confined-user-ran-slowlog-len.md) | fixed | none |
 |  | [A coordinator that slowed down by degrees kept its place](bug-a-coordinator-that-slowed-by-degrees-kept-its-place.md) | fixed | an etcd that slows down by degrees costs two or three takeovers, as a sudden slowdown does; when etcd was slow for every coordinator, a tester saw 5 to 8 claims before the elections settled |
 |  | [A copy that got no data waited for ever](bug-a-copy-that-got-no-data-waited-for-ever.md) | fixed | a field in each report. If the fault is the donors', or one record takes over 10 s to arrive, a sound filler is replaced and loses what it had copied; not measured |
 |  | [A copy that had not begun kept its room, while writes got `OOM`](bug-a-copy-that-had-not-begun-kept-its-room.md) | fixed | that third copy can come later |
 |  | [A SLOTCOUNT behind many pending writes was not woken](bug-a-count-behind-many-writes-was-not-woken.md) | fixed | none |
+|  | [A crash in a catch-up stops all writes](bug-a-crash-in-a-catch-up-stops-all-writes.md) | fixed | an old copy is now also thinned beside one complete member, so a third crash in that time leaves only a salvage; time not measured |
 |  | [A crash stopped relayed reads of other tablets](bug-a-crash-stopped-relayed-reads.md) | fixed | a shard may await one large reply from each server, where it awaited one in all |
 |  | [A crowd of FLUSHALLs made each wait for all the others](bug-a-crowd-of-flushes-had-no-bound.md) | fixed | a `FLUSHALL` that arrives during another's sweep waits for that one to end |
 |  | [A cursor was invalid on another connection](bug-a-cursor-was-invalid-on-another-connection.md) | fixed | ruby-redis's scans again miss a primary that leaves |
@@ -294,6 +303,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A recovery joined copies across a gap](bug-a-recovery-joined-copies-across-a-gap.md) | fixed | `gimbal recover` refuses a gap, and `gimbal accept-loss` salvages the writes above it |
 |  | [A recovery left slots on one disk for seconds](bug-a-recovery-left-slots-on-one-disk.md) | fixed | `gimbal recover` returns only when all three copies are saved, and members that lack the room for two copies wait for each other's disks. Slots serve as early as before. It was not measured at scale |
 |  | [A recovery on slow disks left a slot on no disk at all](bug-a-recovery-on-slow-disks-left-a-slot-on-none.md) | fixed | while no member's disk has saved a tablet, `gimbal recover` waits, and members that lack the room for a second copy do not begin theirs. If the decider's disk hangs for good, that lasts until its server is stopped. Slots serve as early as before |
+|  | [A recruit is never seated around a hub](bug-a-recruit-is-never-seated-around-a-hub.md) | fixed | a recruit that is the hub owns its tablets while it fills, so their requests wait for priority pulls; not measured |
 |  | [After an upgrade, a refused cancel named a move that could not be cancelled](bug-a-refused-cancel-named-a-move-that-could-not-be-cancelled.md) | fixed | none |
 |  | [A new server that was refused locked 0.1.0 out of its files](bug-a-refused-server-locked-the-old-program-out.md) | fixed | in the upgrade from 0.1.0, a server that is stopped between its first report and its first map comes back as after a crash |
 |  | [A relayed read gave an older value than the read before it](bug-a-relayed-read-passed-a-read-of-a-pending-entry.md) | fixed | such a read waits for its connection's earlier requests |
@@ -324,8 +334,10 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A salvage could hide a better backup](bug-a-salvage-can-hide-a-better-backup.md) | fixed | a restore of several files holds one slot of each in memory, and is not striped within a slot |
 |  | [A salvage dropped the end of a list](bug-a-salvage-dropped-the-end-of-a-list.md) | fixed | jobs whose pops were all lost come back, as other lost deletions do |
 |  | [A salvage lacked a slot's first writes](bug-a-salvage-lacked-a-slots-first-writes.md) | fixed | none |
+|  | [A salvage shields an old backup's keys from a newer backup](bug-a-salvage-shields-an-old-backups-keys.md) | fixed | a command and a note for each file that has the newest of some key in a slot. Not measured |
 |  | [A scan missed one of many names with one hash](bug-a-scan-missed-one-of-many-names-with-one-hash.md) | fixed | one SHA-256 of a name at each end of a step, only among such names; they may be given again |
 |  | [A scan of the cluster became slow](bug-a-scan-of-the-cluster-became-slow.md) | fixed | none |
+|  | [A script's error made libraries run it again](bug-a-scripts-error-made-libraries-run-it-again.md) | fixed | a script's own code that begins with `MOVED`, `ASK`, `READONLY` or `MASTERDOWN` gets a word in front |
 |  | [A script that had written answered "not applied"](bug-a-scripts-error-said-not-applied.md) | fixed | such an error has one more word than in Redis |
 |  | [A script's known error became UNCERTAIN](bug-a-scripts-known-error-became-uncertain.md) | fixed | such an error is logged as an outcome even with no write. Not measured |
 |  | [A script's own error became the reply to later commands](bug-a-scripts-own-error-answered-later-commands.md) | fixed | none |
@@ -360,12 +372,14 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [Without a coordinator, a sweep asked only 16 servers for the map](bug-a-sweep-asked-only-sixteen-servers.md) | fixed | while no coordinator answers, a sweep dials every server, and gets `TRYAGAIN` if any is silent |
 |  | [A scan or `FLUSHALL` of every primary missed slots across a rolling restart](bug-a-sweep-missed-slots-across-a-restart.md) | fixed | none |
 |  | [A disk's sweep repeated for ever](bug-a-sweep-of-the-disk-repeated-for-ever.md) | fixed | a sweep waits for the backlog to drain before a large record |
+|  | [A tablet on one machine gets only one log member](bug-a-tablet-on-one-machine-gets-one-log-member.md) | fixed | when the third machine is back, all such tablets begin a copy at once, as in a repair, and take one more epoch; not measured |
 |  | [A tag cut a collection short in an older restore](bug-a-tag-cut-a-collection-short-in-an-older-restore.md) | fixed | 0.2.0 reads a new backup of mostly large collections at fewer places at once, so it may restore it more slowly; not measured |
 |  | [A test of freed pages ran ahead of the pager](bug-a-test-of-freed-pages-ran-ahead-of-the-pager.md) | fixed | none |
 |  | [A callback that threw gave later requests the wrong replies](bug-a-throwing-callback-shifted-the-replies.md) | fixed | of several exceptions in one `Poll()`, only the first is seen |
 |  | [A request that timed out showed another request's error](bug-a-time-out-showed-anothers-error.md) | fixed | none |
 |  | [A transaction ended its own watch](bug-a-transaction-ended-its-own-watch.md) | fixed | none |
 |  | [A real loss answered `TRYAGAIN` after a server with nothing useful came back](bug-a-useless-holder-hid-a-loss.md) | fixed | one priority pull for each lost slot and live holder, whenever a holder returns |
+|  | [A vertical tab or a form feed ends a word of an inline command](bug-a-vertical-tab-ends-an-inline-word.md) | fixed | none |
 |  | [A void copy made three good ones void, which lost their slot](bug-a-void-copy-made-three-good-ones-void.md) | fixed | none |
 |  | [A WATCH hid a lost slot](bug-a-watch-hid-a-lost-slot.md) | fixed | [an older bug](bug-a-failed-watch-aborts-a-later-transaction.md) is back, in lost slots only |
 |  | [EXEC ran though a field of the watched hash had expired](bug-a-watch-missed-an-expired-field.md) | fixed | a stamp of a hash whose fields have deadlines reads its first deadlines, and may log their expiry; not measured |
@@ -391,14 +405,18 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A server that came back from a clean stop undid an accepted loss](bug-an-heir-undid-an-accepted-loss.md) | fixed | none |
 |  | [A client that rested left its healthy cluster for a seed's](bug-an-idle-client-left-a-healthy-cluster.md) | fixed | a client that polls seldom takes five polls to follow a seed to a rebuilt cluster |
 |  | [An import missed a node that its seed had not heard of](bug-an-import-believed-a-stale-seed.md) | fixed | none |
+|  | [An import goes on past a command that is refused for its cost](bug-an-import-goes-past-a-costly-command.md) | fixed | a command of over 2,048 words or 256 KiB runs alone in an import. Not measured |
 |  | [An import made its source evict keys](bug-an-import-made-its-source-evict-keys.md) | fixed | one more command for each string, and two for each collection (not timed); a source that allows neither is read a key at a time; an import from a source that evicts for other reasons fails too |
 |  | [An import missed a deletion at a writable replica](bug-an-import-missed-a-deletion-at-a-writable-replica.md) | fixed | an expiry that reaches a writable replica during an import makes that exit with 1 |
 |  | [An import missed keys of a slot that left and came back](bug-an-import-missed-a-slot-that-came-back.md) | fixed | none |
+|  | [An import missed transactions at a source that is Gimbal](bug-an-import-missed-transactions-at-a-gimbal.md) | fixed | an import exits with 1 even if the transactions only read |
 |  | [An import of `SADD`s stopped at a failover](bug-an-import-of-sadds-stopped-at-a-failover.md) | fixed | the outcomes of more commands count against the tool's share of memory |
 |  | [An import from the target's own proxy undid writes](bug-an-import-read-the-targets-own-proxy.md) | fixed | no proxy can be a source; a server of that cluster can |
+|  | [An import runs a script under `ONCE` before earlier writes of its key](bug-an-import-runs-a-named-script-out-of-order.md) | fixed | the import checks each command as a server does. Not measured |
 |  | [An import shuffled the fields of small hashes](bug-an-import-shuffled-small-hashes.md) | fixed | none |
 |  | [An import from a replica took expiry for writes](bug-an-import-took-expiry-for-writes.md) | fixed | not measured |
 |  | [An import took the time of a seed that had not joined](bug-an-import-took-the-time-of-a-lone-seed.md) | fixed | one more round trip for an import |
+|  | [An import took unknown commands for reads](bug-an-import-took-unknown-commands-for-reads.md) | fixed | at a source that hides `COMMAND`, a read that Gimbal lacks, such as `XRANGE`, fails an import too |
 |  | [An import trusted a replica that lagged](bug-an-import-trusted-a-replica-that-lagged.md) | fixed | an import from a replica must reach its primary too, with the same login; it no longer waits for a ping |
 |  | [An import trusted a replica whose link was silent](bug-an-import-trusted-a-silent-replica.md) | fixed | an import from the replica of an idle primary waits up to 10 s before it begins |
 |  | [An import waited at every removal](bug-an-import-waited-at-every-removal.md) | fixed | writes of other slots among the next 1,024 commands may run before a removal |
@@ -503,6 +521,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [Strangers outstayed their five seconds](bug-strangers-outstayed-their-five-seconds.md) | fixed | none |
 |  | [Strangers could take all of a coordinator's descriptors](bug-strangers-took-a-coordinators-descriptors.md) | fixed | none |
 |  | [After a clean restart of the cluster, a stock client's sweeps failed once for each shard](bug-sweeps-failed-once-for-each-shard-after-a-restart.md) | fixed | after a rolling restart a scan lists many keys twice |
+|  | [The alert for full memory stayed silent](bug-the-alert-for-full-memory-stayed-silent.md) | fixed | none |
 |  | [The admin API took three slots for a range](bug-the-api-took-three-slots-for-a-range.md) | fixed | none |
 |  | [`gimbal recover` never ended when a backup had the best disk and no room for a slot twice](bug-the-backup-with-the-best-disk-filled-up-in-a-recovery.md) | fixed | none |
 |  | [The balancer handed the same slots back and forth at a light load](bug-the-balancer-swung-at-a-light-load.md) | fixed | at a light load, slots may stay uneven where evening them would give a shard 150 requests a second |

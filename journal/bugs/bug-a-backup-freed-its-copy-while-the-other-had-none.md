@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: two backups without room, whose disks are too old for just the changes, both wait
 
 Three servers had one slot of 70% of their memory. After a power cut one backup came back with an empty disk. During `gimbal recover` the power failed again and the owner's disk was lost.

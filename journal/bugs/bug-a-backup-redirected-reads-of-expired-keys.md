@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: format 4 has two more messages, `ExpiryWanted` and `ExpiryRefused`; such a read is held for a round trip or two, and for 500 ms if the owner does not answer
 
 With no fault and no move, a read of an expired key at a backup got `MOVED` to the owner that the client already knew. ioredis with `scaleReads: "slave"` asked a backup again, 16 times, and failed 59 of 60 such reads.
@@ -13,7 +13,7 @@ Only a deletion that the owner logs makes a key absent. The backup did not tell 
 The backup now asks the owner to delete the key, again after 2, 4, 8 and 16 ms and then every 20 ms, and holds the read until a write to that key arrives (`ExpiryWaits`). If the key lives by the owner's clock, the owner answers with its time, and the backup goes by that for 500 ms.
 The backup redirects as before only if the owner has format 3 or has not answered for 500 ms. That is an upgrade or a fault, in which a stock client must expect `MOVED`; the setting that [clients.md](../../docs/clients.md) gives for redis-py makes it harmless.
 
-The first form of the fix failed beside pipelined writers, because the owner [counted their entries against expiry](bug-a-busy-writer-stopped-expiry.md). The second still redirected when the backup's clock was far ahead, which a reviewer pointed out.
+The first form of the fix failed beside pipelined writers, because the owner [counted their entries against expiry](bug-a-busy-writer-stopped-expiry.md). The second still redirected when the backup's clock was far ahead, which a model reviewer pointed out.
 
 `story/a-backup-answers-for-a-key-that-has-just-expired` and `story/a-backup-whose-clock-is-ahead-goes-by-the-owners` fail without the two parts, and
 `story/a-backup-that-gets-no-answer-about-a-key-sends-the-read-to-the-owner` tests the last resort. The tester's scripts passed after the first part; they were not kept, so the later parts were tried on real processes with a script like them.

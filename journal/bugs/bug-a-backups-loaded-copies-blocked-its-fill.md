@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: a backup that lacks memory in a recovery frees its loaded copies of a whole tablet at once, and not slot by slot
 
 Three servers had one slot of half their memory, and the power failed five times in a row under load. After the last recovery the owner was complete, but one backup or both stayed filling for good,

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: open
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 Four machines had six servers each, and two of them were silent for 1.5 s. Afterwards 46 of 96 tablets were on other servers, and stayed there. No key was lost, and a blip of one machine changed nothing.

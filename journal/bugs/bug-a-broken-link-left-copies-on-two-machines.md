@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 Three machines had two, two and one servers, and only the link between s1 and s5 was cut. Seven tablets of twenty dropped s5, the third machine's only server, though s1's neighbour was free. They stayed so, and

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: partly fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: a connection that sends its own `ONCE` writes, and has been ahead of the proxy for a second, may take about 1 MiB more of the clients' memory; the effect on speed is unmeasured
 
 A client kept 5,000 writes with its own `ONCE` in flight, and the proxy was paused for 2.5 s. Some five seconds later, over 100,000 writes that were sent long after the pause got `UNCERTAIN`.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: on a server that is over about 60% full, expiry can take more CPU time, and up to 16 steps of a saturated shard's turn; the effect on p99 is unmeasured
 
 One connection streamed `SET k v PX 100` with 1,024 requests in flight. Under 5,000 keys were alive, but servers of 128 MiB held 294,000, and after 7 to 12 s every write got `OOM`.

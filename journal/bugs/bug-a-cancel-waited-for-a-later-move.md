@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 A second, capped move took half of a running move's slots to another server. `gimbal cancel` of the first sent its own slots back within a second, but did not return until the second had ended, at its `--max-rate`.

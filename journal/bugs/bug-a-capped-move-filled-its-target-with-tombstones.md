@@ -2,7 +2,7 @@
 
 - Row: none
 - State: partly fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: a move exceeds its `--max-rate` while its tombstones are filling a server that has less than an eighth of its memory left for writes, or, if they are in the slot that is being pulled, less than the move still has to bring.
 
 A move took 14 MB to an empty server of 64 MiB with `--max-rate 30K`, while a client wrote keys that soon expired. After 13 s the target was full, and most writes got `OOM`, with minutes of the move to go.
@@ -16,7 +16,7 @@ The tombstones are measured each second, so a server that loses its last eighth 
 
 ## One large slot
 
-An independent tester then filled the target with a move of one large slot. Such a slot frees nothing until all of it has come, which takes longer than the last eighth lasts.
+An independent model tester then filled the target with a move of one large slot. Such a slot frees nothing until all of it has come, which takes longer than the last eighth lasts.
 With 150 MiB going to a server of 256 MiB, and 8 MB/s of tombstones, the cap gave way after 8 s, and writes got `OOM` before the move ended.
 
 The cap now also gives way while the server has less room than the fill still lacks, if the tombstones of the slot that is being pulled take more than a 16th of that.

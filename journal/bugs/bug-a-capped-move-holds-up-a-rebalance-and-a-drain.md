@@ -2,7 +2,7 @@
 
 - Row: P25
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: one more request to the coordinator for each round of a rebalance
 
 Beside one move with a low `--max-rate`, `gimbal rebalance` made its own moves in seconds, and then did not return until the capped one had ended. It waited for every tablet that was moving.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 A server got SIGTERM during a move with `--through-backups` and a low `--max-rate`, and had not exited after 60 s. No data was at risk.

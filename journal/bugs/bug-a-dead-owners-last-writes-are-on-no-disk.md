@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: entries that are pending at a seal, an install, a sweep or a stall are written more than once, and those of a seal or an install are copied during the handover's pause; not measured. No format's number changed.
 
 In a cluster of three, the owner was killed under writes. Ten seconds later the two backups lost power. `gimbal recover` exited 0, and the owner's last 50

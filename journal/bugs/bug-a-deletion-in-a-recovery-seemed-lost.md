@@ -20,7 +20,7 @@ With the alarm for catching up taken out by hand, deleted keys came back in each
 
 We did not give the simulated disks a larger backlog instead, since the swarm would then no longer cut the power while disks catch up.
 
-A reviewer agreed that the old judge asked more than the promise, and that the new one asks as much, once it also looks at the alarms just before a cut, which it now does.
+A model reviewer agreed that the old judge asked more than the promise, and that the new one asks as much, once it also looks at the alarms just before a cut, which it now does.
 It has since been made stricter: it excuses no alarm until some disk in the run has really overrun its backlog.
 
 `swarm-of-power-cuts-strict` now runs beside it, on the same twelve seeds, with the backlog of a real disk and the old judge, which excuses nothing. The change by hand above was not tried against it.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: partly fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: after a recovery that was cut short, more slots are named that may be whole. A second recovery pulls again what the first had not finished. Each copy takes 8 more bytes. No field or note is added. None of this was measured.
 
 Only one disk had a transaction, and its server stayed away after a power cut. The loss was accepted, and another transaction was served on top of the older state.

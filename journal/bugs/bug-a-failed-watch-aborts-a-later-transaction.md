@@ -2,7 +2,7 @@
 
 - Row: none
 - State: partly fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: a `WATCH` no longer says that its slot is in trouble; the next read does
 
 When `WATCH` gets `TRYAGAIN` in a slow failover, redis-py takes it that nothing is watched, and puts the connection back in its pool with no `UNWATCH`. The next `EXEC` on that connection got nil and was not run, though it watched nothing.

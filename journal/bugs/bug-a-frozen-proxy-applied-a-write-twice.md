@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: that of [the floor](../a-floor-under-forgotten-outcomes.md)
 
 A write was applied and its reply lost. The proxy was then frozen for 85 s together with its monotonic clock, as a virtual machine can be. It woke, repeated the write, and overwrote a later one.

@@ -19,5 +19,5 @@ name can still get `OOM`.
 
 `ADeletionWhoseNameFindsNoRoomGoesWithoutIt` and `AWriteWithoutItsNameFollowsNoAttemptThatMayHaveBeenApplied` were seen to fail without the fix.
 
-An independent tester then found that `FLUSHALL` through the proxy still stopped with `OOM` on a full cluster of small keys, however often it was repeated. Its steps, `SLOTFLUSH`, were not
+An independent model tester then found that `FLUSHALL` through the proxy still stopped with `OOM` on a full cluster of small keys, however often it was repeated. Its steps, `SLOTFLUSH`, were not
 counted as deletions. They are now, and `AStepOfAFlushWhoseNameFindsNoRoomGoesWithoutIt` failed without that.

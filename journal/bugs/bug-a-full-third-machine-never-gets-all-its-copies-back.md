@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: availability: parting copies may fill the third machine's servers to 98.8%, and writes then soon get `OOM`
 
 Three machines had three, three and one servers, and the single one was 92% full. After its SIGTERM, copies shared the other two machines. After its restart, one tablet stayed so for good, and

@@ -2,7 +2,7 @@
 
 - Row: H20
 - State: partly fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none; the disk has less to write
 
 One slot of 44 MiB got 20 MB/s of overwrites, and the disk took 36 MB/s. The files grew by 34 MiB a second, with no alarm. The same writes over 64 slots stayed at 120 MiB. 3e19b13 does the same.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: a reply of over 4 MiB may be noticed late, by the time that it takes to parse
 
 `gimbal import --redis` took 6 s to pass a hash of 500,000 fields by, and had not passed one of 2,000,000 after 45 s. Nothing else was copied meanwhile.

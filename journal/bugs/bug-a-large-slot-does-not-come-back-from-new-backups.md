@@ -2,7 +2,7 @@
 
 - Row: H9
 - State: partly fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: with a disk and no room for a second copy, a shard merges up to 16 MiB of changes in one turn. A slot that does not fit is asked of every donor before it is put off. Neither was measured.
 
 One slot took 55% of its servers' memory, and was being moved with `--new-backups`. The move was cancelled after 3 MB had been rewritten. With no fault, it ended as

@@ -2,7 +2,7 @@
 
 - Row: C5
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: such a request can hold its shard for an estimated 38 ms at once, and not 30
 
 An `MGET` of 65,000 keys is answered. For up to three seconds after they had all expired it got `ERR the request would take too long`, since a read logs the deletion of each expired key, and that counts against its 30 ms.

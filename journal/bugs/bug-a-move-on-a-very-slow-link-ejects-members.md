@@ -2,7 +2,7 @@
 
 - Row: none
 - State: open
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 The servers ran for 25 ms at a time, and all their traffic, with that of the coordinator and etcd, shared one link with a buffer of 2 s. At 4 to 6 Mbit/s a move got links called broken, and members replaced, in 2 of 11 runs.

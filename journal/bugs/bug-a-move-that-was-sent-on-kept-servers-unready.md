@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: while copies that share a machine are being parted, a move that would drop an unfinished copy from the third machine is refused
 
 A capped move was sent on to another target. A server that was restarted then did not become ready for as long as the move lasted, although the status showed no copy missing and none sharing a machine.

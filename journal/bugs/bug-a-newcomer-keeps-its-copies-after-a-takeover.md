@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: one more note in etcd, `newcomers`, which a coordinator of format 3 ignores
 
 A replacement with a wrong `--host` got copies from a repair that had no other choice, and then the coordinator was restarted. The server was shown as unreachable, but kept about 20 copies although sound servers had joined.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: a developer, from a test that failed 6 times in 24 on a crowded machine
+- Found by: a model developer, from a test that failed 6 times in 24 on a crowded machine
 - Cost: none
 
 `gimbal restart` was given for a server that was paused. When it went on, it handed its tablets over and stopped serving, but its process stayed, and the command never ended.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: open
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 A proxy was given one seed, and that server was lost. Then etcd lost its data, and `gimbal recover` rebuilt the map from the other servers' disks. The proxy served nothing afterwards.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: `gimbal recover` refuses a gap, and `gimbal accept-loss` salvages the writes above it
 
 Three keys of one slot held 100 each. One transaction moved 50 from the first to the second, the slot began to move, and another moved 1 from the first to

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: `gimbal recover` returns only when all three copies are saved, and members that lack the room for two copies wait for each other's disks. Slots serve as early as before. It was not measured at scale
 
 Three servers that were 60% full lost power, and lost it again, together with one disk, as the recovery ended. Keys that had been written long before were gone.

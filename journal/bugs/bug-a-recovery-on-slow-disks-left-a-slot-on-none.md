@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: while no member's disk has saved a tablet, `gimbal recover` waits, and members that lack the room for a second copy do not begin theirs. If the decider's disk hangs for good, that lasts until its server is stopped. Slots serve as early as before
 
 Three servers had one slot of 55% of their memory, and disks of 2 MB/s. A second power cut during `gimbal recover` lost over 16,000 of 18,000 keys, all saved long before the first. No disk was lost.

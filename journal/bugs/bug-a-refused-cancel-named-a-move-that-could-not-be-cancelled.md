@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 A cancel of [a move that a later one has taken over](bug-a-repeated-move-could-not-be-cancelled.md) is refused, with the id to cancel first. But an older coordinator may have left

@@ -2,7 +2,7 @@
 
 - Row: P19
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 SIGHUP took a new certificate with an expired intermediate behind it, logged success, and new clients failed. The check of dates looked only at the first certificate of the file.

@@ -16,7 +16,7 @@ A filler forgets that word after a minute. `a-repair-that-cannot-end-leaves-ever
 The swarm's judge, `HasARightlyFullMember`, excused any full member once any server had been nearly full. It now excuses a full member with a waiting fill only if that server was nearly full before the fault, or if,
 besides the old condition, the cluster has the memory for all its copies. Without that last exception, seed 263 of `swarm-memory` blamed a repair that could end.
 
-An independent tester found a plainer way there. Five servers were 86% full, and one crashed. One pass of overwrites of the same size took the other four to 98.4%, and every write then got `OOM`.
+An independent model tester found a plainer way there. Five servers were 86% full, and one crashed. One pass of overwrites of the same size took the other four to 98.4%, and every write then got `OOM`.
 A copy that waits for memory is a member, and stores every new write. `tests/known/test_memory.py::test_overwrites_go_on_while_a_repair_cannot_end` shows it.
 
 Some of those overwrites must be refused whatever we do. Every acknowledged write is on three servers, so after a whole pass all the data would be, and that takes 107% of the four servers' memory.

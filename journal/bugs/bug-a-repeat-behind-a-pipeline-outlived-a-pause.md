@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: after a pause of over 8 s, a connection's own `ONCE` writes get `UNCERTAIN` until it has caught up, which takes at least a second or two
 
 A client's repeat of a `ONCE` write lay in the socket of a proxy that was paused for 85 s, behind 3,000 reads. It was applied a second time. The proxy counted the pause only against what it read in the second after it,

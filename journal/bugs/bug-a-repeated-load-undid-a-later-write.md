@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: each named write keeps a `ONCE` outcome in memory for 75 s, which added 5.8% to an import of 800,000 small keys from Redis, and adds more to one from a file, where each command has its own. The outcomes of a long file can fill a small cluster, so that other clients get `OOM` too until they expire; a file that nearly filled it took 81 s instead of 14 s. Through a proxy, a file is imported at least five times more slowly. An import that does not fit says so up to two minutes later. A tool stops if it cannot learn an outcome within 50 s, or at any unknown outcome once it has met `OOM`
 
 When a failover leaves a write's outcome unknown, the tools send it again. If the first attempt had been applied, and a client had since read that key and changed it, the repeat put the

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: a move's record in etcd has one more field, and an overtaken move's record is kept for as long as any of its tablets moves. A move that a later one sent elsewhere now exits with 1.
 
 It showed in three ways. None put data at risk.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 A replacement with a wrong `--host` got copies from a repair, and was restarted unchanged. It kept its copies, and after two later crashes it owned slots that no client could reach.

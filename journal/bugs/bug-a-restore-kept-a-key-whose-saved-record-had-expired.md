@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: one more lookup for each expired record. A plain restore now deletes a key that was written after the backup, if the backup's record of it has expired; `--keep-newer` keeps it
 
 A key with an expiry was backed up, and then overwritten with a bad value that had none. A restore after that expiry exited with 0, and the bad value was served for good. A second earlier it would have left no key.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: after a power cut, `gimbal status` shows the earlier names only once the recovery has begun. A name can end early if all of the slot's members crash in turn and the coordinator is replaced too.
 
 A member of a torn slot crashed, and came back after the name had ended. The status named the slot for ten more minutes, though the operator had dealt with it.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: a restore of several files holds one slot of each in memory, and is not striped within a slot
 
 An operator restored the salvage and then a backup, both with `--keep-newer`. Whatever the first had restored counted as newer, so the second left it, and both exited with 0.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: partly fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: a decider that has no room for a slot twice folds up to 64 MiB in one step, and briefly holds a few times that beyond its `--memory`; unmeasured
 
 Three servers had one slot of over half their memory. The power went, and went again during the recovery, when only its decider was complete. The next `gimbal recover` never ended, and writes got `OOM`. Nothing was lost.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: a shutdown ends one write to etcd later
 
 A cluster was shut down cleanly. Its coordinator was restarted, half of its servers were started, and it was shut down again. The command exited with an error, and said that the other servers had stopped without saying that they had saved everything. Nothing was lost.

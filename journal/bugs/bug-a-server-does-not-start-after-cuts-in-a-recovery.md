@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: a load that finds such an image unfinished erases what it brought, and a load that does not fit at first reads the files twice more, also before it refuses; unmeasured
 
 Three servers of 192 MiB held one slot of 100 MiB, which was rewritten all the time, and the power failed again and again a few seconds into `gimbal recover`.

@@ -10,5 +10,5 @@
 
 A member now counts as running if nobody complains of it, and the other members of its tablet have been reporting for long enough to have done so. `Failure.AServerThatOnlyItsPeersHearIsHealthyUntilTheyDoNot` shows it too.
 
-An independent tester broke the first version in two ways. One member could vouch for two others that were also cut off from each other, so the status was healthy while their tablets served nothing
+An independent model tester broke the first version in two ways. One member could vouch for two others that were also cut off from each other, so the status was healthy while their tablets served nothing
 (`Failure.NobodyVouchesForTwoUnheardMembersOfOneTablet`). And peers that lack CPU time complain later than the 300 ms that it allowed, so `gimbal status` now waits 1.5 s for a complaint.

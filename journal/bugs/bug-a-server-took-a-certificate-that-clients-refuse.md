@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: a server whose certificate does not name its `--host` no longer starts
 
 A server took a certificate for another host, at a start or a reload, or one from another authority at a reload. Peers check no names and keep their open links, so the status stayed healthy while no new client could reach its slots.

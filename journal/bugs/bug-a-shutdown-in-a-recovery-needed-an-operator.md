@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: such a shutdown is now refused without `--force`
 
 `gimbal shutdown` exited with 0 while `gimbal recover` was still running. After the restart the slots answered `CLUSTERDOWN` until `recover` was run again. Nothing was lost.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: partly fixed
-- Found by: suspected by an independent model tester of clients, and reproduced by a developer
+- Found by: suspected by an independent model tester of clients, and reproduced by a model developer
 - Cost: a cancel right after a handover takes up to 0.5 s longer: 0.7 s in place of 0.15 s. A move to a server that is redirecting a pipeline for the tablet waits for up to 1 s, and other requests that go to that server are held meanwhile. 256 KiB a server
 
 ioredis sent 2,000 `SET`s of one key at a time, while `gimbal move --ownership-first --no-wait` was followed at once by `gimbal cancel`. In the second cancel all got `OK`, and the key kept the 585th value.

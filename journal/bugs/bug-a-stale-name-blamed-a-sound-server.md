@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: while two servers' dials lead to one place, the coordinator looks up both names, about twice a second
 
 While the coordinator dialled s1, the name of s1 led to the address that s6 now had. Both dials led to one place, and only s1 had tablets, so

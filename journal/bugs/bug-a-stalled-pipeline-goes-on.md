@@ -2,7 +2,7 @@
 
 - Row: none
 - State: open, and no server can mend it
-- Found by: the developer of the stops, by reading
+- Found by: the model developer of the stops, by reading
 - Cost: none
 
 If a client stalls for 0.3 s between two commands of a pipeline whose first part was refused, the rest runs, and the library's repeat comes after it. `test_a_refusal_stops_the_rest_of_a_pipeline_whose_client_stalls` shows it.

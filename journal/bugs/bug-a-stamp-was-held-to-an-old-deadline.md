@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: a `WATCH` or `Stamp()` on a connection that has been quiet for 25 s takes one more round trip, as a write does
 
 [The deadlines of writes](bug-a-delayed-repeat-ran-as-a-new-write.md) caused this, and it was never released. With no fault, `WATCH` through the proxy answered `TRYAGAIN` after 3 s, and so did the library's `Stamp()`.

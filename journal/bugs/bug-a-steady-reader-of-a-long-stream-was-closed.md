@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: a pipeline of over 32 MiB that is sent whole can wait a second longer
 
 [The fix for long pipelines](bug-a-long-pipeline-hung-for-ever.md) caused this, and it was never released. One thread sent requests while another took the replies at 25 MB/s. Servers and the proxy set the input aside as fast as it came, spent the clients' budget, and closed the connection.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: requests that are unfinished one timeout after SIGTERM get an error, though their time was excused
 
 A client pipelined 330 pairs of a `GET` of 1 MB and an `INCR`, and the proxy got SIGTERM. All the `INCR`s were applied, about 250 were answered, and the connection ended. The client had taken every byte at once.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 **An address now [covers the slots that it has lost](../sweeps-cover-lost-slots.md)**. `test_sweeps_span_a_rolling_restart` shows that. The rest of this entry is about the earlier design, whose tests went with it.

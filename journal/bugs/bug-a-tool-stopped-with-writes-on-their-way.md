@@ -2,7 +2,7 @@
 
 - Row: L17
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: `import`, `restore` and `flush` take about 5 s longer to exit when a server's error stops them
 
 `gimbal import --file` met `WRONGTYPE` at one server while its `SET` was on a slow way to another. It exited, a client's `SET` of that key was acknowledged, and then the import's arrived and replaced it.

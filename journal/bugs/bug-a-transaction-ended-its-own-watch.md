@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 A client watched an absent key, and its large transaction created that key and deleted or renamed it. `EXEC` gave nil 20 times of 20 with no other client, so a loop that repeats it never ended.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: such an `EXEC` gets nil and no reason, so the client learns of the trouble only from its next `WATCH`
 
 ioredis in cluster mode watched a budget of 100, and another client took 70 of it. The tablet then stalled for 2 s, and the `EXEC` got `TRYAGAIN`. ioredis sent `MULTI` to `EXEC` again by itself,

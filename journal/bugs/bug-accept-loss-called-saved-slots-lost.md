@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: the status has one more field for each tablet, and the command's result two
 
 If one server does not come back after a power cut, `gimbal recover` refuses, and the documents send the operator to `gimbal accept-loss 0-16383`. That printed a restore of every slot.

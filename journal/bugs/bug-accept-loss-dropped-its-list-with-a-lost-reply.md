@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 If the reply to the order was lost, the command repeated it, and was told that no slot was unavailable. It printed that, and not the slots that it had found lost. The cluster was then healthy, with keys gone, and nobody could tell which.

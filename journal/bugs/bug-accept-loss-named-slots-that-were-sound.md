@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: `gimbal accept-loss` takes 3 s longer for a tablet with a live member, and must then reach the servers, with their password if they have one
 
 The three donors of a move died halfway. 20 slots said `CLUSTERDOWN`, and 20 had arrived whole and went on serving. `gimbal accept-loss`

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 With `--host C1.test` and a certificate for `c1.test`, every admin command failed while that coordinator was active. The HTTP library checked the name after OpenSSL had, and compared it with its case.

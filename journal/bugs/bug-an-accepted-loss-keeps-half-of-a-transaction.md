@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: writes above a gap go to a salvage file, and are not served until an operator restores them
 
 All three donors of an ownership-first move died, and the loss was accepted. Of five pairs of keys, each written by one `MSET` or transaction, one key was left

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: such a server stays until its disk works or a second signal comes
 
 After a clean shutdown, three servers started on full disks with no coordinator, and got SIGTERM. Each tried to add its name to its files, left an empty file, and

@@ -2,7 +2,7 @@
 
 - Row: W14
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: two more requests to a source that has no `HELLO`, whose user must be allowed `INFO` or `CLUSTER SLOTS`
 
 `gimbal import --redis` exited with 0 and half of the keys, from a Redis Cluster that was migrating a slot and had no `HELLO`, like any before 6.0.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: once its outcomes have taken their share, an import or a restore stops with an error if a failover leaves a write's outcome unknown; it asks each shard for `INFO` once a second
 
 [Naming a file's writes](bug-a-repeated-load-undid-a-later-write.md) brought this in. Each command keeps its outcome for 75 s, so the memory that they take depends on the number of commands and the size of their replies, and not on the data.

@@ -2,7 +2,7 @@
 
 - Row: L10
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: `gimbal recover` waits for the donors in more cases, and `gimbal accept-loss` calls a slot lost in two more. A report, and the status, may list a range of a disk twice. A report has one more field. With servers of format 3, `gimbal recover` waits for the donors of every tablet that had not settled, even the lost member of a repair
 
 A slow move to three new servers took writes and was cancelled, and the power failed while the old members caught up. The new servers were slow to boot.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 Every server was killed and had no disk. No key was read back, and the check said "durable kept" and exited with 0. With that flag it passed over a key whose last reading got `CLUSTERDOWN`.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester, by reading
+- Found by: an independent model tester, by reading
 - Cost: none
 
 With `--prefix X` and no `--record`, the recording went to `/tmp/X.history`, and followed a link that another user had put there. The file is now made by `mkstemp`.

@@ -2,7 +2,7 @@
 
 - Row: J34
 - State: partly fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: probes begin about a second sooner
 
 A tablet of 64 slots took no write for 4.5 s, and the check reported 0.2 s. The meter of a single slot had been tested with instant refusals. But a

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: an earlier member looks once at each slot of a tablet that it has left, which was not measured
 
 Writes ran while a capped move with new backups handed over. Ten seconds later all servers lost power, and the source came back on an empty disk. `gimbal recover` exited with 0, and 50 acknowledged writes were gone, though five sound disks were left.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester, by reading
+- Found by: an independent model tester, by reading
 - Cost: none
 
 Between the emptying of etcd and `gimbal recover`, a drain of a server that had loaded its disk ended at once, and so told the operator that the server could be stopped. It counts the copies in the map, and there was none.

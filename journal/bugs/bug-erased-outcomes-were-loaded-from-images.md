@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: a load looks at each record of an image once more, which was not measured. A server whose wall clock is ahead both when it stops and when it starts now forgets outcomes early from images too, beyond a 32nd of its memory for each shard.
 
 A steady load kept 230 of 256 MiB in outcomes, with no refusal. After `gimbal local down`, all three servers exited with "does not fit in --memory".

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: open
-- Found by: a lead of an independent model tester of clients, and reproduced by a developer
+- Found by: a suspicion of an independent model tester of clients, and reproduced by a model developer
 - Cost: none
 
 A `MULTI` with 900 `EVALSHA`s of a 10 KB script sends 70 KB, and gets `ERR transaction too large` and `EXECABORT`, at a server as through the proxy. Nothing is applied.

@@ -13,5 +13,5 @@ The expirer now stays with a slot until it has been through its log once, and th
 
 `ExpiredKeysGoThoughManyRenewedOnesLieBeforeThem` in `src/shard/upkeep_test.cc` fails without the fix.
 
-An independent tester found another effect of the same cause. In a slot that got 6 MB/s of short-lived keys, the expirer never reached the
+An independent model tester found another effect of the same cause. In a slot that got 6 MB/s of short-lived keys, the expirer never reached the
 end of the log, and 57 MiB of live keys filled a server of 400 MiB. With the fix, that load reached 76 MiB in 150 s.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: [the bug that the shedding had mended](bug-tombstones-outgrow-a-waiting-filler.md) is back
 
 The first fix for tombstones caused this, and it was never released. In a full cluster two members were paused, 10,600 keys were deleted, both returned, and then only the owner crashed. The slots answered `CLUSTERDOWN` for good, and accepting the loss undid 9,000 deletions.

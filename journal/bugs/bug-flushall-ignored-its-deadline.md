@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 A `FLUSHALL` that came after its connection's deadline deleted every key and said `OK`. So one that was delayed could delete what its sender had written after giving up on it.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: Parting now takes servers' room to serve in more cases, so writes may get `OOM` during it. In a cluster filled to `OOM` it goes in small pieces, and can take about a minute at the simulator's sizes. It was not measured at larger ones.
 
 Three machines ran two servers each, and were more than 90% full. Two servers on different machines crashed, and came back one after the other. The first was given copies of the second's tablets, which its neighbour had too,

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 Three of six servers came back. The status called the others down and most tablets unavailable. But `gimbal recover` said for good that a server was not known to be down yet, and `gimbal accept-loss` that no slot was unavailable.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 [The fix for wrong wall clocks](bug-a-wall-clock-ended-outcomes.md) caused this, and it was never released. Outcomes filled a tablet's members, and then its owner changed. Minutes later the cluster had no keys, was healthy, and answered `OOM`.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 With `--max-rate 1M`, 163 of 1,000 keys were served after they had expired in Redis, and their expiry was 8 s late.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: `SizeReply` has two more fields
 
 With no fault and no write, the `db0` lines of all primaries added up to `keys=97` for 2,000 keys, during a capped move that took ownership first.

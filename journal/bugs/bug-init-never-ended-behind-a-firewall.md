@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 The [wait of `init` for the check of addresses](bug-an-unreachable-server-was-given-slots.md) brought this in. With 36 servers that the coordinator could not dial, it waited for good.

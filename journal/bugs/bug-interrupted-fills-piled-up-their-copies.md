@@ -2,7 +2,7 @@
 
 - Row: H8
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: on a server that is over half full, a part that is pulled beside an unfinished copy also erases records of that copy, in the same turn. That was not measured.
 
 Four servers held one slot of 40% of a server's memory. One member was restarted, and each filler was paused for under a second when it had 80% of the slot. After four pauses both spare servers were full,

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: a server refuses `WATCH` from ioredis and GLIDE, unless the connection has sent `CLIENT CAPA KEEPS-WATCH`
 
 ioredis sends `WATCH` to the slot's owner, and later sends `MULTI` to `EXEC` to whichever node its map then names. If the slot has moved in between and the client has learnt of it,

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 [The second connection for large replies](bug-a-crowd-shut-a-client-out-of-the-proxy.md) caused this, and it was never released. An owner lost its peers, but the proxy still reached it. Reads of over 64 KiB waited there until they timed out, though two other copies could answer.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester, by reading
+- Found by: an independent model tester, by reading
 - Cost: if the first `up` of a folder is killed before it has written that file, the folder must be removed by hand
 
 `up` took a folder without `cluster.json` for that of a cluster without disks, and cleared it. The file was never synced, and each `up` wrote it again in place, so a power cut could take it.

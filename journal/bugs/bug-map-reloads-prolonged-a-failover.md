@@ -41,7 +41,7 @@ A fifth run, at a load average of about 100, had an outage of 16 s and was not h
 
 `test_two_crashes_in_the_largest_map_are_survived_within_2_s` took 4.4 and 4.2 s, and so failed, at load averages of about 200 and 100. Run twice beside the earlier program as the load fell from 100 to 65, it took 1.85 and 1.38 s against 2.18 and 1.25 s.
 
-`CLUSTER SLOTS` remains unlimited. With 150 stock clients that keep asking for it, writes were back after 27.6 s in one run on the crowded machine. A reviewer found that this load fails the script's controls too, so `tests/known/test_slow_links.py::test_reloads_of_a_large_map_do_not_prolong_a_failover` keeps its own load, with which it took 5.3 s there.
+`CLUSTER SLOTS` remains unlimited. With 150 stock clients that keep asking for it, writes were back after 27.6 s in one run on the crowded machine. A model reviewer found that this load fails the script's controls too, so `tests/known/test_slow_links.py::test_reloads_of_a_large_map_do_not_prolong_a_failover` keeps its own load, with which it took 5.3 s there.
 
 `tests/known/test_slow_links.py::test_reloads_of_a_large_map_do_not_prolong_a_failover` shows the stock clients' part alone, with 900 of them in another process, 3,660 tablets and links of 100 Mbit/s. After two crashes, writes were back after 13.4 s in one run, and not within 30 s in another.
 They were back within 0.6 s when the crowd sent `PING`, with links of 10 Gbit/s, and with 100 tablets. With 450 clients and 1,980 tablets it took 1.5 s. With that map and no crash, 900 clients filled a link, but no write took over 1.2 s.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: a request behind its own connection's replies of over 4 KiB may be answered later than `--timeout-ms` after it was read, as the documents already said
 
 One client sent 400 reads of 1 MB through the proxy, whose link to the servers had 1 Gbit/s. With no fault, 178 of them got `TRYAGAIN`. Up to 512 requests get their deadlines when they are parsed, and then wait

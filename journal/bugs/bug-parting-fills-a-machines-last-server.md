@@ -2,7 +2,7 @@
 
 - Row: none
 - State: partly fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: On three machines or more, a server that is 97% full passes copies to a neighbour on its machine, even with the balancer off, and whatever filled it. If no other copy can go, that moves ownership, or a tablet that an operator has just placed.
 
 Three machines ran two servers each, 49% full and slowly growing. One server got the SIGTERM of a rolling restart. Its neighbour was given a copy of every tablet, so that none would share a machine, and reached 98.4% of its budget.

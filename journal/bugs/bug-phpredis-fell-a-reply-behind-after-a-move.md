@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: one `DISCARD` without `MULTI` succeeds after an `EXEC` that got an error from its slot, where Redis would refuse it
 
 A slot had moved, and the next transaction of phpredis 5.3.7 got `MOVED` at `EXEC`. The library then sent `DISCARD`, and read only a part of the error that it got.

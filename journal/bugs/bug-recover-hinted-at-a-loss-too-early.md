@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 After a power cut, one server of five was slow to come back. From the coordinator's first second until its third, `gimbal recover` advised `gimbal accept-loss` in case half of the servers stayed away.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: `recover` refuses in one more case, in which the operator must bring a disk or run `gimbal accept-loss`. That includes a cut in the first tenths of a second of a move, if one of its members then has no files
 
 The power failed in a slow move to three new servers, and those came back with empty folders. `gimbal recover` exited with 0, and every write since the move began was gone.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: the status has one more field; the older servers must still be restarted
 
 The coordinator had format 4, and three of five servers had format 3. After the steps for a lost etcd, `gimbal recover` did not end, since those servers take a rebuilt map only after a restart.

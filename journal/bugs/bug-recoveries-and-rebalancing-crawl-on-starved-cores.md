@@ -2,7 +2,7 @@
 
 - Row: none
 - State: partly fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: between throttled servers a move now builds a queue on a slow link, which a tester saw peak at 86 to 316 ms on links of 8 to 16 Mbit/s, against 8 to 214 before; the effect on requests is unmeasured. In a recovery, a tablet whose decider has not finished gets its other copies after the other repairs; that is unmeasured too
 
 These were seen under load, on a virtual machine whose cores were saturated and whose host took up to 38% of their time away. Moves and cancellations copied 15 to 150 kB/s. In four of seven recoveries of a few megabytes, at most a fifth of the tablets had three copies after 60 s.

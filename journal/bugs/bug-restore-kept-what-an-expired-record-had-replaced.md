@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester, by reading
+- Found by: an independent model tester, by reading
 - Cost: none
 
 After a loss, an old disk had a key without an expiry. The backup had a later value of it, which had expired since. `gimbal restore --keep-newer` passed over the

@@ -2,7 +2,7 @@
 
 - Row: D3
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: availability. After a failed write a disk stays stale until it has free space for 1.25 times the memory that the server's data takes, though somewhat less might have done. After failed rounds under heavy writes that is up to 3.75 times
 
 Other files filled a disk, and were then removed, 25 MiB every 2.5 s. The server ended with 561 MiB of files for 48 MiB of data, and never caught up, not even after a restart.

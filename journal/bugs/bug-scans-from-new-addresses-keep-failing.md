@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 **An address now [covers the slots that it has lost](../sweeps-cover-lost-slots.md)**, so there are no warnings to count. `test_every_scan_finds_a_slot_that_has_slipped_past_it` shows that. The rest of this entry is about the earlier design, whose tests went with it.

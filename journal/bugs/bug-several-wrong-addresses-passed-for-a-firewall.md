@@ -2,7 +2,7 @@
 
 - Row: H25
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: if neither of two servers with one address has tablets, the one that is right gets none either until the other is mended
 
 Two servers with wrong addresses joined four. A third of the dials failed, which the coordinator took for a firewall, so they were given slots that no client could reach.

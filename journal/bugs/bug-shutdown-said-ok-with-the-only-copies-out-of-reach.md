@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: a cluster with unavailable slots stops only with `--force`
 
 A tablet's three members were paused until they were called down. `gimbal shutdown` stopped the others, and said that everything could be stopped. After all was switched off, the last 200 acknowledged writes were gone.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: with that flag, these commands get `TRYAGAIN` sooner
 
 While the servers were paused, the proxy kept these three for the whole of `--timeout-ms`, and with them every later reply on their connection. One flag of a request said both

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: with disks, a merged tablet whose parts were several epochs apart shows as moving for 2 s. It serves meanwhile, but the balancer leaves it alone. For those 2 s, disks are judged by the lowest epoch of its parts. A move or repair that overtakes such a merge, or whose members have changed three times, ends no sooner than 2 s after its last change, and its donors keep their copies that long.
 
 Some slots moved away and back three times, and ten seconds later the coordinator merged them with their neighbours. The power failed just then.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: after a rolling restart a scan lists many keys twice
 
 **An address now [covers the slots that it has lost](../sweeps-cover-lost-slots.md)**, whichever process is there. `test_sweeps_span_a_rolling_restart` shows that. The rest of this entry is about the earlier design, whose tests went with it.

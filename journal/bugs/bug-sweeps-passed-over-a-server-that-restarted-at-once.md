@@ -2,7 +2,7 @@
 
 - Row: W18
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: a restarted server refuses `DBSIZE` with `TRYAGAIN` until the process before it has been declared down
 
 **An address now [covers the slots that it has lost](../sweeps-cover-lost-slots.md)**, a predecessor's too, and a sweep waits until its node has the latest map. That ends the race. See the stories `a-node-sweeps-the-slots-of-its-predecessor` and `a-scan-waits-for-the-map-that-its-client-has`. The rest of this entry is about the earlier design, whose tests went with it.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 Three servers had one slot of over half their memory. After a power cut the decider's disk was a little behind, so it pulled the slot. One backup then filled its memory with a second copy, and waited for ever. Nothing was lost.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: at a light load, slots may stay uneven where evening them would give a shard 150 requests a second
 
 With 300 reads a second on one tablet, the balancer never came to rest. It evens out requests while some shard has 200 a second, and slots otherwise.

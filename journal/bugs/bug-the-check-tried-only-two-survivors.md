@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester, whose run of the check raised a false alarm
+- Found by: an independent model tester, whose run of the check raised a false alarm
 - Cost: none to Gimbal; the check may judge a key once more for each old value that was read after the loss
 
 After `gimbal accept-loss` a key may go back to one earlier value. `tools/promises/check.py` tries candidates for it, and took only the first two old values that reads had returned.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: two independent testers
+- Found by: two independent model testers
 - Cost: a connection that loses everything for about 1.5 s is dropped, so a write on it that has no name ends as uncertain even if the link would have come back within its timeout
 
 After a server had been cut off for 3.6 or 7 s, writes to its slots through the proxy failed for 2 to 3 s more. After a machine was replaced under its host name, they failed for 10 s.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 After a connection's `GIMBAL DEADLINE` had passed, the proxy answered `UNCERTAIN` to `SCAN`, `DBSIZE`, `WATCH` and a transaction that only reads. It was never released.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 When `SCAN` [learnt to fail](bug-sweeps-missed-slots-that-moved.md), the scanner was made to accept `ERR slots have left` and `TRYAGAIN` for want of a map,

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: pings and reports each have one more list, in format 4, which is empty unless somebody is silent. One of the two servers is declared down, and so loses its other tablets too
 
 Two servers were cut off from the coordinator and from each other, while all other servers and the clients reached both. Their common tablets answered `UNCERTAIN` or `TRYAGAIN` for the whole 30 s.

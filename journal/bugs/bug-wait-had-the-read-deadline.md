@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Cost: none
 
 When `SCAN` and `DBSIZE` were given `--read-deadline-ms`, `WAIT` got it too, since it does not write. It runs after the write that it waits for, so a slow write left it `TRYAGAIN`.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Can the rules that were added in the last round fail? Made-up histories of one key."""
+"""Can the rules that were added later fail? Made-up histories of one key."""
 import unittest
 import absences, check
 
