@@ -77,3 +77,20 @@ The same model read these, and ran none of them.
 | `AMembersStatusDoesNotEndAnElection` (7b984437) | New. | Sound. |
 | `a-move-across-two-old-cuts-stops-no-write` (67498f8b) | Back, as a plain story. | Stricter than it was: the same 500 ms, and the reply must be `OK`. |
 | `test_a_half_started_clone_leaves_its_running_original_alone` (67498f8b) | Also looks for the host and port apart. | That mends the half that could not fail. |
+
+## From d278499b to 0461d381
+
+An independent model reader, which wrote none of these changes, read them. It ran the unit tests of `tools/promises` (33 passed) and `absences-wide` on 0.2.0, and no other test.
+
+| test | change | verdict |
+|---|---|---|
+| `test_deletions_leave_a_waiting_filler_within_its_memory[123456789-False]` (4ac70ef4) | A plain test again. | Stricter, with the same load and limit. |
+| The stories of catch-ups (c054f1a7) | Gained a variant without deletions. | The originals send and demand the same. |
+| The swarms' `CLUSTERDOWN` (aec8094b) | Allowed only from a storm's third fault until 2 s after it, and never in a last reading. | Stricter. A run without a storm still allows none. |
+| The swarms' donors, and the judge of salvages (aec8094b) | Donors are excused only where M5 can arise. A salvage must have collections and their elements. | Stricter. |
+| `tools/promises/check.py`, expiry (aec8094b) | No excuse across a step of a clock. One unit test replaces two. | Stricter, and right by rows 11 and 95. The new test fails an early and a late expiry. |
+| `tools/promises/absences.py` (aec8094b) | No `CLUSTERDOWN` after two crashes in a restart, and the wait ends when that server is back. | Stricter, and right by row 99 as it now stands. Only its unit test shows the rule firing: 0.2.0 gave no `CLUSTERDOWN` in three restarts. **It can raise a false `ejected`,** and did in one of those. A server that returns over 3 s after the two crashed ones logs their old processes as down with its first map. |
+| `AScriptsOwnErrorStopsNothing` (049ad52c) | `MOVED_ON` must come as `ERR MOVED_ON`. | As strict: the same codes, compared exactly. |
+| `alerts_test.yml`, for `GimbalMemoryFull` | The room falls from 20 MB to 109 KB, where it fell from 20 bytes to none. | Sound. The alert must fire with a rest too small to use. A room of 20 bytes now counts as full, on purpose. |
+| Five scripts of open bugs | Deleted with their fixes. | Each has a story or a test of the coordinator, but **none on real processes**. The remainders for a lone machine's clock and for a catch-up are expected failures. |
+| The new tests | | By reading, each asserts something, and none depends on scheduling. `AClientThatLooksUpAheadSoonAsksForTheMapAgain` uses the real clock, but polls once more after its wait. |
