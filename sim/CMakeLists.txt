@@ -78,7 +78,6 @@ else()
           "a-frozen-counter-gives-no-stale-read:the read is stale"
           "a-key-is-named-by-a-time-that-others-read:the script is told to try again"
           "a-leap-of-the-counter-ends-no-key:the key has ended early"
-          "a-machine-that-hears-no-other-clock-sets-a-deadline:the machine does not know the time"
           "a-sound-minority-serves-without-a-coordinator:a sound tablet has stopped"
           "an-unheard-third-machine-lengthens-no-life:the key will live too long"
           "a-limp-is-found-on-a-crowded-machine:the slow server has kept its tablets"

@@ -144,6 +144,11 @@ def test_a_backup_between_two_restores_does_not_undo_the_second(new_cluster, tmp
         assert values() == [day * 100] * 3
     restore("monday", "between", "tuesday")
     assert values() == ["wednesday" * 100] * 3
+    assert transfer(cluster, "backup", tmp_path / "after").returncode == 0
+    assert client.call("DEL", *keys) == 3
+    restore("between")
+    restore("after")
+    assert values() == ["wednesday" * 100] * 3
 
 
 def test_a_newer_file_does_not_shield_what_was_restored_with_it(new_cluster, tmp_path):

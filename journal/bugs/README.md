@@ -26,6 +26,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A client that lacked CPU time took its own backlog for the servers' silence](bug-a-busy-client-took-its-backlog-for-silence.md) | partly fixed | one poll can take longer; not measured |
 |  | [The proxy refused a busy connection's fresh writes as too old](bug-a-busy-connections-fresh-writes-were-too-old.md) | partly fixed | a connection that sends its own `ONCE` writes, and has been ahead of the proxy for a second, may take about 1 MiB more of the clients' memory; the effect on speed is unmeasured |
 |  | [A capped move filled its empty target with tombstones](bug-a-capped-move-filled-its-target-with-tombstones.md) | partly fixed | a move exceeds its `--max-rate` while its tombstones are filling a server that has less than an eighth of its memory left for writes, or, if they are in the slot that is being pulled, less than the move still has to bring. |
+|  | [A catch-up that would fit stops at one complete copy](bug-a-catch-up-that-fits-stops-at-one-copy.md) | open | none yet |
 |  | [The proxy and the C++ client can miss that a server stood still](bug-a-client-can-miss-that-its-server-stood-still.md) | open | none |
 |  | [A proxy wrote to a cluster that was made from copies of its own cluster's disks](bug-a-client-followed-a-copy-of-its-cluster.md) | partly fixed | after a rebuild of the map, clients come back through a seed, after at least 1 s, and a `gimbal backup` that spans it fails. A coordinator of format 3 forgets what the new tag is made of (docs/upgrades.md). One more command on each new connection, which a server refuses until it has heard of the client's term |
 |  | [Starting a clone took its running original down](bug-a-clone-took-its-original-down.md) | partly fixed | a look-up in the map for each message from a peer, and up to 256 KiB a shard. When servers and coordinators all start anew, the first map comes one report later. Not measured |
@@ -40,7 +41,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A limp near the limit is found late on a crowded machine](bug-a-limp-near-the-limit-is-found-late.md) | open | none |
 |  | [A limping owner's heir held requests while it tried a recruit](bug-a-limpers-heir-held-requests-for-its-recruit.md) | partly fixed | one more epoch, in which the limper is a backup, if the heir and the recruit share no tablet; not measured |
 |  | [A lossy machine was seated as a log member again and again](bug-a-lossy-machine-was-seated-again-and-again.md) | open | none |
-|  | [A machine that a cut leaves alone does not know the time](bug-a-machine-that-is-left-alone-does-not-know-the-time.md) | open | 8 bytes in each answer to a check of the map; beside such a cut, a coordinator's wrong clock makes keys live longer |
+|  | [A machine that a cut leaves alone does not know the time](bug-a-machine-that-is-left-alone-does-not-know-the-time.md) | open | none |
 |  | [Half of the servers or more go on serving after `accept-loss` has given them up](bug-a-majority-that-is-given-up-serves-on.md) | open | none |
 |  | [A move between throttled servers on a very slow link can eject sound members](bug-a-move-on-a-very-slow-link-ejects-members.md) | open | none |
 |  | [A move without faults shows some requests other errors than `MOVED`](bug-a-move-shows-sweeps-other-errors-than-moved.md) | partly fixed | none |
@@ -54,7 +55,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [After a second power cut, the decider of a recovery needed a slot twice](bug-a-second-recovery-needed-a-slot-twice.md) | partly fixed | a decider that has no room for a slot twice folds up to 64 MiB in one step, and briefly holds a few times that beyond its `--memory`; unmeasured |
 |  | [One server of a cloned cluster stopped all failover](bug-a-server-of-a-copy-stopped-all-failover.md) | partly fixed | a note in etcd for an hour after such a server was last heard |
 |  | [A slot can run out of epochs](bug-a-slot-runs-out-of-epochs.md) | partly fixed | a slot can no longer be moved, merged, drained or taken off a limping server in its last 4,096 epochs |
-|  | [A slot that came back reordered a pipeline](bug-a-slot-that-came-back-reordered-a-pipeline.md) | partly fixed | a cancel right after a handover takes up to 0.5 s longer: 0.7 s in place of 0.15 s. A move to a server that is redirecting a pipeline for the tablet waits for up to 1 s, and other requests that go to that server are held meanwhile. 256 KiB a server |
+|  | [A slot that came back reordered a pipeline](bug-a-slot-that-came-back-reordered-a-pipeline.md) | partly fixed | a cancel right after a handover takes up to 0.5 s longer: 0.7 s in place of 0.15 s |
 |  | [A leap of 4 s ended keys early](bug-a-small-leap-ended-keys-early.md) | partly fixed | after a thread has stalled for 0.2 s, requests that need the time wait for one or two round trips to its peers |
 |  | [A sound minority stops serving if the coordinators are down too](bug-a-sound-minority-stops-without-a-coordinator.md) | open | none |
 |  | [A stalled pipeline goes on behind its refusal](bug-a-stalled-pipeline-goes-on.md) | open, and no server can mend it | none |
@@ -99,10 +100,11 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [Stand-ins filled their servers with tombstones](bug-stand-ins-filled-with-tombstones.md) | partly fixed | such a tablet is copied, and the server that was away does not get that seat back |
 |  | [The proxy sends one key's writes singly](bug-the-proxy-sends-one-keys-writes-singly.md) | open | none |
 |  | [The way back to 0.1.0 loses later writes](bug-the-way-back-to-0-1-0-loses-later-writes.md) | open | none |
+|  | [Two crashes in a catch-up leave no complete copy](bug-two-crashes-in-a-catch-up-leave-no-complete-copy.md) | open | none yet |
 |  | [Two crashes in a restart gave CLUSTERDOWN](bug-two-crashes-in-a-restart-gave-clusterdown.md) | partly fixed | if the restarted server never returns, the slot says `CLUSTERDOWN` only once its plan has lapsed |
 |  | [An etcd that was restored beside a cut-off one gave a slot two owners](bug-two-etcds-gave-a-slot-two-owners.md) | partly fixed | two more calls to etcd in a takeover, not measured. After a restore, nothing is failed over while three servers or more are unheard |
 |  | [Two faults during a move cost over 2 s](bug-two-faults-in-a-move-cost-over-2-s.md) | open | none |
-|  | [Two unreachable servers of one machine excused each other](bug-two-servers-of-a-machine-excused-each-other.md) | partly fixed | a firewall that is put before a machine which the coordinator has reached makes all its servers `unreachable`, as it did a single one |
+|  | [Two unreachable servers of one machine excuse each other](bug-two-servers-of-a-machine-excused-each-other.md) | open | none |
 |  | [Upgrading before mending spread a wrong copy](bug-upgrading-before-mending-spread-a-wrong-copy.md) | partly fixed | writers stop for the search before the upgrade |
 | L1 | [Copies came to share a machine while the cluster said that it was healthy](bug-copies-shared-a-machine-in-a-healthy-cluster.md) | fixed | While copies share a machine no server is ready, so a rolling restart waits; parting copies data with the balancer off too, and may take a server's room to serve; a tablet with an unheard member or a full target may stay unsettled rather than share a machine; a new note in etcd, `forced-drains`. |
 | L2 | [A move with new backups put all three copies on one machine](bug-a-move-put-all-copies-on-one-machine.md) | fixed | Such a move is refused. |
@@ -204,7 +206,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | P24 | [A name that did not resolve stalled failovers and commands](bug-a-silent-name-stalled-http-calls.md) | fixed | a name that has moved costs one more failed call |
 | P25 | [A capped move holds up a rebalance and a drain](bug-a-capped-move-holds-up-a-rebalance-and-a-drain.md) | fixed | one more request to the coordinator for each round of a rebalance |
 | P25 | [Capped moves starved a drain](bug-capped-moves-starved-a-drain.md) | fixed | a shard may take part in two of the balancer's copies beside any number of capped moves; the effect on latency is unmeasured |
-|  | [A backup between two restores undid the second](bug-a-backup-between-restores-undid-the-second.md) | fixed | one more look-up for a key that `--keep-newer` would replace. Not measured |
+|  | [A backup between two restores undid the second](bug-a-backup-between-restores-undid-the-second.md) | fixed | one or two more look-ups for each key that `--keep-newer` stores. Not measured |
 |  | [A backup chased expiring fields and keys](bug-a-backup-chased-expiring-fields.md) | fixed | none measured |
 |  | [In a recovery a backup frees its copy although the other backup has none](bug-a-backup-freed-its-copy-while-the-other-had-none.md) | fixed | two backups without room, whose disks are too old for just the changes, both wait |
 |  | [A backup redirected reads of keys that had just expired](bug-a-backup-redirected-reads-of-expired-keys.md) | fixed | format 4 has two more messages, `ExpiryWanted` and `ExpiryRefused`; such a read is held for a round trip or two, and for 500 ms if the owner does not answer |

@@ -3,7 +3,7 @@
 - Row: 192
 - State: fixed
 - Found by: an independent model tester of the operator's tools
-- Cost: one more look-up for a key that `--keep-newer` would replace. Not measured
+- Cost: one or two more look-ups for each key that `--keep-newer` stores. Not measured
 
 Monday's backup was restored with `--keep-newer`, the scheduled backup ran, and Tuesday's was restored. Restoring the scheduled one then put Monday's values back, with exit code 0.
 
@@ -12,5 +12,7 @@ The scheduled backup has Monday's values under the versions that the first resto
 `IsAsNew()` now asks both for their origin. The note of the first restore is still in the slot, under the version that the backup saved.
 That note lasts 30 days from the first restore, and goes if the slot is flushed or, for a large collection, with its key. After that the saved record counts by its own version, as a backup of a client's write does.
 Saving origins in backups would need no note, but would change their format.
+
+At first a load still noted the saved versions. A second tester showed that a backup of a first restore then kept out a backup of a second. So a load notes its records' origins, which takes a look-up for each.
 
 `test_a_backup_between_two_restores_does_not_undo_the_second` fails without the fix.

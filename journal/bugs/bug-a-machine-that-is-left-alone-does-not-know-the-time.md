@@ -3,7 +3,7 @@
 - Row: none
 - State: open
 - Found by: an independent model tester of the fix of J3
-- Cost: 8 bytes in each answer to a check of the map; beside such a cut, a coordinator's wrong clock makes keys live longer
+- Cost: none
 
 The link between two machines was broken, and the third lost power. Each tablet went to one machine and was shown as `ok`. A plain `SET` worked, but `SET EX` and every write through the proxy failed until the fault had ended. On two machines the cut alone does that, after 5 s.
 
@@ -13,13 +13,13 @@ The link between two machines was broken, and the third lost power. Each tablet 
 |---|---|
 | Leave silent peers out | One wrong clock would delete keys while a second machine is up. Not built. |
 | Keep the last readings for as long as the cut lasts | Their bounds widen by 2% of that time, and a wrong clock [gains as much](bug-a-wrong-clock-gained-from-a-broken-link.md). A stall or a restart loses them. Not built. |
-| **Let the coordinator vote** | Chosen. The other machine stays listed as up only if a coordinator hears both sides, so there nearly always is one, and on a third machine. |
+| Let the coordinator vote | Built in 428565f8, and undone. The other machine stays listed as up only if a coordinator hears both sides, so there nearly always is one, and on a third machine. |
 
-A shard already renews its membership twice a second. The coordinator's answer now carries its wall time, unless the two have the same `--host`. That reading votes only while the shard has a peer on another machine and hears none.
-There are then two votes, so deadlines count from the later clock and are judged by the earlier. As on any two machines, a wrong clock gains the width of a reading: here a round trip and about 10 ms, and up to 100 ms in the 5 s after the coordinator has gone.
-A coordinator of 0.2.0 sends no time, and a server of 0.2.0 ignores it.
+The coordinator's answer to a check of the map carried its wall time, unless the two had the same `--host`. It voted while the shard had a peer on another machine and heard none. The writes then went on.
 
-The stories `a-lone-machine-that-is-ahead-ends-no-key` and `a-lone-machine-that-is-behind-shortens-no-life` show it.
+An independent model tester showed that it deleted live keys, with no link cut. The coordinator ran on a machine whose clock was an hour ahead, under another spelling of its `--host`. A stall of 0.25 s made a server forget its readings, and the coordinator answered before any far peer, so two votes agreed on the wrong time.
+That is worse than refused writes. Untried: letting it vote only after 5 s of silence, and telling machines apart by their boot ids.
 
-**What is left, and has no fix.** With no coordinator on another machine either, the requests still fail. Take a server that has restarted since the cut. It sees the same whether its machine's clock is right or an hour behind, and in the second case any deadline that it sets ends the key an hour early once the link is mended.
-So it must refuse. The expected failure is `known/a-machine-that-hears-no-other-clock-sets-a-deadline`.
+With no coordinator on another machine either, no fix is possible. A server that has restarted since the cut sees the same whether its machine's clock is right or an hour behind, and in the second case any deadline that it sets ends the key an hour early.
+
+`tests/open/scripts/cut_between_the_last_two_machines_stops_timed_writes.py` shows the bug.

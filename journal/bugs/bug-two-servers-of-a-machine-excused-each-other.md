@@ -1,15 +1,17 @@
-# Two unreachable servers of one machine excused each other
+# Two unreachable servers of one machine excuse each other
 
 - Row: 24, 127
-- State: partly fixed
+- State: open
 - Found by: an independent model tester of the core
-- Cost: a firewall that is put before a machine which the coordinator has reached makes all its servers `unreachable`, as it did a single one
+- Cost: none
 
-A machine with two servers of nine came back at a new address, and its name followed late. No dial reached either, but both were called ready and given 3,700 slots, which took no write until the name followed.
+A machine with two servers of nine came back at a new address, and its name followed late. No dial reached either, but both were called ready and given 3,700 slots, which took no write until the name followed. 0.2.0 does the same.
 
-A server was never blamed if another on its host had tablets, so that [a rolling restart does not empty a machine behind a firewall](bug-several-wrong-addresses-passed-for-a-firewall.md). Each of the two was the other's excuse.
+A server is never blamed if another on its host has tablets, so that [a rolling restart does not empty a machine behind a firewall](bug-several-wrong-addresses-passed-for-a-firewall.md). Each of the two is the other's excuse.
 
-The coordinator now keeps the hosts that it has reached. No firewall hides those, so there only a neighbour whose own dial has not failed is an excuse.
-The tester's script then shows no gap in the writes, and both servers as `unreachable`. The test is `SharedHost.TwoServersOfAHostThatWasReachedDoNotExcuseEachOther`.
+**What failed.** In 9a1747b9 the coordinator kept the hosts that it had reached, and there a neighbour whose own dial had failed was no excuse. That mended this case.
+But an independent model tester put a firewall before one of three machines afterwards. Both its servers became `unreachable`, two rolling restarts left all older keys on the other two machines, and their crash lost them. So it was undone.
 
-**What is left.** A coordinator that has never reached the host, as one that took over meanwhile, cannot tell it from a firewall. `SharedHost.TwoOfAHostThatWasNeverReachedAreExpectedToFailToBeNoticed` shows that, with the same steps but for the first dial.
+Untried: keeping such servers from owning slots while they still get backups' seats. By reading, a machine with only one server is emptied by its restarts behind a firewall in the same way; that was not run.
+
+`tests/open/scripts/machine_with_two_servers_owns_slots_before_its_name_follows.py` shows it.

@@ -253,33 +253,6 @@ void AFrozenMachineShortensNoLife(Story& s) {
   s.See("GET k", "alive");
 }
 
-// The tablet ends up on one of the two machines, whose clock is then wrong by so many hours.
-template <int kHours>
-void AMachineThatACutLeavesAloneEndsNoKey(Story& s) {
-  s.traffic.Hush();
-  for (ServerNumber one = 0; one < 5; ++one) {
-    for (ServerNumber other = 5; other < 10; ++other) s.faults.Cut(one, other);
-  }
-  s.RunFor(10s);
-  Expect(s.cluster.map().CountMachines(s.tablet().members) == 1, "it is on two machines");
-  const auto step = [&, host = s.ServerOf(s.tablet().Owner()).info().host](Duration by) {
-    for (ServerProcess& server : s.cluster.servers()) {
-      if (server.info().host == host) server.StepWallClock(by);
-    }
-  };
-  s.See("SET before alive EX 100", "+OK");
-  step(kHours * 1h);
-  s.RunFor(10s);
-  s.See("GET before", "alive");
-  s.See("SET meanwhile alive EX 100", "+OK");
-  step(-kHours * 1h);
-  s.RunFor(1s);
-  s.See("GET meanwhile", "alive");
-  s.See("SET brief v PX 100", "+OK");
-  s.RunFor(100ms + 4 * kWallSkewMax);
-  s.See("GET brief", Story::kNil);
-}
-
 // Of three machines, the one with the wrong clock is the first to answer after the stall.
 template <int kStallMs>
 void AStallLetsNoWrongClockSetADeadline(Story& s) {
@@ -420,10 +393,6 @@ std::vector<Script> ClockStories() {
       {"a-frozen-machine-shortens-no-life",
        AFrozenMachineShortensNoLife,
        {.servers_per_machine = 5, .tablets_per_shard = 4}},
-      {"a-lone-machine-that-is-ahead-ends-no-key", AMachineThatACutLeavesAloneEndsNoKey<1>,
-       kTwoMachines},
-      {"a-lone-machine-that-is-behind-shortens-no-life", AMachineThatACutLeavesAloneEndsNoKey<-1>,
-       kTwoMachines},
       {"a-short-stall-lets-no-wrong-clock-set-a-deadline", AStallLetsNoWrongClockSetADeadline<250>,
        kThreeMachines},
       {"a-long-stall-lets-no-wrong-clock-set-a-deadline", AStallLetsNoWrongClockSetADeadline<6000>,

@@ -72,19 +72,6 @@ void ASoundMinorityServesWithoutACoordinator(Story& s) {
   Expect(s.Await(s.BeginAt(members[0], "SET k v")) == "+OK\r\n", "a sound tablet has stopped");
 }
 
-void AMachineThatHearsNoOtherClockSetsADeadline(Story& s) {
-  s.traffic.Hush();
-  for (ServerNumber one = 0; one < 5; ++one) {
-    for (ServerNumber other = 5; other < 10; ++other) s.faults.Cut(one, other);
-  }
-  s.RunFor(10s);
-  s.faults.CrashEveryCoordinator();
-  s.RunFor(6s);
-  s.See(s.BeginAt(s.tablet().Owner(), "SET k v"), "+OK");
-  Expect(s.Await(s.BeginAt(s.tablet().Owner(), "SET k v EX 100")) == "+OK\r\n",
-         "the machine does not know the time");
-}
-
 }  // namespace
 
 std::vector<Script> KnownClockStories() {
@@ -96,9 +83,6 @@ std::vector<Script> KnownClockStories() {
       {"a-frozen-counter-gives-no-stale-read",
        AnOwnerWhoseCounterStoodStillGivesNoStaleRead<false>},
       {"a-frozen-client-gets-no-stale-read", AnOwnerWhoseCounterStoodStillGivesNoStaleRead<true>},
-      {"a-machine-that-hears-no-other-clock-sets-a-deadline",
-       AMachineThatHearsNoOtherClockSetsADeadline,
-       {.servers_per_machine = 5}},
       {"a-sound-minority-serves-without-a-coordinator", ASoundMinorityServesWithoutACoordinator}};
 }
 

@@ -59,10 +59,8 @@ class Coordinator::Parts {
     const Duration age = senses.real_clock.Now() - term->ledger().confirmed_at();
     const bool doubts_address =
         config.dials_servers && !senses.detector.addresses().IsAccepted(from.server);
-    const ServerInfo* asker = map().FindServer(from.server);
-    const bool is_elsewhere = asker != nullptr && asker->host != config.host;
     outbox.Send(from, MapChecked{check.sent_at, map().version(), age, map().IsLive(from.server),
-                                 doubts_address, is_elsewhere ? senses.real_clock.WallNow() : 0});
+                                 doubts_address});
   }
 
   void OnLoad(NodeId from, const LoadReport& report) {

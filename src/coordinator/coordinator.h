@@ -19,8 +19,6 @@ struct CoordinatorConfig {
   std::string name;
   // Where its admin interface is, as HOST:PORT, for standbys to pass on.
   std::string address;
-  // A server with the same one shares its clock.
-  std::string host;
   // Must differ from one start to the next.
   uint64_t seed = 0;
   // Starts every key in the MetaStore.

@@ -434,13 +434,7 @@ Executor::Result Executor::Redirect(const Call& call, Reply& reply) {
   if (tablet == nullptr) return Hold(slot);
   if (HasLostItsLog(context_.map, *tablet, slot)) return ReplyLost(slot, Instant::min(), reply);
   const bool map_is_behind = tablets_.slots()[slot].fence > tablet->epoch;
-  if (map_is_behind) return Hold(slot);
-  if (call.follows_a_redirect && tablet->Owner().server == self_.id) {
-    const auto owner =
-        redirect_windows_.AwaitedOwner(context_.map, *tablet, slot, context_.clock.Now());
-    if (owner) return RedirectTo(*owner, call, reply);
-  }
-  if (tablet->Owner() == context_.self) return Hold(slot);
+  if (map_is_behind || tablet->Owner() == context_.self) return Hold(slot);
   if (Includes(tablet->members, context_.self)) {
     const bool will_serve = call.backups_may_read && !call.route.writes;
     if (will_serve || tablets_.peers().IsSilent(tablet->Owner())) return Hold(slot);

@@ -8,7 +8,6 @@
 #include "shard/expirer.h"
 #include "shard/expiry_waits.h"
 #include "shard/map_follower.h"
-#include "shard/redirect_windows.h"
 #include "shard/request.h"
 #include "shard/slot_transaction.h"
 #include "tablet/tablets.h"
@@ -21,8 +20,7 @@ namespace gimbal {
 class Executor {
  public:
   Executor(Context& context, const ServerInfo& self, Tablets& tablets, MapFollower& map_follower,
-           ExpiryWaits& expiry_waits, Expirer& expirer, HotKeys& hot_keys,
-           const RedirectWindows& redirect_windows)
+           ExpiryWaits& expiry_waits, Expirer& expirer, HotKeys& hot_keys)
       : context_(context),
         self_(self),
         tablets_(tablets),
@@ -30,8 +28,7 @@ class Executor {
         expiry_waits_(expiry_waits),
         expirer_(expirer),
         transaction_(context, tablets.slots(), &hot_keys),
-        hot_keys_(hot_keys),
-        redirect_windows_(redirect_windows) {}
+        hot_keys_(hot_keys) {}
 
   // What may differ between two runs of one request.
   struct Attempt {
@@ -124,7 +121,6 @@ class Executor {
   KeyCounts key_counts_;
   Duration work_{};
   HotKeys& hot_keys_;
-  const RedirectWindows& redirect_windows_;
   HotKeys::Sampler sampler_;
 };
 

@@ -32,6 +32,7 @@ class RedirectTargets {
   std::string Steer(const Redirected& request, std::string moved, const ClusterMap& map,
                     Instant now);
 
+  // Whether a request there may be of a pipeline that was redirected for the slot.
   bool Reaches(Slot slot, const InputPlace& place) const;
   bool empty() const { return targets_.empty(); }
   // As for PipelineStops.

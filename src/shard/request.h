@@ -77,8 +77,6 @@ struct Call {
   bool follows = false;
   // One of those was not a read of keys.
   bool follows_a_write = false;
-  // Its pipeline may have been redirected for its slot, and it would go the same way.
-  bool follows_a_redirect = false;
   // How many others its connection had in flight then.
   uint32_t ahead = 0;
 

@@ -189,7 +189,6 @@ class ServingTest : public testing::Test, Clock, Outbox {
   bool backups_acknowledge_ = true;
   bool is_cut_off_ = false;
   bool last_append_can_wait_ = false;
-  bool has_sent_a_seal_ = false;
 
  private:
   Instant Now() const override { return now_; }
@@ -197,7 +196,6 @@ class ServingTest : public testing::Test, Clock, Outbox {
 
   void Send(NodeId to, const Message& message) override {
     if (is_cut_off_) return;
-    has_sent_a_seal_ |= std::holds_alternative<Seal>(message);
     if (const auto* ping = std::get_if<Ping>(&message)) {
       answers_.emplace_back(to, Pong{.ping_sent_at = ping->sent_at,
                                      .room = kRoomy,

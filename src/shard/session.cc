@@ -199,10 +199,9 @@ void Session::Dispatch(Args args) {
             .keeps_order = !client_.multiplexed};
   ChargeMatching();
   call.may_be_relayed = services_.read_relay.IsExpected(client_, call.route);
-  call.follows_a_redirect = !redirects_.empty() && FollowsARedirect(call, places_.last());
   if (const std::optional<Slot> watched = client_.multi.watch_follows_moved) {
-    call.may_be_relayed |=
-        call.route.slot == watched && call.ReadsKeys() && !call.follows_a_redirect;
+    call.may_be_relayed |= call.route.slot == watched && call.ReadsKeys() &&
+                           !redirects_.Reaches(*watched, places_.last());
   }
   const bool is_stopped = IsStopped(call, args, out);
   if (call.route.command == nullptr || is_stopped || IsRefusedForItsRate(call.route, reply)) {

@@ -141,7 +141,6 @@ class Session final : private Requester, private RunQueue::Task {
     services_.run_queue.Charge(std::exchange(client_.matching_work, {}));
   }
   bool IsStopped(const Call& call, Args args, std::string& out);
-  bool FollowsARedirect(const Call& call, const InputPlace& place) const;
   bool IsRefusedForLateness(const Call& call, std::string& out);
   bool StartOnSlot(Call& call, Args args, std::string& out);
   bool StartHere(const Call& call, Args args, std::string& out);

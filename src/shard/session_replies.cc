@@ -24,11 +24,6 @@ bool MayBeRepeatedOutOfTurn(const Call& call, std::string_view reply, const Clie
 
 }  // namespace
 
-bool Session::FollowsARedirect(const Call& call, const InputPlace& place) const {
-  return call.MayBeStopped() && !call.route.watches && !call.may_be_relayed &&
-         redirects_.Reaches(*call.route.slot, place);
-}
-
 void Session::NoteReply(const Call& call, const InputPlace& place, Args args, std::string& out,
                         size_t begin) {
   const Route& route = call.route;
@@ -36,11 +31,7 @@ void Session::NoteReply(const Call& call, const InputPlace& place, Args args, st
     out.resize(begin);
     Reply(out, call.protocol).NilArray();
   } else if (HasCode(std::string_view(out).substr(begin), "-MOVED") && call.MayBeStopped()) {
-    SlotDirectory& directory = services_.group.directory();
-    if (place.IsPipelined() && FollowsARedirect(call, place)) {
-      directory.redirect_windows().Prolong(*route.slot, services_.clock.Now());
-    }
-    const uint16_t handovers = directory.Handovers(*route.slot);
+    const uint16_t handovers = services_.group.directory().Handovers(*route.slot);
     out.replace(begin, std::string::npos,
                 redirects_.Steer({*route.slot, place, handovers}, out.substr(begin),
                                  services_.executor.map(), services_.clock.Now()));

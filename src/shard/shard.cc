@@ -57,7 +57,7 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
       expiry_waits_(context_, tablets_.slots(), waitlist_),
       commands_(*this, options.users, group_->node_state()),
       executor_(context_, options_.server, tablets_, map_follower_, expiry_waits_, expirer_,
-                group_->hot_keys(options.index), group_->directory().redirect_windows()),
+                group_->hot_keys(options.index)),
       services_{context_.self, clock,          commands_,
                 executor_,     waitlist_,      run_queue_,
                 meters_,       runner_,        forwarder_,
@@ -66,10 +66,6 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
       forwarder_(services_) {
   context_.disk_counts = &disk_counts_;
   context_.deadline_now = [this] { return DeadlineNow(); };
-  context_.may_take_over = [this](const Tablet& proposal) {
-    return group_->directory().redirect_windows().MayTakeOver(map(), proposal,
-                                                              context_.clock.Now());
-  };
   context_.next_page = collection::Tree::NextPage;
   if (options.scripts_are_off) commands_.TurnScriptsOff();
   AddBackgroundTasks();
@@ -150,8 +146,7 @@ void Shard::OnMessage(NodeId from, const Message& message) {
 void Shard::On(NodeId from, const MapUpdate& update) {
   if (departure_ && from.IsCoordinator()) departure_->OnCoordinatorHeard(context_.clock.Now());
   if (!map_follower_.Apply(update)) return;
-  group_->directory().Follow(map().version(), update.tablets, options_.server.id,
-                             context_.clock.Now());
+  group_->directory().Follow(map().version(), update.tablets, options_.server.id);
   NoteOrderToRestart();
   map_confirmer_.OnMapChanged();
   commands_.sweep_relay().WakeAll();
@@ -195,7 +190,6 @@ void Shard::On(NodeId from, const MapCheck& check) {
 }
 
 void Shard::On(NodeId from, const MapChecked& checked) {
-  tablets_.On(from, checked);
   if (map_follower_.OnChecked(from, checked)) waitlist_.OnChanged(kAllSlots);
   if (map_confirmer_.OnChecked(from, checked)) commands_.sweep_relay().WakeAll();
 }

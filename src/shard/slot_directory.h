@@ -8,7 +8,6 @@
 #include <mutex>
 #include <span>
 
-#include "shard/redirect_windows.h"
 #include "wire/cluster_map.h"
 
 namespace gimbal {
@@ -32,16 +31,14 @@ class SlotDirectory {
   // How often the server has become the slot's owner, or ceased to be. It wraps around.
   uint16_t Handovers(Slot slot) const { return handovers_[slot].load(std::memory_order_relaxed); }
 
-  RedirectWindows& redirect_windows() { return redirect_windows_; }
-
   // `changed` has at least the tablets that differ from the caller's last map.
-  void Follow(MapVersion version, std::span<const Tablet> changed, ServerId server, Instant now) {
+  void Follow(MapVersion version, std::span<const Tablet> changed, ServerId server) {
     const std::lock_guard lock(mutex_);
     if (version <= version_) return;
     version_ = version;
     for (const Tablet& tablet : changed) {
       const auto* member = std::ranges::find(tablet.members, server, &NodeId::server);
-      CountHandovers(tablet.slots, tablet.Owner().server == server, now);
+      CountHandovers(tablet.slots, tablet.Owner().server == server);
       if (member == tablet.members.end() || member->shard >= shards_) continue;
       for (const Slot slot : tablet.slots.Each()) {
         mapped_[slot] = member->shard + 1;
@@ -59,12 +56,10 @@ class SlotDirectory {
   }
 
  private:
-  void CountHandovers(SlotRange slots, bool is_owner, Instant now) {
+  void CountHandovers(SlotRange slots, bool is_owner) {
     for (const Slot slot : slots.Each()) {
       const bool was_owner = Handovers(slot) % 2 == 1;
-      if (was_owner == is_owner) continue;
-      handovers_[slot].fetch_add(1, std::memory_order_relaxed);
-      redirect_windows_.NoteOwnership(slot, is_owner, now);
+      if (was_owner != is_owner) handovers_[slot].fetch_add(1, std::memory_order_relaxed);
     }
   }
 
@@ -78,7 +73,6 @@ class SlotDirectory {
   std::array<uint16_t, kSlotCount> mapped_{};
   std::array<uint16_t, kSlotCount> installed_{};
   std::array<std::atomic<uint16_t>, kSlotCount> handovers_{};
-  RedirectWindows redirect_windows_;
   const size_t shards_;
   std::mutex mutex_;
   MapVersion version_ = 0;

@@ -120,23 +120,16 @@ void ClusterClock::Vote() {
   constexpr Bounds kOwn{Micros{}, 2 * kWallReadingMax * 1ms};
   std::map<std::string_view, std::vector<Bounds>> by_machine{{HostOf(self_), {kOwn}}};
   size_t others = 0;
-  std::optional<Bounds> coordinators;
   for (const auto& [server, reading] : readings_) {
     if (!reading.votes) continue;
-    const Bounds bounds = reading.bounds.After(voted_at_ - reading.answered);
-    if (server == kCoordinator) {
-      coordinators = bounds;
-    } else {
-      by_machine[HostOf(server)].push_back(bounds);
-      ++others;
-    }
+    by_machine[HostOf(server)].push_back(reading.bounds.After(voted_at_ - reading.answered));
+    ++others;
   }
+  is_known_ = others >= 2 && (by_machine.size() > 1 || !has_peers_elsewhere_ ||
+                              Planted("clock.one_machine_decides_until_it_hears"));
   std::vector<Bounds> votes;
   votes.reserve(by_machine.size());
   for (auto& [host, servers] : by_machine) votes.push_back(Median(std::move(servers)));
-  if (votes.size() == 1 && has_peers_elsewhere_ && coordinators) votes.push_back(*coordinators);
-  is_known_ = others >= 2 && (votes.size() > 1 || !has_peers_elsewhere_ ||
-                              Planted("clock.one_machine_decides_until_it_hears"));
   as_if_fresh_ = votes.size() > 2 ? MedianAsIfFresh(votes) : kOwn;
   if (votes.size() == 2) {
     earliest_ = Ranked(votes, 0, 0);
@@ -162,7 +155,7 @@ void ClusterClock::SetPeers(const std::vector<ServerId>& servers) {
   has_peers_elsewhere_ =
       std::ranges::any_of(servers, [&](ServerId peer) { return HostOf(peer) != HostOf(self_); });
   const auto is_gone = [&](const auto& at) {
-    return at.first != kCoordinator && !std::ranges::binary_search(servers, at.first);
+    return !std::ranges::binary_search(servers, at.first);
   };
   std::erase_if(readings_, is_gone);
   Vote();

@@ -31,10 +31,6 @@ class ClusterClock {
     WallMs latest = 0;
   };
 
-  // For Note(): a coordinator on another machine. It votes only in place of the peers on other
-  // machines, while none of those does.
-  static constexpr ServerId kCoordinator{};
-
   ClusterClock(const Clock& clock, const ClusterMap& map, ServerId self)
       : clock_(clock), map_(map), self_(self) {}
 
@@ -50,7 +46,7 @@ class ClusterClock {
   void ForgetReadings();
   bool HasForgotten(Instant asked) const { return asked <= forgot_at_; }
 
-  // Whether two other servers have votes, and so has another machine if any peer is on one.
+  // Whether two other servers have votes, and one is on another machine if any peer is.
   bool IsKnown() const { return IsKnownAt(clock_.Now()); }
   // For a moment that has only just passed. Nothing unless IsKnown().
   std::optional<Time> At(Instant now) const;

@@ -50,8 +50,6 @@ struct Context {
   // Set by the shard, for the commands that it runs.
   DiskCounts* disk_counts = nullptr;
   std::function<Instant()> deadline_now = [this] { return clock.Now(); };
-  // The shard says no while the old owner should go on serving, for the sake of its clients.
-  std::function<bool(const Tablet&)> may_take_over = [](const Tablet&) { return true; };
   // Also set by the shard, since only commands know what is in a collection's pages. Gives the page
   // below this one on the way to `goal`, and leaves in `goal` what to look for there.
   std::optional<PageNumber> (*next_page)(std::string_view page, std::string& goal) = nullptr;

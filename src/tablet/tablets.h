@@ -45,7 +45,6 @@ class Tablets {
     peers_.OnPong(from, pong);
     probes_.OnPeerHeard(from);
   }
-  void On(NodeId from, const MapChecked& checked) { peers_.OnMapChecked(from, checked); }
   void On(NodeId from, const Seal& seal);
   void On(NodeId from, const Sealed& sealed);
   void On(NodeId from, const Install& install);

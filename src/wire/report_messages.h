@@ -261,9 +261,7 @@ struct MapChecked {
   bool lists_asker = false;
   // From a coordinator: it has yet to reach the asker's server at its address. Since format 7.
   bool doubts_address = false;
-  // The wall time of a coordinator that is on another machine than the asker; otherwise 0.
-  WallMs wall = 0;
-  GIMBAL_FIELDS(check_sent_at, version, age, lists_asker, doubts_address, wall)
+  GIMBAL_FIELDS(check_sent_at, version, age, lists_asker, doubts_address)
 };
 
 // From a server's witness: every thread that could answer a client has died. A coordinator sends it

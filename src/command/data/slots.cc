@@ -126,12 +126,14 @@ void SlotLoad(Args args, Transaction& transaction, Reply& reply) {
   while (const std::optional<Record> record = TakeRecord(run)) {
     const std::optional<Record> existing = keeps_any ? transaction.Peek(record->key) : std::nullopt;
     const bool stays = existing && (!keeps_newer || IsAsNew(*existing, *record, transaction));
+    const Version origin =
+        keeps_newer && !stays ? collection::OriginOf(*record, transaction) : Version{};
     if (collection::IsPart(*record)) {
       error = collection::LoadPart(*record, collection::PartNumberIn(args[1]), /*discards=*/stays,
                                    transaction);
       if (!error.empty()) return reply.Error(error);
       if (keeps_newer && !stays && collection::IsLastPartOrWhole(*record)) {
-        collection::NoteLoaded(1, record->version, transaction);
+        collection::NoteLoaded(1, origin, transaction);
       }
       return reply.Integer(stays ? 0 : 1);
     }
@@ -147,7 +149,7 @@ void SlotLoad(Args args, Transaction& transaction, Reply& reply) {
       transaction.Put(record->key, record->type, record->value, record->expires_at);
     }
     ++stored;
-    newest_stored = std::max(newest_stored, record->version);
+    newest_stored = std::max(newest_stored, origin);
   }
   if (keeps_newer && stored > 0) collection::NoteLoaded(stored, newest_stored, transaction);
   reply.Integer(stored);

@@ -143,35 +143,6 @@ TEST_F(Planning, ANewServerOnAMachineThatServesIsNotBlamed) {
   EXPECT_FALSE(StatusOf("s6").unreachable);
 }
 
-class SharedHost : public Planning {
- protected:
-  // Returns how many slots the two own once their dials have kept failing.
-  size_t OwnedBehindAStaleName(bool was_reached) {
-    hosts_["s8"] = hosts_["s9"] = "stale";
-    Form(9);
-    if (was_reached) Dial({});
-    Run(1s);
-    Dial({"s8", "s9"});
-    Dial({"s8", "s9"});
-    Run(5s);
-    return StatusOf("s8").slots_owned + StatusOf("s9").slots_owned;
-  }
-};
-
-TEST_F(SharedHost, TwoServersOfAHostThatWasReachedDoNotExcuseEachOther) {
-  EXPECT_EQ(OwnedBehindAStaleName(/*was_reached=*/true), 0);
-  EXPECT_TRUE(StatusOf("s8").unreachable && StatusOf("s9").unreachable);
-  EXPECT_GT(StatusOf("s8").copies, 0);
-  Dial({});
-  EXPECT_FALSE(StatusOf("s8").unreachable || StatusOf("s9").unreachable);
-}
-
-// A known issue: it cannot be told from a firewall.
-TEST_F(SharedHost, TwoOfAHostThatWasNeverReachedAreExpectedToFailToBeNoticed) {
-  const size_t owned = OwnedBehindAStaleName(/*was_reached=*/false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(owned, 0), "");
-}
-
 TEST_F(Planning, InitWaitsForTheAddressesToBeChecked) {
   dials_servers_ = true;
   AddCoordinator();

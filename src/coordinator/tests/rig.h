@@ -49,8 +49,6 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     Duration read_latency = 100us;
     // What a miss adds to that.
     Duration pull_latency = 200us;
-    // In the last answer to a MapCheck. The coordinators are on the host "c".
-    std::optional<WallMs> time_told;
     uint64_t sequence = 0;
     Instant last_ran;
     Instant reported_at;

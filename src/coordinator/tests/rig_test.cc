@@ -79,7 +79,6 @@ Rig::Process& Rig::AddCoordinator() {
   Process& process = *processes_.emplace_back(std::make_unique<Process>());
   process.rig = this;
   const CoordinatorConfig config{.name = fmt::format("c{}", processes_.size()),
-                                 .host = "c",
                                  .seed = processes_.size() * 1000,
                                  .grace = grace_,
                                  .dials_servers = dials_servers_};
@@ -159,10 +158,6 @@ void Rig::Send(NodeId to, const Message& message) {
   Server& server = servers_.at(to.server);
   if (const auto* query = std::get_if<SpanQuery>(&message)) {
     if (MapOf(server).version() >= query->map_version) span_queries_.emplace_back(to, *query);
-    return;
-  }
-  if (const auto* checked = std::get_if<MapChecked>(&message)) {
-    server.time_told = checked->wall;
     return;
   }
   const auto& update = std::get<MapUpdate>(message);

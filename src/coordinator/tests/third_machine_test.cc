@@ -97,13 +97,6 @@ TEST_F(Machines, ARebootedOneGetsEveryWriteFromTheMapThatAdmitsIt) {
   EXPECT_TRUE(Healthy());
 }
 
-TEST_F(Machines, TheCoordinatorTellsItsTimeOnlyToTheOthers) {
-  FormOn("abc");
-  for (const auto& [id, server] : servers_) Active()->coordinator->OnMessage({id}, MapCheck{});
-  EXPECT_THAT(server("s1").time_told, Optional(Gt(0)));
-  EXPECT_THAT(server("s3").time_told, Optional(0));
-}
-
 class TwoReboots : public Machines {
  protected:
   void LoseAllButTheFirst() {

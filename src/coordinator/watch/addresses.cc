@@ -22,12 +22,11 @@ size_t CountWithTablets(const ClusterMap& map, std::set<ServerId> servers) {
 }
 
 // Its address is then no worse than the other's, and the copies may need that machine.
-bool SharesAHostThatServes(const ClusterMap& map, ServerId id, const std::set<ServerId>& but) {
+bool SharesAHostThatServes(const ClusterMap& map, ServerId id) {
   const std::string& host = map.FindServer(id)->host;
   std::set<ServerId> neighbours;
   for (const auto& [other, server] : map.servers()) {
-    if (other != id && server.host == host && map.IsLive(other) && !but.contains(other))
-      neighbours.insert(other);
+    if (other != id && server.host == host && map.IsLive(other)) neighbours.insert(other);
   }
   return CountWithTablets(map, std::move(neighbours)) > 0;
 }
@@ -70,7 +69,6 @@ void Addresses::Review(const ClusterMap& map) {
   std::erase_if(newcomers_,
                 [&](ServerId id) { return is_forgotten(id) && map.FindServer(id) == nullptr; });
   NoteNewcomers(map);
-  NoteReachedHosts(map);
 
   const std::set<ServerId> clashing = FindClashing(map);
   std::set<ServerId> failed = FindUndialled(map);
@@ -94,16 +92,6 @@ void Addresses::Review(const ClusterMap& map) {
                 clashes && server.announced != ClientAddress{} ? " and --announce flags" : "");
   }
   unreachable_ = std::move(failed);
-}
-
-void Addresses::NoteReachedHosts(const ClusterMap& map) {
-  for (const auto& [id, got_through] : dialled_) {
-    if (got_through && map.IsLive(id)) reached_hosts_.insert(map.FindServer(id)->host);
-  }
-  if (reached_hosts_.size() <= map.servers().size()) return;
-  std::erase_if(reached_hosts_, [&](const std::string& host) {
-    return std::ranges::none_of(map.servers(), [&](auto& at) { return at.second.host == host; });
-  });
 }
 
 // They are seen here before they are admitted, which may be in the round that gives them copies.
@@ -136,12 +124,7 @@ std::set<ServerId> Addresses::FindUndialled(const ClusterMap& map) const {
   const bool is_third = reached == kCopies - 1 && serving == 1 && KeepsFailing(*failed.begin()) &&
                         std::cmp_equal(std::ranges::count_if(map.servers(), is_live), kCopies);
   if (!is_third && (reached < kCopies || reached <= 2 * serving)) failed.clear();
-  // No firewall hides a host that was reached before, so there two failures do not excuse each
-  // other.
-  std::set<ServerId> no_excuse = failed;
-  std::erase_if(no_excuse,
-                [&](ServerId id) { return !reached_hosts_.contains(map.FindServer(id)->host); });
-  std::erase_if(failed, [&](ServerId id) { return SharesAHostThatServes(map, id, no_excuse); });
+  std::erase_if(failed, [&](ServerId id) { return SharesAHostThatServes(map, id); });
   return failed;
 }
 

@@ -2,7 +2,6 @@
 
 #include <map>
 #include <set>
-#include <string>
 #include <utility>
 
 #include "coordinator/event_log.h"
@@ -45,7 +44,6 @@ class Addresses {
  private:
   bool KeepsFailing(ServerId id) const;
   void NoteNewcomers(const ClusterMap& map);
-  void NoteReachedHosts(const ClusterMap& map);
   std::set<ServerId> FindUndialled(const ClusterMap& map) const;
   std::set<ServerId> FindClashing(const ClusterMap& map);
 
@@ -58,8 +56,6 @@ class Addresses {
   std::set<ServerId> judged_;
   std::set<ServerId> reached_;
   std::set<ServerId> excused_;
-  // By any process there, also one that has ended since.
-  std::set<std::string> reached_hosts_;
   // Those that joined with a new host, and have not been reached there.
   std::set<ServerId> newcomers_;
   // Those that have announced the address of a server with tablets, while that one ran on.

@@ -101,7 +101,6 @@ CoordinatorService::CoordinatorService(const CoordinatorOptions& options, Socket
   const Identity& identity = options.identity;
   const CoordinatorConfig config{.name = identity.name,
                                  .address = Endpoint{identity.host, identity.port}.ToString(),
-                                 .host = identity.host,
                                  .seed = DrawIncarnation(),
                                  .key_prefix = options.etcd.prefix,
                                  .grace = options.grace,

@@ -133,7 +133,7 @@ bool Handover::TryDetours(const std::vector<LogTail>& chosen, Instant now) {
 std::optional<Install> Handover::Advance(Instant now) {
   if (!sealing_began_) {
     warming_ = NeedsWarming(now);
-    if (warming_ || !MaySeal() || !context_.may_take_over(proposal_)) return std::nullopt;
+    if (warming_ || !MaySeal()) return std::nullopt;
     Mark("handover.sealing");
     sealing_began_ = now;
     const std::optional<ClusterClock::Time> time = context_.time.Now();

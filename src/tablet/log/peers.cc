@@ -126,26 +126,15 @@ void Peers::OnPing(NodeId from, const Ping& ping) {
   context_.outbox.Send(from, pong);
 }
 
-bool Peers::NoteTime(ServerId server, WallMs wall, Instant asked) {
-  const bool knew_the_time = context_.time.IsKnown();
-  const bool awaits_a_second_answer = context_.time.Note(server, wall, asked);
-  if (!knew_the_time && context_.time.IsKnown()) context_.events.OnChanged(kAllSlots);
-  return awaits_a_second_answer;
-}
-
-void Peers::OnMapChecked(NodeId from, const MapChecked& checked) {
-  if (from.IsCoordinator() && checked.wall != 0 && checked.check_sent_at <= context_.clock.Now()) {
-    NoteTime(ClusterClock::kCoordinator, checked.wall, checked.check_sent_at);
-  }
-}
-
 void Peers::OnPong(NodeId from, const Pong& pong) {
   const auto found = peers_.find(from);
   const Instant now = context_.clock.Now();
   if (pong.ping_sent_at > now || (found == peers_.end() && !probed_at_.contains(from))) return;
   const Duration round_trip = now - std::max(pong.ping_sent_at, now - kSuspicion);
   link_counts_[from.server].Add({.pings = 1, .ping_us = static_cast<uint64_t>(round_trip / 1us)});
-  const bool awaits_a_second_answer = NoteTime(from.server, pong.wall, pong.ping_sent_at);
+  const bool knew_the_time = context_.time.IsKnown();
+  const bool awaits_a_second_answer = context_.time.Note(from.server, pong.wall, pong.ping_sent_at);
+  if (!knew_the_time && context_.time.IsKnown()) context_.events.OnChanged(kAllSlots);
   if (found == peers_.end()) return;
   Peer& peer = found->second;
   // Its first answer was slow, and requests may be waiting for a second.

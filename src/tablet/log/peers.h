@@ -27,7 +27,6 @@ class Peers {
 
   void OnPing(NodeId from, const Ping& ping);
   void OnPong(NodeId from, const Pong& pong);
-  void OnMapChecked(NodeId from, const MapChecked& checked);
   void Flush();
   void Tick(Instant now);
 
@@ -73,8 +72,6 @@ class Peers {
 
   void Need(const Nodes& nodes);
   void ChooseProbed();
-  // Like ClusterClock::Note(), and wakes the requests that waited for the time.
-  bool NoteTime(ServerId server, WallMs wall, Instant asked);
   void SendPing(NodeId to, Peer& peer, Instant now);
 
   Context& context_;
