@@ -582,6 +582,8 @@ class Run:
     def check_ejections(self):
         """No map that a server was given may call a server down unless a fault hit it."""
         faults, logs = [e for e in self.events if e["e"] == "fault"], "".join(map(self.log_in_true_time, self.store.servers))
+        # A process logs all of its first map, however old; those that were running logged each change in time.
+        logs = re.sub(r"(serving at .*\n(?:(?!.* map \d+: ).*\n)*)\S+Z .* (map \d+: ).*\n(?:\S+Z .* \2.*\n)*", r"\1", logs)
         said = sorted(re.findall(r"^(\S+)Z .* (map \d+): (s\d+) .* is down$", logs, re.M), reverse=True)
         for (name, server), stamp in {(name, server): stamp for stamp, name, server in said}.items():  # the first to log it
             t = datetime.datetime.fromisoformat(stamp + "+00:00").timestamp() - self.wall
