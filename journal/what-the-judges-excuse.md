@@ -8,7 +8,7 @@ Rows are those of [the list of promises](../tools/promises/PROMISES.md).
 | | it excused | now | runs with the stricter judge |
 |---|---|---|---|
 | J88 | Any expiry of a key that lived through a step of a clock. | Nothing. No scenario makes half of the clocks wrong, which is J7. | `clock-expiry` and `clock-steps` passed, once each. |
-| J90 | A salvage that lacked a collection, or its elements. | A salvage must have each collection that a write changed, and each element that the write set and a copy has. | 4,000 seeds of `swarm-of-disasters` with few slots. None failed for this. With one element of each large collection left out by hand, 2 of 400 failed. |
+| J90 | A salvage that lacked a collection, or its elements. | A salvage must have each collection that a write changed, and each element that the write set and a copy has. | 4,000 seeds of `swarm-of-disasters` with few slots. None failed for this, but [4 of about 5,500 with all slots did](bugs/bug-a-salvage-leaves-out-some-elements.md). With one element of each large collection left out by hand, 2 of 400 failed. |
 | J92 | What donors hold, in every memory swarm with faults. | Only in a run whose clients filled the cluster amid a move to new backups. That is how M5 comes about. | 2,430 seeds of the five memory swarms passed. |
 | J93 | `CLUSTERDOWN` at any time of a run that had a storm, and in all of `swarm-planned-restarts`. | Only from a storm's third fault until 2 s after its end. A storm that loses messages counts from its start. No case may get it in its last reading of the keys. | Those 2,430 passed, as did 400 with restarts and disks, and 2,750 with a storm in every round. The latest `CLUSTERDOWN` came 0.15 s after its storm. |
 | row 99 | After two crashes in a restart: `CLUSTERDOWN` and outages until the cluster had healed, and every pipeline of the proxy. | No `CLUSTERDOWN`. The tablets of all three may wait until the restarted server is back (F15), and so may a pipeline that has one of their keys. | `absences` and `absences-wide` passed once, and `absences-machines` twice. |

@@ -1,5 +1,7 @@
 #include "command/collection/patchwork.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 #include <map>
 #include <random>
@@ -129,6 +131,24 @@ TEST_F(PatchworkTest, AcrossAGapEachFieldIsAsAtTheCutOrAsAtTheEnd) {
           << field << " in round " << round;
     }
   }
+}
+
+// A sorted set has each member in two leaves, and a filling copy may have pulled either.
+TEST_F(PatchworkTest, AMemberThatOnlyTheTreeByOrderHasIsExpectedToFailToBeSalvaged) {
+  Fill("zadd", "z", 2000);
+  const State whole = Now();
+  const auto has_it = [](const std::string& bytes) { return bytes.find("e1234") != bytes.npos; };
+  size_t leaves = 0;
+  size_t salvaged = 0;
+  for (const auto& [number, page] : whole.pages) {
+    if (!page.starts_with('\0') || !has_it(page)) continue;
+    ++leaves;
+    const State copy{whole.version, {{number, page}}};
+    salvaged += std::ranges::any_of(Salvage(collection::Kind::kSortedSet, {copy}), has_it) ? 1 : 0;
+  }
+  ASSERT_EQ(leaves, 2);
+  ASSERT_GE(salvaged, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(salvaged, leaves), "");
 }
 
 TEST_F(PatchworkTest, AFieldThatFilledItsPageStaysDeleted) {
