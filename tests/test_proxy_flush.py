@@ -1,10 +1,12 @@
 """A FLUSHALL through the proxy ends, and its cost does not grow with the crowd."""
 
+import concurrent.futures
 import select
 import socket
+import threading
 import time
 
-from harness import SLOTS, encode, load, wait_until
+from harness import SLOTS, encode, key_in, load, wait_until
 
 
 def scans(cluster):
@@ -76,3 +78,25 @@ def test_a_flush_ends_a_timeout_after_its_client_has_hung_up(new_cluster):
         time.sleep(0.3)
         process.resume()
     assert proxy.read().startswith("UNCERTAIN")
+
+
+def test_a_large_collection_that_is_written_during_a_flush_does_not_fail_it(new_cluster):
+    cluster = new_cluster(servers=3, disks=False)
+    proxy = cluster.add_proxy()
+    flusher, writer = cluster.connect(proxy.name), cluster.connect(proxy.name)
+    key, fields = key_in(16383), [word for i in range(60) for word in (i, "v" * 100)]
+    done = threading.Event()
+
+    def write():
+        while not done.is_set():
+            writer.call("HSET", key, *fields)
+            writer.call("DEL", key)
+
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        writing = pool.submit(write)
+        try:
+            replies = [str(flusher.call("FLUSHALL")) for _ in range(300)]
+        finally:
+            done.set()
+        writing.result()
+    assert "OK" in replies and not [reply for reply in replies if "large collection" in reply]

@@ -22,6 +22,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | P9 | [Legal requests made a sound link look broken](bug-legal-requests-made-a-link-look-broken.md) | partly fixed | none |
 | P26 | [An overloaded server refuses pipelined requests after more than 2 s](bug-an-overloaded-server-answers-late.md) | partly fixed | while requests are timing out, a turn can take 200 µs longer; a request that has waited in its socket, as in a pause of the server, is held that much less, down to 100 ms; otherwise unmeasured |
 | P27 | [A server that no fault has hit is now and then declared down](bug-a-sound-server-is-declared-down.md) | partly fixed | a server of which only some shards are stuck is replaced after 0.7 s, not 0.3 s |
+|  | [A backup between two restores undid the second](bug-a-backup-between-restores-undid-the-second.md) | partly fixed | one or two more look-ups for each key that `--keep-newer` stores. Not measured |
 |  | [A blip of two machines changes the layout](bug-a-blip-of-two-machines-changes-the-layout.md) | open | none |
 |  | [A client that lacked CPU time took its own backlog for the servers' silence](bug-a-busy-client-took-its-backlog-for-silence.md) | partly fixed | one poll can take longer; not measured |
 |  | [The proxy refused a busy connection's fresh writes as too old](bug-a-busy-connections-fresh-writes-were-too-old.md) | partly fixed | a connection that sends its own `ONCE` writes, and has been ahead of the proxy for a second, may take about 1 MiB more of the clients' memory; the effect on speed is unmeasured |
@@ -33,6 +34,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A digest of much data takes over 2 s](bug-a-digest-of-much-data-takes-over-2-s.md) | open | none |
 |  | [A disk that was given up came back, and tore a slot without a name](bug-a-disk-that-was-given-up-tore-a-slot.md) | partly fixed | after a recovery that was cut short, more slots are named that may be whole. A second recovery pulls again what the first had not finished. Each copy takes 8 more bytes. No field or note is added. None of this was measured. |
 |  | [A failed WATCH aborts a later transaction on its connection](bug-a-failed-watch-aborts-a-later-transaction.md) | partly fixed | a `WATCH` no longer says that its slot is in trouble; the next read does |
+|  | [A third machine behind a firewall gets no copies back](bug-a-firewalled-third-machine-got-no-copies-back.md) | open | none |
 |  | [A full server refuses HEXPIRE](bug-a-full-server-refused-hexpire.md) | partly fixed | none measured |
 |  | [A full server refuses some writes that add nothing](bug-a-full-server-refuses-writes-that-add-nothing.md) | open | none yet |
 |  | [A killed restore or import keeps its memory](bug-a-killed-load-keeps-its-memory.md) | open | none |
@@ -207,7 +209,6 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | P24 | [A name that did not resolve stalled failovers and commands](bug-a-silent-name-stalled-http-calls.md) | fixed | a name that has moved costs one more failed call |
 | P25 | [A capped move holds up a rebalance and a drain](bug-a-capped-move-holds-up-a-rebalance-and-a-drain.md) | fixed | one more request to the coordinator for each round of a rebalance |
 | P25 | [Capped moves starved a drain](bug-capped-moves-starved-a-drain.md) | fixed | a shard may take part in two of the balancer's copies beside any number of capped moves; the effect on latency is unmeasured |
-|  | [A backup between two restores undid the second](bug-a-backup-between-restores-undid-the-second.md) | fixed | one or two more look-ups for each key that `--keep-newer` stores. Not measured |
 |  | [A backup chased expiring fields and keys](bug-a-backup-chased-expiring-fields.md) | fixed | none measured |
 |  | [In a recovery a backup frees its copy although the other backup has none](bug-a-backup-freed-its-copy-while-the-other-had-none.md) | fixed | two backups without room, whose disks are too old for just the changes, both wait |
 |  | [A backup redirected reads of keys that had just expired](bug-a-backup-redirected-reads-of-expired-keys.md) | fixed | format 4 has two more messages, `ExpiryWanted` and `ExpiryRefused`; such a read is held for a round trip or two, and for 500 ms if the owner does not answer |
@@ -254,7 +255,6 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A fill that never heard its size took the room to serve](bug-a-fill-never-heard-its-size.md) | fixed | none |
 |  | [CLUSTER SHARDS called a filling replica online](bug-a-filling-replica-was-called-online.md) | fixed | a client that heeds `health` does not read from that replica until it has its copies |
 |  | [A firewall in front of one server hung a rolling restart](bug-a-firewall-hung-a-rolling-restart.md) | fixed | none |
-|  | [A third machine behind a firewall got no copies back](bug-a-firewalled-third-machine-got-no-copies-back.md) | fixed | if such a machine's name is stale, its server is given slots that fail until the name follows, as those of a machine with several servers are |
 |  | [A FLUSHALL through the proxy never ended, and outlived its client](bug-a-flush-through-the-proxy-never-ended.md) | fixed | a client that closes its sending half gets `UNCERTAIN` if the flush takes over one more timeout |
 |  | [A client that was forked during a look-up never reached a server](bug-a-fork-during-a-lookup-hung-the-child.md) | fixed | `fork()` waits for look-ups that are running: with a silent name server, for the resolver's timeout |
 |  | [A forked child went on with its parent's FLUSHALL](bug-a-forked-child-went-on-with-a-flush.md) | fixed | none |

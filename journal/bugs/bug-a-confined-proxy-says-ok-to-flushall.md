@@ -13,3 +13,6 @@ A flush that has found no key now reads the last slot with `SLOTDUMP`, which is 
 but is a write, which a full server may refuse. A flush that does find one of the login's own keys ends with `UNCERTAIN` and the server's `NOPERM`, as before.
 
 `test_a_proxy_whose_own_login_has_patterns_refuses_a_flush` fails without the fix.
+
+At first that read made a flush `UNCERTAIN` if a large collection was written to its slot just after the scan, as a tester of the fix showed. Its `ERR` now counts as allowed.
+The test is `test_a_large_collection_that_is_written_during_a_flush_does_not_fail_it`.

@@ -12,6 +12,6 @@ A server is never blamed if another on its host has tablets, so that [a rolling 
 **What failed.** In 9a1747b9 the coordinator kept the hosts that it had reached, and there a neighbour whose own dial had failed was no excuse. That mended this case.
 But an independent model tester put a firewall before one of three machines afterwards. Both its servers became `unreachable`, two rolling restarts left all older keys on the other two machines, and their crash lost them. So it was undone.
 
-Untried: keeping such servers from owning slots while they still get backups' seats. That would also mend [the lone server of a third machine](bug-a-firewalled-third-machine-got-no-copies-back.md), which is excused too.
+Untried: keeping such servers from owning slots while they still get backups' seats. That would also mend [the lone server of a third machine](bug-a-firewalled-third-machine-got-no-copies-back.md).
 
 `tests/open/scripts/machine_with_two_servers_owns_slots_before_its_name_follows.py` shows it.

@@ -121,7 +121,9 @@ class Flush : public std::enable_shared_from_this<Flush> {
       return done_({.outcome = Outcome::kRefused,
                     .error = "NOPERM this user has no permissions to run the 'flushall' command"});
     }
-    NoteOutcome(result);
+    // An ERR, as for a large collection that was written since, came after that check.
+    if (result.outcome != Outcome::kRefused || !result.error.starts_with("ERR "))
+      NoteOutcome(result);
     Finish();
   }
 

@@ -143,23 +143,6 @@ TEST_F(Planning, ANewServerOnAMachineThatServesIsNotBlamed) {
   EXPECT_FALSE(StatusOf("s6").unreachable);
 }
 
-TEST_F(Planning, TheOnlyServerOfAThirdMachineGetsItsCopiesBackBehindAFirewall) {
-  hosts_ = {{"s1", "a"}, {"s2", "b"}, {"s3", "b"}, {"s4", "c"}, {"s5", "c"}};
-  Form(5);
-  Dial({});
-  Kill("s1");
-  Run(20s);
-  AddServer("s1");
-  Run(300ms);
-  Dial({"s1"});
-  Dial({"s1"});
-  EXPECT_TRUE(RunUntil([&] {
-    return std::ranges::all_of(map().tablets(), [&](const Tablet& tablet) {
-      return map().CountMachines(tablet.members) == kCopies && tablet.IsSettled();
-    });
-  }));
-}
-
 TEST_F(Planning, InitWaitsForTheAddressesToBeChecked) {
   dials_servers_ = true;
   AddCoordinator();

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <string>
-#include <string_view>
 #include <tuple>
 #include <utility>
 #include <vector>
@@ -30,21 +29,6 @@ bool SharesAHostThatServes(const ClusterMap& map, ServerId id) {
     if (other != id && server.host == host && map.IsLive(other)) neighbours.insert(other);
   }
   return CountWithTablets(map, std::move(neighbours)) > 0;
-}
-
-// Without these servers there are not three machines, yet enough servers to take every copy.
-bool LeaveCopiesOnTwoMachines(const ClusterMap& map, const std::set<ServerId>& servers) {
-  std::set<std::string_view> hosts;
-  std::set<std::string_view> other_hosts;
-  size_t others = 0;
-  for (const auto& [id, server] : map.servers()) {
-    if (!map.IsLive(id)) continue;
-    hosts.insert(server.host);
-    if (servers.contains(id)) continue;
-    other_hosts.insert(server.host);
-    ++others;
-  }
-  return hosts.size() >= kCopies && other_hosts.size() < kCopies && others >= kCopies;
 }
 
 ClientAddress AddressToldToPeers(const Reports::Server* server) {
@@ -141,10 +125,6 @@ std::set<ServerId> Addresses::FindUndialled(const ClusterMap& map) const {
                         std::cmp_equal(std::ranges::count_if(map.servers(), is_live), kCopies);
   if (!is_third && (reached < kCopies || reached <= 2 * serving)) failed.clear();
   std::erase_if(failed, [&](ServerId id) { return SharesAHostThatServes(map, id); });
-  // A server that is blamed gets no copies, so a known machine that they need is not.
-  if (!failed.empty() && LeaveCopiesOnTwoMachines(map, failed)) {
-    std::erase_if(failed, [&](ServerId id) { return !newcomers_.contains(id); });
-  }
   return failed;
 }
 
