@@ -2,6 +2,18 @@
 
 Newest first, roughly. [promises.md](../docs/promises.md#latest-evidence) has the latest.
 
+**At `c7ffb9b8`, 89 of 91 runs of [the check from outside](../docs/testing.md#the-check-from-outside) passed. It saw no lost write and no wrong answer, but two rows were broken by late answers.**
+An independent model tester ran it once, on 32 cores, as `tools/promises/round.py build/gimbal --seed 86300`: 26.8 M operations, 214 moves and 473 faults in 12 minutes.
+The longest outage that it judged was 1.89 s, with the largest map on slow links.
+
+| row | run | what was seen |
+|---|---|---|
+| 21 | some clocks run at 0.3 of the true rate, and their servers are cut off | 35 requests had no answer within 2 s. [Such a clock holds them too long](bugs/bug-a-very-slow-clock-holds-requests-too-long.md). |
+| 23 | a server's link is capped at 1, 5 or 20 Mbit/s | [Nine requests had no answer within 2 s](bugs/bug-answers-are-late-on-a-slow-link.md): one at 1 Mbit/s, and eight at 5. One was answered after 2.52 s, and the others were given up after 2.3 s. |
+
+Of its 106 rows, 59 were kept. Another 22 were kept only in part, since the `upgrade` scenario was not run, and 23 were not checked, among them the bound on p99 in a move.
+[The list](../tools/promises/PROMISES.md) has those, and says what is left out of each row.
+
 **At `8c5bec5a`, 88 of 90 runs of [the check from outside](../docs/testing.md#the-check-from-outside) passed. It saw no lost write and no wrong answer, but three rows were broken by late answers.**
 An author ran it once, with seed 62327 and nothing beside it: 27 M operations, 212 moves and 466 faults.
 
