@@ -22,6 +22,12 @@ bool IsNote(const Record& record) {
   return record.key.space == KeySpace::kPage && !record.value.empty();
 }
 
+std::string KeyByName(Layout layout, std::string_view name) {
+  std::string key;
+  AppendFixed(NameHashOf(layout, name), key);
+  return key.append(name);
+}
+
 std::string KeyJustAfter(std::string_view key) { return std::string(key) + '\0'; }
 
 }  // namespace
@@ -39,6 +45,9 @@ class Patchwork::Walk {
     if (Descend(PageNumber::kRootByName, {}) && layer_.holes.empty()) unseen_.clear();
     for (const auto& [number, page] : unseen_) {
       if (const std::optional<Span> span = TakeLeaf(number, page)) layer_.Cover(*span, version_);
+    }
+    if (layout_ == Layout::kScore) {
+      for (const auto& [number, page] : unseen_) TakeMembersByOrder(page);
     }
     return std::move(layer_);
   }
@@ -77,6 +86,23 @@ class Patchwork::Walk {
     return span;
   }
 
+  // A leaf of a sorted set's tree by order has whole members too, and only its pairs have no value.
+  // It shows nothing of other names, so each member is a span by itself. Its page's number is not
+  // kept, since that page is also freed when scores change.
+  void TakeMembersByOrder(std::string_view page) {
+    if (!TakeBytes(1, page).starts_with('\0')) return;
+    while (!page.empty()) {
+      auto [name, value] = TakePair(page);
+      if (!value.empty() || name.size() < sizeof(Element::order)) return;
+      const auto order = TakeFixed<uint64_t>(name);
+      const Element member{name, {}, order};
+      const std::string key = KeyByName(layout_, name);
+      if (layer_.VersionAt(key) != Version{}) continue;
+      AppendPayload(layout_, member, layer_.elements[key].bytes);
+      layer_.Cover({key, KeyJustAfter(key)}, version_);
+    }
+  }
+
   const Layout layout_;
   PagesOfACopy unseen_;
   const Version version_;
@@ -113,11 +139,9 @@ void Patchwork::AddSaved(std::span<const Record> records) {
   Layer layer;
   layer.Cover({}, version);
   const auto add = [&](const Element& element) {
-    std::string key;
-    AppendFixed(NameHashOf(layout(), element.name), key);
     Payload payload;
     AppendPayload(layout(), element, payload.bytes);
-    layer.elements.emplace(key.append(element.name), std::move(payload));
+    layer.elements.emplace(KeyByName(layout(), element.name), std::move(payload));
   };
   for (const Record& record : records) {
     if (IsNote(record)) {

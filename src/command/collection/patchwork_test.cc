@@ -1,18 +1,18 @@
 #include "command/collection/patchwork.h"
 
-#include <gtest/gtest-spi.h>
-
 #include <deque>
 #include <map>
 #include <random>
 #include <set>
 
 #include "command/collection/collection_testing.h"
+#include "command/collection/tree.h"
 
 namespace gimbal::collection_testing {
 namespace {
 
 using collection::Patchwork;
+using collection::Tree;
 
 class PatchworkTest : public CollectionTest {
  protected:
@@ -39,6 +39,14 @@ class PatchworkTest : public CollectionTest {
     std::erase_if(state.pages, [&](const auto& page) {
       return before.pages.contains(page.first) && before.pages.at(page.first) == page.second;
     });
+    return state;
+  }
+
+  static State WithoutTreeByName(State state, PageNumber root = PageNumber::kRootByName) {
+    const std::string page = std::move(state.pages.extract(root).mapped());
+    for (const auto& child : Tree::ChildrenOf(collection::Pages::WithoutPadding(page))) {
+      state = WithoutTreeByName(std::move(state), child.page);
+    }
     return state;
   }
 
@@ -73,8 +81,11 @@ class PatchworkTest : public CollectionTest {
     Load("replace", parts);
   }
 
-  std::map<std::string, std::string> Fields() {
-    const Words all = Run({"hgetall", "z"});
+  std::map<std::string, std::string> Fields() { return PairsOf(Run({"hgetall", "z"})); }
+  std::map<std::string, std::string> Scores() {
+    return PairsOf(Run({"zrange", "z", "0", "-1", "withscores"}));
+  }
+  static std::map<std::string, std::string> PairsOf(const Words& all) {
     std::map<std::string, std::string> fields;
     for (size_t i = 0; i + 1 < all.size(); i += 2) fields[all[i]] = all[i + 1];
     return fields;
@@ -134,21 +145,74 @@ TEST_F(PatchworkTest, AcrossAGapEachFieldIsAsAtTheCutOrAsAtTheEnd) {
 }
 
 // A sorted set has each member in two leaves, and a filling copy may have pulled either.
-TEST_F(PatchworkTest, AMemberThatOnlyTheTreeByOrderHasIsExpectedToFailToBeSalvaged) {
+TEST_F(PatchworkTest, EitherLeafOfAMemberIsEnoughToSalvageIt) {
   Fill("zadd", "z", 2000);
   const State whole = Now();
-  const auto has_it = [](const std::string& bytes) { return bytes.find("e1234") != bytes.npos; };
   size_t leaves = 0;
-  size_t salvaged = 0;
   for (const auto& [number, page] : whole.pages) {
-    if (!page.starts_with('\0') || !has_it(page)) continue;
+    if (!page.starts_with('\0') || page.find("e1234") == page.npos) continue;
     ++leaves;
-    const State copy{whole.version, {{number, page}}};
-    salvaged += std::ranges::any_of(Salvage(collection::Kind::kSortedSet, {copy}), has_it) ? 1 : 0;
+    Restore({Salvage(collection::Kind::kSortedSet, {{whole.version, {{number, page}}}})});
+    EXPECT_EQ(Say("zscore z e1234"), "1234");
   }
-  ASSERT_EQ(leaves, 2);
-  ASSERT_GE(salvaged, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(salvaged, leaves), "");
+  EXPECT_EQ(leaves, 2);
+}
+
+TEST_F(PatchworkTest, TheTreeByOrderGivesNewerScoresAndHidesNoOtherMember) {
+  Fill("zadd", "z", 2000);
+  const Words backup = Dump("z");
+  for (int i = 0; i < 2000; i += 7) Say(fmt::format("zadd z -{} e{} 0.5 new{}", i + 1, i, i));
+  const std::string expected = Say("zrange z 0 -1 withscores");
+  Restore({backup, Salvage(collection::Kind::kSortedSet, {WithoutTreeByName(Now())})});
+  EXPECT_EQ(Say("zrange z 0 -1 withscores"), expected);
+}
+
+TEST_F(PatchworkTest, AnOldTreeByOrderUndoesNoLaterChange) {
+  Fill("zadd", "z", 2000);
+  const State old_disk = WithoutTreeByName(Now());
+  Say("zrem z e5 e1234");
+  Say("zadd z -1 e77");
+  const std::string expected = Say("zrange z 0 -1 withscores");
+  const Words backup = Dump("z");
+  const Words of_both = Salvage(collection::Kind::kSortedSet, {old_disk, Now()});
+  const Words of_the_old = Salvage(collection::Kind::kSortedSet, {old_disk});
+  Restore({of_both});
+  EXPECT_EQ(Say("zrange z 0 -1 withscores"), expected);
+  Restore({of_the_old, backup});
+  EXPECT_EQ(Say("zrange z 0 -1 withscores"), expected);
+}
+
+TEST_F(PatchworkTest, APartialCopyOfASortedSetLosesNothingThatAnOlderOneHas) {
+  Fill("zadd", "z", 2000);
+  for (int round = 0; round < 40; ++round) {
+    const State cut = Now();
+    auto at_cut = Scores();
+    for (size_t writes = random_() % 1000; writes > 0; --writes) {
+      const std::string member = fmt::format("e{}", random_() % 3000);
+      Say(random_() % 2 == 0 ? "zrem z " + member
+                             : fmt::format("zadd z {} {}", random_() % 5000, member));
+    }
+    auto at_end = Scores();
+    State partial = Now();
+    std::erase_if(partial.pages, [&](const auto&) { return random_() % 2 == 0; });
+    Restore({Salvage(collection::Kind::kSortedSet, {cut, partial})});
+    auto restored = Scores();
+    for (int i = 0; i < 3000; ++i) {
+      const std::string member = fmt::format("e{}", i);
+      ASSERT_THAT(restored[member], testing::AnyOf(at_cut[member], at_end[member]))
+          << member << " in round " << round;
+    }
+  }
+}
+
+// It has their deadlines, but not their values.
+TEST_F(PatchworkTest, TheTreeByOrderReplacesNoFieldOfAHash) {
+  Fill("hset", "z", 2000);
+  const State old_disk = Now();
+  const auto expected = Fields();
+  Say("hexpire z 1000 fields 1 e1234");
+  Restore({Salvage(collection::Kind::kHash, {old_disk, WithoutTreeByName(Now())})});
+  EXPECT_EQ(Fields(), expected);
 }
 
 TEST_F(PatchworkTest, AFieldThatFilledItsPageStaysDeleted) {
