@@ -85,9 +85,11 @@ std::optional<LoadNote> FindLoadNote(Version written_at, Transaction& transactio
   return LoadNote{TakeFixed<Version>(rest), TakeFixed<uint64_t>(rest)};
 }
 
-void EraseLoadNote(const Record& record, uint64_t records_max, Transaction& transaction) {
+// A note outlives its keys, since a backup may have them. None has what this transaction loaded.
+void EraseUnsavedLoadNote(const Record& record, Transaction& transaction) {
+  if (record.version != transaction.WriteVersion()) return;
   const std::optional<LoadNote> note = FindLoadNote(record.version, transaction);
-  if (!note || note->records > records_max) return;
+  if (!note || note->records > 1) return;
   transaction.Delete({LoadNoteName(record.version), KeySpace::kPage});
 }
 
@@ -147,15 +149,13 @@ bool IsLoadNote(const Record& record) {
 }
 
 void ForgetOrigin(const Record& record, Transaction& transaction) {
-  // A large collection is mostly loaded alone. Other notes are not worth a look-up, and expire.
-  if (IdInHead(record)) EraseLoadNote(record, 1, transaction);
+  if (IdInHead(record)) EraseUnsavedLoadNote(record, transaction);
   if (!IsHash(record) || transaction.LastRecovery() == Epoch{}) return;
   EraseNote(DigestOf(record.key.bytes), Previous(transaction.WriteVersion()), transaction);
 }
 
 void ForgetOriginsNear(const Record& record, Transaction& transaction) {
   if (transaction.LastRecovery() == Epoch{}) return;
-  EraseLoadNote(record, UINT64_MAX, transaction);
   VisitSheets(DigestOf(record.key.bytes), Previous(transaction.WriteVersion()), transaction,
               [&](const Key& sheet, const Record&) { transaction.Delete(sheet); });
 }

@@ -21,7 +21,7 @@ bool IsLoadNote(const Record& record);
 // For a record that is about to be deleted, or to be written again in the transaction that wrote
 // it, which keeps its version.
 void ForgetOrigin(const Record& record, Transaction& transaction);
-// For a slot that is being emptied: drops the record's notes, which others may share.
+// For a slot that is being emptied: drops what NoteOrigin() wrote for this record and for others.
 void ForgetOriginsNear(const Record& record, Transaction& transaction);
 
 }  // namespace gimbal::collection

@@ -5,9 +5,71 @@
 #include <utility>
 
 #include "command/collection/collection_testing.h"
+#include "command/collection/origin.h"
 
 namespace gimbal::collection_testing {
 namespace {
+
+constexpr WallMs kThirtyDays = WallMs{30} * 24 * 3'600'000;
+
+void ExpectOnlyLoadNotesAndThatTheyExpire(FakeNode& node, size_t notes) {
+  EXPECT_EQ(node.PageKeys().size(), notes);
+  for (const std::string& name : node.PageKeys()) {
+    ASSERT_TRUE(collection::IsLoadNote(*node.FindStored({name, KeySpace::kPage})));
+  }
+  node.now += kThirtyDays + 1000;
+  node.ReviewCollections();
+  EXPECT_THAT(node.PageKeys(), IsEmpty());
+}
+
+class BackupsOfRestoresTest : public CollectionTest {
+ protected:
+  // Monday's and Tuesday's backups are restored in turn, and each restore is backed up.
+  void RestoreTwice(size_t members, std::string_view removal, WallMs pause) {
+    Say("del z");
+    Fill("zadd", "z", members);
+    const Words monday = Dump("z");
+    Say("zadd z -1 e0");
+    const Words tuesday = Dump("z");
+    Say("del z");
+    node_.recovered = Next(node_.recovered);
+    Restore(monday);
+    first_ = Dump("z");
+    Say(removal);
+    ASSERT_EQ(Say("exists z"), "0");
+    node_.now += pause;
+    Restore(tuesday);
+    second_ = Dump("z");
+  }
+
+  // Returns whether the key then has Tuesday's value. The wait ends the state of the last load.
+  bool Restore(const Words& backup) {
+    node_.now += 700'000;
+    Load("newer", backup);
+    return Say("zscore z e0") == "-1";
+  }
+
+  Words first_;
+  Words second_;
+};
+
+TEST_F(BackupsOfRestoresTest, TheEarlierStaysOlderAfterItsKeysWereRemoved) {
+  for (const size_t members : {5, 3000}) {
+    for (const std::string_view removal : {"del z", "slotflush z 0"}) {
+      SCOPED_TRACE(fmt::format("{} members, {}", members, removal));
+      RestoreTwice(members, removal, 0);
+      EXPECT_TRUE(Restore(first_));
+      Say("del z");
+      EXPECT_TRUE(Restore(second_));
+      EXPECT_TRUE(Restore(first_));
+    }
+  }
+}
+
+TEST_F(BackupsOfRestoresTest, KnownIssueTheEarlierStaysOlderAfterThirtyDays) {
+  RestoreTwice(5, "del z", kThirtyDays);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(Restore(first_)), "");
+}
 
 TEST_F(CollectionTest, ALoadShowsNothingUntilItsLastPartAndBearsRepeats) {
   Fill("zadd", "z", 3000);
@@ -52,7 +114,8 @@ TEST_F(CollectionTest, ALoadThatKeepsNewerKeysGoesByTheCollectionsVersion) {
   Load("newer", {newer.begin() + 1, newer.end()});
   EXPECT_EQ(Say("get z"), "written-meanwhile");
   node_.now += 700'000;
-  EXPECT_EQ(CountPagesLeft(), 0);
+  node_.ReviewCollections();
+  ExpectOnlyLoadNotesAndThatTheyExpire(node_, 1);
 }
 
 // The salvage has lost the write of `z` at version 2.
@@ -124,7 +187,8 @@ TEST_F(CollectionTest, TheNotesOfExpiredFieldsAreSmallAndGoWithTheirHashes) {
     }
     while (way == "flush" && Run({"slotflush", "z", "0"})[1] != "0") {
     }
-    EXPECT_EQ(node_.PageKeys().size(), 0) << way;
+    SCOPED_TRACE(way);
+    ExpectOnlyLoadNotesAndThatTheyExpire(node_, way == "flush" ? kHashes : 0);
   }
 }
 
