@@ -436,6 +436,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [An owner read behind its backup](bug-an-owner-read-behind-its-backup.md) | fixed | none |
 |  | [A log member that only the coordinator could not hear was declared down](bug-an-unheard-log-member-was-declared-down.md) | fixed | none |
 |  | [A third machine that the coordinator could not hear got no writes](bug-an-unheard-third-machine-got-no-writes.md) | fixed | a server that the coordinator cannot hear or dial may be seated, so its next fault holds those tablets up; not measured |
+|  | [Answers about bases flooded a slow link](bug-answers-about-bases-flooded-a-slow-link.md) | fixed | a shard that starts over 256 copies at once hears of their bases later, by a round trip or a sync for each 256, and by 200 ms at most for each; not measured |
 |  | [gimbal bench ran out of open files in silence](bug-bench-ran-out-of-files-in-silence.md) | fixed | none |
 |  | [`bit` differed from Redis's for large numbers](bug-bit-differed-from-redis-for-large-numbers.md) | fixed | a script's results for such numbers differ from 0.2.0's; the changelog says how to keep those |
 |  | [With `--allow-clusterdown`, `gimbal check` called keys durable that it could not read](bug-check-called-unread-keys-durable.md) | fixed | none |

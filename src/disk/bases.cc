@@ -13,6 +13,11 @@ namespace {
 constexpr Duration kQueryIntervalMin = 50ms;
 constexpr Duration kQueryIntervalMax = 1600ms;
 
+// Each holder answers with 24 bytes a slot, on the links that writes use. Asked about all at once,
+// they would overflow a slow link's queue. So the next batch waits for an answer to the last.
+constexpr size_t kSlotsPerBatch = 256;
+constexpr Duration kBatchPatience = 200ms;
+
 // The only holder of the base may be the one that is down. Its disk may well have it, and the
 // writes on top must not be left out for longer than any disk may lag.
 constexpr Duration kWaitBesideALoss = 400ms;
@@ -26,9 +31,10 @@ bool HasLostADonor(Slot slot, const ClusterMap& map) {
 }  // namespace
 
 void Bases::Await(const Copy& copy) {
-  next_query_at_ = context_.clock.Now();
+  const Instant now = context_.clock.Now();
+  if (batch_.empty()) next_query_at_ = now;
   query_interval_ = kQueryIntervalMin;
-  awaited_.push_back({NameOf(copy), next_query_at_});
+  awaited_.push_back({NameOf(copy), now});
 }
 
 Copy* Bases::Waiting(const Awaited& awaited) const {
@@ -53,8 +59,13 @@ void Bases::Log(const item::Kept& kept) {
   }
 }
 
-void Bases::OnReply(const SyncReply& reply) {
+void Bases::OnReply(NodeId from, const SyncReply& reply) {
   if (awaited_.empty()) return;
+  const auto is_of_the_batch = [&](const SyncedPoint& one) { return batch_.contains(one.point); };
+  if (from.server != context_.self.server && std::ranges::any_of(reply.points, is_of_the_batch)) {
+    batch_.clear();
+    next_query_at_ = context_.clock.Now();
+  }
   item::Kept kept;
   for (const SyncedPoint& synced : reply.points) {
     const LogPoint& point = synced.point;
@@ -80,9 +91,12 @@ void Bases::Advance(Instant now) {
     Keep(*Waiting(awaited), Copy::Base::kOverdue, kept);
   }
   Log(kept);
-  Ask();
-  next_query_at_ = now + query_interval_;
-  query_interval_ = std::min(2 * query_interval_, kQueryIntervalMax);
+  if (AskNextBatch()) {
+    next_query_at_ = now + query_interval_;
+    query_interval_ = std::min(2 * query_interval_, kQueryIntervalMax);
+  } else {
+    next_query_at_ = now + kBatchPatience;
+  }
   const auto first = std::ranges::upper_bound(awaited_, now - kDiskLagAlarm, {}, &Awaited::since);
   if (first == awaited_.end()) return;
   next_query_at_ =
@@ -90,13 +104,17 @@ void Bases::Advance(Instant now) {
 }
 
 // An install may come before its map, whose earlier members are then the ones to ask.
-void Bases::Ask() {
+bool Bases::AskNextBatch() {
   std::map<const Tablet*, SyncQuery> queries;
-  for (const Awaited& awaited : awaited_) {
+  batch_.clear();
+  for (Awaited& awaited : awaited_) {
+    if (batch_.size() == kSlotsPerBatch) break;
+    if (std::exchange(awaited.is_asked, true)) continue;
     const Slot slot = awaited.copy.slot;
     const Version since = Waiting(awaited)->saved.since;
     std::vector<LogPoint>& points = queries[context_.map.FindTablet(slot)].points;
     points.push_back({{slot, slot}, since});
+    batch_.insert(points.back());
   }
   queries.erase(nullptr);
   for (const auto& [tablet, query] : queries) {
@@ -106,6 +124,10 @@ void Bases::Ask() {
       }
     }
   }
+  if (!std::ranges::all_of(awaited_, &Awaited::is_asked)) return false;
+  for (Awaited& awaited : awaited_) awaited.is_asked = false;
+  batch_.clear();
+  return true;
 }
 
 bool Bases::AnyOverdue() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "disk/stream_writer.h"
@@ -19,7 +20,7 @@ class Bases {
 
   // For a partial copy that has just been started or loaded.
   void Await(const Copy& copy);
-  void OnReply(const SyncReply& reply);
+  void OnReply(NodeId from, const SyncReply& reply);
   void Advance(Instant now);
   Instant NextDeadline() const { return awaited_.empty() ? Instant::max() : next_query_at_; }
   // Some member's copy has waited so long that the other disks must be in trouble.
@@ -29,11 +30,14 @@ class Bases {
   struct Awaited {
     CopyName copy;
     Instant since;
+    // In the round that is under way.
+    bool is_asked = false;
   };
 
   // Null if the copy has gone, or needs no answer any more.
   Copy* Waiting(const Awaited& awaited) const;
-  void Ask();
+  // Returns whether it was the last of its round.
+  bool AskNextBatch();
   void Keep(Copy& copy, Copy::Base base, item::Kept& kept) const;
   void Log(const item::Kept& kept);
 
@@ -41,6 +45,8 @@ class Bases {
   SlotTable& slots_;
   StreamWriter& stream_;
   std::vector<Awaited> awaited_;
+  // An answer about any of these lets the next batch go.
+  std::set<LogPoint> batch_;
   Instant next_query_at_;
   Duration query_interval_{};
 };

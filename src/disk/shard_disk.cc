@@ -168,7 +168,7 @@ void ShardDisk::On(NodeId from, const SyncQuery& query) {
 
 void ShardDisk::On(NodeId from, const SyncReply& reply) {
   fresh_start_.OnReply(from, reply);
-  if (IsWriting()) bases_.OnReply(reply);
+  if (IsWriting()) bases_.OnReply(from, reply);
 }
 
 Instant ShardDisk::NextDeadline() const {

@@ -127,7 +127,7 @@ TEST_F(StreamTest, StaysShortAndWholeUnderEndlessWrites) {
 
 TEST_F(StreamTest, AStreamThatEndsJustAfterACopyStartedGivesItAnEpoch) {
   slots_.StartCopy(kSlots, StartOf(Epoch{4}));
-  bases_.OnReply({{{.point = {{kSlots, kSlots}, StartOf(Epoch{4})}}}});
+  bases_.OnReply(NodeId{}, {{{.point = {{kSlots, kSlots}, StartOf(Epoch{4})}}}});
   stream_.Flush();
   scribe_.WriteQueued();
   const Loaded loaded = LoadFolder(folder_, {"s1"}, store_);
@@ -263,7 +263,7 @@ TEST_F(StreamTest, AFoldIntoACopyThatIsBehindLosesNoSavedWrite) {
   stream_.Poll(around_.now);
   const Version since = slots_[0].copy->through;
   Copy& newer = slots_.StartCopy(0, since);
-  bases_.OnReply({{{.point = {{0, 0}, since}}}});
+  bases_.OnReply(NodeId{}, {{{.point = {{0, 0}, since}}}});
   Entry entry{0, Next(version_)};
   AppendRecord({{"saved"}, "value", entry.version}, entry.records);
   newer.Apply(entry, around_);
