@@ -30,4 +30,8 @@ Two older tests required those notes to go at once, which was the bug. They now 
 
 - Once a note has expired or was lost, that backup still counts by its own version. `KnownIssueTheEarlierStaysOlderAfterThirtyDays` shows it. No rule over versions can mend that: a saved record with no note looks just like a client's write.
   Going by saved versions there would keep Tuesday's backup out after a backup of Monday's restore was restored. It takes origins in the file, and so a new format.
-- Among the files of one command the tool chooses by saved version, so a backup of a restore beats a file with newer contents. `restore_of_two_files_prefers_a_backup_of_a_restore.py` shows it. Untried: sending each file's record, so that the server chooses.
+- Among the files of one command the tool chooses by saved version, so a backup of a restore beats a file with newer contents. `restore_of_two_files_prefers_a_backup_of_a_restore.py` shows it.
+  Tried: a new command gave the tool the origin of each version that two files compete with, and the tool chose by those. The script went from 200 stale keys of 200 to none.
+  But it carried the first point into one command. Restore Monday's backup, back up, lose the cluster again, restore Tuesday's, back up, delete the keys, and restore both new backups together:
+  that gives Tuesday's values today, and gave Monday's with the change, since the second loss took the first note. It was dropped for that, and for the command that it added.
+  Sending every file's record instead, newest first, was rejected unbuilt: an older one would revive a key whose newest had expired or was deleted in between.

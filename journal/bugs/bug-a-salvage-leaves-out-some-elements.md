@@ -22,4 +22,10 @@ Seed 9420095 passes with it. `EitherLeafOfAMemberIsEnoughToSalvageIt` and `TheTr
 
 ## What is left
 
-The other three seeds still fail. In each the tool gets pages and no head, which `KnownIssuePagesWithoutTheirHeadAreSalvaged` shows. The judge is unchanged, and counts them as failures.
+The other three seeds still fail. The judge is unchanged, and counts them as failures. `KnownIssuePagesWithoutTheirHeadAreSalvaged` shows pages without a head.
+
+- **No copy has the head** (9418158). The tool gets the anchor and seven pages. Only the head has the kind and the expiry, and `EXPIRE` changes no page, so a head made from these would be a guess that could restore a key for ever.
+  Untried: saving such pages for a restore to join with a backup's head. That needs a new kind of record in the file.
+- **A discarded write last changed it** (9417305, 9422351). A void copy withholds every record above its ceiling, so that a discarded write stays discarded.
+  Tried: giving the head all the same, dated at the ceiling. Both seeds still failed. In the first only the anchor and three pages were below the ceiling; in the second no record of the collection was.
+  The discarded write has overwritten those records, and they do not say which elements it set. The head would also bring back a discarded expiry or rename, so the change was dropped.
