@@ -4,6 +4,7 @@ import json
 import shlex
 import ssl
 import subprocess
+import time
 
 import pytest
 import yaml
@@ -11,6 +12,7 @@ import yaml
 from harness import GIMBAL, Load, members, wait_until
 from harness.faults import Faults
 from harness.pods import PACKAGING, Kubernetes, Pods
+from harness.process import PATIENCE
 
 
 def status_in_a_coordinators_pod(kubernetes):
@@ -20,6 +22,18 @@ def status_in_a_coordinators_pod(kubernetes):
              for word in kubernetes.command(pod, container))
     result = kubernetes.network.hosts[pod].run(*words, check=False)
     return json.loads(result.stdout) if result.returncode == 0 else {"healthy": False}
+
+
+def flaws_of(status, servers):
+    """What keeps it from being healthy, with those servers up and each tablet in three zones."""
+    if "servers" not in status:
+        return ["no status"]
+    flaws = [] if status["healthy"] else [f"not healthy: {status['obstacles']}"]
+    zones = {one["name"]: one["zone"] for one in status["servers"] if one["state"] == "up"}
+    if sorted(zones) != servers:
+        return [*flaws, f"not all are up: {status['servers']}"]
+    return flaws + [f"not in three zones: {tablet}" for tablet in status["tablets"]
+                    if len({zones[name] for name in members(tablet)}) != 3]
 
 
 @pytest.mark.parametrize("clients", [(), ("--library",)], ids=["stock", "library"])
@@ -39,11 +53,14 @@ def test_every_statefulset_rolls_under_load(network, clients):
 
     wait_until(lambda: status_in_a_coordinators_pod(kubernetes)["healthy"], "a healthy cluster")
     load.assert_promises_kept()
-    status = status_in_a_coordinators_pod(kubernetes)
     assert addresses.isdisjoint(network.hosts[pod].address for pod in servers)
-    zones = {one["name"]: one["zone"] for one in status["servers"] if one["state"] == "up"}
-    assert sorted(zones) == servers
-    assert all(len({zones[name] for name in members(tablet)}) == 3 for tablet in status["tablets"])
+
+    # `healthy` says nothing of zones. If one server of a zone stalls while the other is stopping,
+    # copies must go to another zone, and the balancer parts them when it has been calm for 3 s.
+    deadline = time.monotonic() + PATIENCE
+    while flaws := flaws_of(status_in_a_coordinators_pod(kubernetes), servers):
+        assert time.monotonic() < deadline, "\n".join(flaws)
+        time.sleep(0.1)
 
 
 def test_only_a_coordinators_key_opens_etcd(network):

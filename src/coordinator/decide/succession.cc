@@ -156,6 +156,37 @@ std::optional<NodeId> FindHub(const Context& context, const Tablet& tablet, cons
   return hub == three.end() ? std::nullopt : std::optional(*hub);
 }
 
+// Up to three. A server without a zone is in one of its own.
+size_t CountZones(const Context& context, const Nodes& nodes) {
+  std::set<std::string_view> zones;
+  size_t unzoned = 0;
+  for (const NodeId node : nodes) {
+    const std::string& zone = context.Server(node.server).zone;
+    if (zone.empty()) {
+      ++unzoned;
+    } else {
+      zones.insert(zone);
+    }
+  }
+  return std::min(kCopies, zones.size() + unzoned);
+}
+
+// A zone is only preferred, so it is worth no machine, no complete copy, no server in doubt, and no
+// move that an operator wants.
+bool GainsAZoneForFree(const Context& context, const Tablet& tablet, const Nodes& chosen,
+                       const Nodes& nodes) {
+  const auto is_sound = [&](NodeId node) {
+    const ServerId id = node.server;
+    return context.IsWilling(id) && !context.detector.IsAccused(id) &&
+           !context.detector.IsShaky(id) && !context.detector.IsLimping(id);
+  };
+  const Nodes complete = NotIn(tablet.filling, tablet.members);
+  return tablet.IsBalancing() && CountZones(context, nodes) > CountZones(context, chosen) &&
+         !IsOnFewerMachines(context, nodes, chosen) &&
+         NotIn(complete, nodes).size() <= NotIn(complete, chosen).size() &&
+         std::ranges::all_of(nodes, is_sound);
+}
+
 }  // namespace
 
 size_t CountComplete(const Tablet& tablet, const Nodes& nodes) {
@@ -237,17 +268,20 @@ Nodes KeptApart(const Context& context, const Placement& placement, const Tablet
     return std::min(kCopies - 1, nodes.size() - NotIn(complete, nodes).size());
   };
   for (size_t seat = kCopies; seat-- > 0;) {
-    if (!IsOnFewerMachines(context, chosen, tablet.members)) break;
+    const bool lacks_a_machine = IsOnFewerMachines(context, chosen, tablet.members);
+    if (!lacks_a_machine && CountZones(context, chosen) >= CountZones(context, tablet.members)) {
+      break;
+    }
     Nodes others = Without(chosen, chosen[seat]);
     if (seat == 0) {
       if (Includes(complete, chosen.front())) break;
       std::ranges::stable_partition(others, [&](NodeId node) { return Includes(complete, node); });
     }
     const auto take_if_better = [&](const Nodes& nodes) {
-      if (IsOnFewerMachines(context, chosen, nodes) && !context.detector.AnyBroken(nodes) &&
-          count_complete(nodes) >= count_complete(chosen)) {
-        chosen = nodes;
-      }
+      const bool is_better = lacks_a_machine ? IsOnFewerMachines(context, chosen, nodes) &&
+                                                   count_complete(nodes) >= count_complete(chosen)
+                                             : GainsAZoneForFree(context, tablet, chosen, nodes);
+      if (is_better && !context.detector.AnyBroken(nodes)) chosen = nodes;
     };
     for (const NodeId spare : NotIn(chosen, tablet.members)) {
       if (!context.IsWilling(spare.server) || context.detector.IsAccused(spare.server)) continue;

@@ -35,7 +35,8 @@ std::optional<Nodes> ChooseMembersAfterLoss(const Context& context, const Placem
 
 // A move's extra members may share machines with the others, so three that were chosen from them
 // may too. This exchanges such a one for another member or for a recruit, if that gains a machine.
-// Two complete copies stay, and so does the owner unless it is filling.
+// Two complete copies stay, and so does the owner unless it is filling. The balancer's target gives
+// way for a zone, too.
 Nodes KeptApart(const Context& context, const Placement& placement, const Tablet& tablet,
                 Nodes chosen);
 

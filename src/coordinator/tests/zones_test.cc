@@ -61,6 +61,98 @@ TEST_F(Zones, ASingleZoneHasEveryCopy) {
   EXPECT_THAT(Risks(), testing::ElementsAre("it has every copy of 16384 slots"));
 }
 
+// Six servers in three zones, each restarted in turn as a StatefulSet's are.
+class RollingZones : public Zones {
+ protected:
+  void SetUp() override {
+    zones_ = 3;
+    Form(6);
+    SwitchOn();
+  }
+
+  bool EverShareAZoneWithin(Duration duration) {
+    return RunUntil([&] { return !ZonesAreApart(); }, duration);
+  }
+
+  Server& StartAgain(const std::string& name) {
+    const std::string zone = server(name).info.zone;
+    Server& next = AddServer(name);
+    next.info.zone = zone;
+    return next;
+  }
+
+  // Restarts s1 empty, and holds up a step that gives it a copy. Returns a member of that tablet
+  // whose zone has no other.
+  std::string MemberBesideAStep() {
+    Kill("s1");
+    Run(1s);
+    EXPECT_TRUE(Heals());
+    StartAgain("s1").fills = false;
+    const auto has_four = [](const Tablet& tablet) { return tablet.members.size() == 4; };
+    EXPECT_TRUE(RunUntil([&] { return std::ranges::any_of(map().tablets(), has_four); }, 30s));
+    Run(100ms);
+    const Tablet& tablet = *std::ranges::find_if(map().tablets(), has_four);
+    const NodeId member = *std::ranges::find_if(tablet.members, [&](NodeId node) {
+      return servers_[node.server].info.zone != server("s1").info.zone;
+    });
+    return servers_[member.server].info.name;
+  }
+
+  void ExpectApartWithout(const std::string& name) {
+    EXPECT_FALSE(EverShareAZoneWithin(2s));
+    EXPECT_TRUE(ServesWithout({name}));
+    server("s1").fills = true;
+    EXPECT_TRUE(Heals());
+  }
+};
+
+TEST_F(RollingZones, AStopDuringAStepOfTheBalancerKeepsThree) {
+  const std::string member = MemberBesideAStep();
+  server(member).leaving = true;
+  ExpectApartWithout(member);
+}
+
+TEST_F(RollingZones, ACrashDuringAStepOfTheBalancerKeepsThree) {
+  const std::string member = MemberBesideAStep();
+  Kill(member);
+  ExpectApartWithout(member);
+}
+
+TEST_F(RollingZones, ARollAndACrashKeepThreeAtEveryMoment) {
+  for (const char* name : {"s6", "s5", "s4", "s3", "s2", "s1"}) {
+    server(name).leaving = true;
+    ASSERT_FALSE(EverShareAZoneWithin(1s)) << name;
+    for (auto& [unused, server] : servers_) server.fills = true;
+    ASSERT_FALSE(EverShareAZoneWithin(2s)) << name;
+    ASSERT_TRUE(Healthy() && ServesWithout({name})) << name;
+    Kill(name);
+    // The balancer begins to fill it, and is still at that when the next one stops.
+    StartAgain(name).fills = false;
+    ASSERT_FALSE(EverShareAZoneWithin(10s)) << name;
+  }
+  Kill("s1");
+  EXPECT_FALSE(EverShareAZoneWithin(2s));
+  StartAgain("s1");
+  EXPECT_FALSE(EverShareAZoneWithin(30s));
+  EXPECT_TRUE(Heals());
+}
+
+// No server of that zone can have the copy, which is no reason not to be healthy.
+TEST_F(RollingZones, CopiesPartAgainAfterALinkBrokeBesideAStop) {
+  server("s1").leaving = true;
+  Run(2s);
+  for (const char* other : {"s2", "s3", "s5", "s6"}) Cut("s4", other);
+  ASSERT_TRUE(EverShareAZoneWithin(5s));
+  ASSERT_TRUE(Heals());
+  EXPECT_FALSE(ZonesAreApart());
+
+  MendCuts();
+  Kill("s1");
+  StartAgain("s1");
+  EXPECT_TRUE(RunUntil([&] { return Healthy() && ZonesAreApart(); }, 30s));
+  EXPECT_FALSE(EverShareAZoneWithin(30s));
+}
+
 TEST_F(Zones, WithoutAnyNoTenNeighboursHaveEveryCopyOfATablet) {
   for (int i = 1; i <= 66; ++i) hosts_[fmt::format("s{}", i)] = fmt::format("10.0.0.{}", i);
   share_one_map_ = true;
