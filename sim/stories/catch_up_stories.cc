@@ -148,6 +148,28 @@ void TheLastCompleteMemberCrashesInACatchUp(Story& s) {
   absence.AwaitTheEnd();
 }
 
+// No member is complete then, so the thinned copy's size decides which servers may have the slot.
+void AThinnedCopyCountsEachKeyOnce(Story& s) {
+  Absence absence(s, /*deletes=*/false);
+  auto stalled = absence.ComeBackHalfWay();
+  s.Crash(absence.members[0]);
+  s.Crash(absence.members[1]);
+  s.RunFor(kRecoveryBound);
+  const uint64_t whole = Absence::kKeys * Absence::Key(0).size();
+  size_t answers = 0;
+  const auto watch = s.Watch<SizeReply>([&](const Envelope&, const SizeReply& size) {
+    if (!size.tablet.slots.Contains(Story::kSlot)) return;
+    ++answers;
+    Expect(size.bytes >= whole && size.bytes <= whole + whole / 16,
+           "a slot of {} bytes is said to need {}", whole, size.bytes);
+  });
+  absence.LetOthersHaveTheSlot();
+  s.RunFor(3s);
+  Expect(answers > 0, "nobody has told the size");
+  stalled.Lift();
+  absence.AwaitTheEnd();
+}
+
 // Its replacement has the changes, but drops their tombstones when it is complete itself.
 void AMemberCatchesUpAfterItsReplacementHasEnded(Story& s) {
   Absence absence(s);
@@ -247,6 +269,7 @@ std::vector<Script> CatchUpStories() {
        ACrashBeforeACatchUpLeavesRoomForWrites, disks},
       {"the-last-complete-member-crashes-in-a-catch-up", TheLastCompleteMemberCrashesInACatchUp,
        kSmall},
+      {"a-thinned-copy-counts-each-key-once", AThinnedCopyCountsEachKeyOnce, kSmall},
       {"a-catch-up-goes-on-after-a-shutdown", ACatchUpGoesOnFromTheDisk<false>, disks},
       {"a-catch-up-goes-on-after-a-loss-of-power", ACatchUpGoesOnFromTheDisk<true>, disks},
       {"full-servers-take-back-a-rewritten-slot",

@@ -106,7 +106,11 @@ void FillReservations::OnQuery(NodeId from, const SizeQuery& query) {
       later_bytes += copy->NeededBytes();
     }
     if (copy == nullptr) return;
-    reply.bytes += copy->records->NeededBytes() + (copy->IsThinned() ? later_bytes : 0);
+    reply.bytes += copy->records->NeededBytes();
+    // Only the later records that stand for erased ones count. The copy may still have the others.
+    if (copy->IsThinned()) {
+      reply.bytes += std::min(later_bytes, copy->replacing_bytes.value_or(later_bytes));
+    }
     reply.keys += copy->records->RecordCount();
     reply.expiring_keys += copy->records->ExpiringRecordCount();
   }

@@ -44,12 +44,14 @@ bool ThinOldCopy(Context& context, Copy& copy, size_t bytes) {
   const Keys pending = KeysOfPendingEntries(old);
   std::string replaced;
   bool has_erased_tombstones = false;
+  if (!old.IsThinned()) old.replacing_bytes = 0;
   for (std::string_view run = changes; const std::optional<Record> change = TakeRecord(run);) {
     const std::optional<Record> had = old.records->Find(change->key);
     if (had && had->version >= change->version) continue;
     if (had) {
       AppendRecord({.key = change->key, .version = change->version, .type = ValueType::kTombstone},
                    replaced);
+      if (old.replacing_bytes) *old.replacing_bytes += EncodedSize(*change);
     }
     if (change->IsTombstone() && change->version <= copy.since &&
         !pending.contains({change->key.space, change->key.bytes})) {

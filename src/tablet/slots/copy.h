@@ -112,6 +112,8 @@ struct alignas(kCacheLineBytes) Copy {
   // It may lack the records that writes up to this commit point have replaced. So it is whole only
   // together with those writes; see tablet/fill/thinning.h.
   Version thinned_through{};
+  // The size of the records that replaced those. Unknown if it was loaded from disk that way.
+  std::optional<size_t> replacing_bytes;
   // How far its log has been searched for such writes, to thin the copy below it.
   LogCursor compared_through{};
   // What the two needed together when the first changes came; 0 until then.
