@@ -6,7 +6,7 @@
 - Cost: that step is given up, with what its target had copied; not measured
 
 After a roll of six servers in three zones and a crash, the test found a tablet in two zones, though the status had been `healthy`.
-CI kept no logs. Eight such clusters on eight cores, with the status watched, were `healthy` with a shared zone in two runs. Their logs showed two causes, and CI's failure fits either.
+CI kept no logs. Eight such clusters on eight cores, with the status watched, were `healthy` with a shared zone in two runs. Their logs showed two causes. With three cores for a cluster, as in CI, only the first appeared, so that is the likely one.
 
 ## The product's
 
@@ -17,6 +17,9 @@ That takes no other fault, and a rolling update invites it, since the balancer i
 An operator's move keeps its target, as before.
 
 Tests: `RollingZones.AStopDuringAStepOfTheBalancerKeepsThree`, `ACrashDuringAStepOfTheBalancerKeepsThree` and `ARollAndACrashKeepThreeAtEveryMoment`. All three fail without the fix.
+
+With three cores, repairs took a zone from a tablet 14 to 29 times in each of four runs before the fix, and never in twelve runs after it.
+With one core for a cluster they still do, and the test then fails on late answers, with or without the fix.
 
 ## The test's
 
