@@ -40,8 +40,6 @@ That one is the first to be refused, which need not be the first that was sent: 
 The protocol does not say which replies a client had read when it sent a command. A client that stalls for over 0.3 s exactly between two commands sends the same bytes at the same times as one that has read the refusal and gone on without a repeat.
 The second must be served. `MOVED` is followed at once, so its stop ends at the first pause. Only [its target is kept](bugs/bug-a-pipeline-was-sent-to-two-owners.md) for longer.
 
-A read that has run and awaits another's commit lets its connection's next write be ordered. If only the read then times out, its repeat sees that write.
-
 ## Cost
 
 A connection with no refusals pays a counter and a test for each request, and a request that waits is 32 bytes larger. Each refusal or redirect of an ordered connection takes a lock and a place in a table. None of this was measured.

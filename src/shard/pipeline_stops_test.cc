@@ -11,6 +11,14 @@ namespace {
 
 using testing::EndsWith;
 
+std::string CodesOf(const std::string& replies) {
+  std::string codes;
+  for (const auto line : absl::StrSplit(replies, "\r\n")) {
+    codes += std::string(line.substr(0, line.find(' ')));
+  }
+  return codes;
+}
+
 class PipelineStopsTest : public testing::Test {
  protected:
   void Refuse(std::string_view line, std::string_view reply = "-TRYAGAIN 50 why\r\n") {
@@ -135,18 +143,11 @@ TEST_F(ServingTest, NothingRunsBehindAWriteThatWasDroppedWithItsConnection) {
 
 TEST_F(ServingTest, IoredisIsInvitedToRepeatOnlyOneOfTheRequestsThatDependOnEachOther) {
   const std::string greeting = "CLIENT SETINFO lib-name ioredis\r\n";
-  const auto codes_of = [](const Client& client) {
-    std::string codes;
-    for (const auto line : absl::StrSplit(client.output, "\r\n")) {
-      codes += std::string(line.substr(0, line.find(' ')));
-    }
-    return codes;
-  };
   is_cut_off_ = true;
   Turns(100, 10ms);
   Client& reader = Connect(greeting + "GET a\r\nTTL a\r\nDEL a\r\n");
   Turns(300, 10ms);
-  EXPECT_EQ(codes_of(reader), "+OK-TRYAGAIN-TRYAGAIN-ERR");
+  EXPECT_EQ(CodesOf(reader.output), "+OK-TRYAGAIN-TRYAGAIN-ERR");
   is_cut_off_ = false;
   Turns(100, 10ms);
 
@@ -159,7 +160,28 @@ TEST_F(ServingTest, IoredisIsInvitedToRepeatOnlyOneOfTheRequestsThatDependOnEach
   // The repeat may be repeated.
   writer.Send(set("a"));
   Turns(10);
-  EXPECT_EQ(codes_of(writer), "+OK-TRYAGAIN-ERR-ERR-ERR-TRYAGAIN-TRYAGAIN");
+  EXPECT_EQ(CodesOf(writer.output), "+OK-TRYAGAIN-ERR-ERR-ERR-TRYAGAIN-TRYAGAIN");
+}
+
+// The first request has run, and waits for another client's deletion. The write behind it is
+// ordered meanwhile, and commits just after the first has timed out.
+TEST_F(ServingTest, NoRepeatIsInvitedBehindALaterWriteThatWasOrdered) {
+  for (const std::string first : {"DEL a\r\n", "GET a\r\n"}) {
+    ASSERT_EQ(Ask("SET a old\r\n"), "+OK\r\n");
+    backups_acknowledge_ = false;
+    Connect("DEL a\r\n");
+    Turns(3);
+    Client& client = Connect("SET {a}own 1\r\n" + first);
+    Client& reader = Connect("SET {a}own 2\r\nGET a\r\nGET a\r\n");
+    Turns(25, 10ms);
+    client.Send("SET a new\r\n");
+    Turns(135, 10ms);
+    backups_acknowledge_ = true;
+    Turns(10, 10ms);
+    EXPECT_EQ(CodesOf(client.output), "-UNCERTAIN-UNCERTAIN+OK") << first;
+    EXPECT_EQ(CodesOf(reader.output), "-UNCERTAIN-TRYAGAIN-TRYAGAIN");
+    EXPECT_EQ(Ask("GET a\r\n"), "$3\r\nnew\r\n");
+  }
 }
 
 TEST_F(ServingTest, AScriptsOwnErrorStopsNothing) {

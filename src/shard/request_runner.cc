@@ -73,6 +73,15 @@ UncertainWrites::Write UncertainWriteOf(const Wait& wait, const SlotTable& slots
   return write;
 }
 
+bool IsAnOrderedFollower(const Request& request) {
+  const Call& call = request.call;
+  return call.follows && request.at_shard.ordered && call.route.writes;
+}
+
+std::pair<const ReturnAddress*, Slot> PipelineOf(const Request& request) {
+  return {request.from.get(), *request.call.route.slot};
+}
+
 size_t UnreadBytes(const ReturnAddress& from, ShardGroup& group) {
   return from.bytes_on_the_way.load(std::memory_order_relaxed) +
          from.bytes_unsent.load(std::memory_order_relaxed) + group.inbox(from.shard).reply_bytes();
@@ -228,6 +237,7 @@ void RequestRunner::Await(Request& request, const Executor::Result& result) {
   if (result.wait.what != Wait::For::kCommit) return Hold(request);
   request.state = Request::State::kAwaitingCommit;
   LeaveOrder(request);
+  if (IsAnOrderedFollower(request)) last_followers_[PipelineOf(request)] = state.serial;
   if (!request.call.ReadsKeys()) request.args.Clear();
   if (!request.call.route.writes) services_.overdue_reads.Add(request);
   Recount(request);
@@ -267,6 +277,12 @@ void RequestRunner::LeaveOrder(Request& request) {
 std::unique_ptr<Request> RequestRunner::Leave(Request& request) {
   LeaveOrder(request);
   services_.run_queue.Remove(request);
+  if (IsAnOrderedFollower(request)) {
+    const auto last = last_followers_.find(PipelineOf(request));
+    if (last != last_followers_.end() && last->second == request.at_shard.serial) {
+      last_followers_.erase(last);
+    }
+  }
   if (request.at_shard.read_number != 0) services_.overdue_reads.Remove(request);
   std::unique_ptr<Request> left = services_.waitlist.Leave(request);
   if (const size_t freed = left->at_shard.uncharged_bytes; freed > 0) {
@@ -293,11 +309,26 @@ void RequestRunner::Answer(Request& request, std::string_view reply) {
   Complete(request);
 }
 
+// Once it has run it holds nothing back. Any request may then pass a write, and leave no trace.
+bool RequestRunner::MayHaveBeenPassed(const Request& request) const {
+  const Call& call = request.call;
+  if (request.state != Request::State::kAwaitingCommit || !call.MayBeStopped()) return false;
+  if (call.route.watches) return false;
+  if (call.route.writes) return true;
+  const auto last = last_followers_.find(PipelineOf(request));
+  return last != last_followers_.end() && last->second > request.at_shard.serial;
+}
+
 void RequestRunner::GiveUp(Request& request, std::string_view why) {
   request.reply.clear();
   Reply reply(request.reply, request.call.protocol);
-  if (request.at_shard.ordered && request.call.route.writes &&
-      !Planted("write.refused_after_ordering")) {
+  const bool writes = request.call.route.writes;
+  const bool is_uncertain = writes && request.at_shard.ordered
+                                ? !Planted("write.refused_after_ordering")
+                                : MayHaveBeenPassed(request);
+  if (is_uncertain && !writes) {
+    reply.Error(fmt::format("UNCERTAIN a repeat of this read may show later writes: {}", why));
+  } else if (is_uncertain) {
     reply.Error(fmt::format("UNCERTAIN the write may or may not be applied: {}", why));
     if (!Planted("waitaof.overlooks_an_uncertain_write")) {
       request.uncertain = std::make_unique<UncertainWrites::Write>(

@@ -1,10 +1,14 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "shard/executor.h"
 #include "shard/held_order.h"
@@ -63,12 +67,17 @@ class RequestRunner final : public Waiter {
   void LeaveOrder(Request& request);
   std::unique_ptr<Request> Leave(Request& request);
   void Complete(Request& request);
-  // With UNCERTAIN if it may have been applied, and otherwise with TRYAGAIN.
+  // Whether a repeat could come after a later request of its connection, which has run already.
+  bool MayHaveBeenPassed(const Request& request) const;
+  // With UNCERTAIN if it may have been applied or passed, and otherwise with TRYAGAIN.
   void GiveUp(Request& request, std::string_view why);
   void SendBack(Request& request);
 
   SessionServices& services_;
   HeldOrder order_;
+  // The serial of the last write that each connection has had ordered behind an unanswered request
+  // in a slot, until that write leaves.
+  absl::flat_hash_map<std::pair<const ReturnAddress*, Slot>, uint64_t> last_followers_;
   // Of the long replies that wait for a commit, and that no connection's account shows.
   size_t uncharged_bytes_ = 0;
 };
