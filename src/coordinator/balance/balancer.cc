@@ -5,6 +5,7 @@
 
 #include "coordinator/balance/goals.h"
 #include "coordinator/decide/holders.h"
+#include "coordinator/decide/planned_absences.h"
 #include "coordinator/decide/proposal.h"
 #include "coordinator/decide/refusal.h"
 
@@ -249,8 +250,10 @@ absl::Status Balancer::Drain(const std::string& name, bool force) {
     return Refusal("{} has loaded data, and etcd has no map. Run `gimbal recover` first", name);
   }
   if (server->state == ServerState::kDraining || (server->state == ServerState::kDown && force)) {
-    if (force) roster_.ForceDrain(id);
-    return absl::OkStatus();
+    if (!force) return absl::OkStatus();
+    roster_.ForceDrain(id);
+    // Stand-ins would go on waiting for it, and copy nothing.
+    return PlanAbsence(context_, {.name = name, .kind = PlannedAbsence::kNone}).status();
   }
   if (server->state != ServerState::kUp) {
     return Refusal("{} is {}", name, NameOf(server->state));

@@ -82,6 +82,14 @@ Nodes LostHolders(const Context& context, const Tablet& tablet) {
   return lost;
 }
 
+// Those that are left are on fewer than three machines, and would not be with these servers.
+bool TakesTheThirdMachine(const ClusterMap& map, const std::vector<ServerInfo>& servers,
+                          const Nodes& left) {
+  Nodes all = left;
+  for (const ServerInfo& server : servers) all.push_back({server.id});
+  return map.CountMachines(left) < kCopies && map.CountMachines(all) >= kCopies;
+}
+
 absl::Status CheckMayBeAbsent(const Context& context, const std::vector<ServerInfo>& servers,
                               PlannedAbsence kind) {
   if (context.map().tablets().empty()) return Refusal("there are no tablets before `gimbal init`");
@@ -98,10 +106,19 @@ absl::Status CheckMayBeAbsent(const Context& context, const std::vector<ServerIn
   const auto is_absent = [&](ServerId id) {
     return absent.contains(id) || context.Server(id).absence != PlannedAbsence::kNone;
   };
-  const size_t left = std::ranges::count_if(context.map().servers(), [&](const auto& entry) {
-    return entry.second.state == ServerState::kUp && !is_absent(entry.first);
-  });
-  if (left < kCopies) return Refusal("writes need three servers, and only {} would be left", left);
+  Nodes left;
+  for (const auto& [id, server] : context.map().servers()) {
+    if (server.state == ServerState::kUp && !is_absent(id)) left.push_back({id});
+  }
+  if (left.size() < kCopies) {
+    return Refusal("writes need three servers, and only {} would be left", left.size());
+  }
+  // Maintenance is one of the two crashes, so it may take a machine. A restart is none of them.
+  if (kind == PlannedAbsence::kRestart && TakesTheThirdMachine(context.map(), servers, left)) {
+    return Refusal(
+        "fewer than three machines would take the writes, and their crash would lose them. Restart "
+        "a machine's servers one at a time, or use `gimbal maintenance`, which counts as a crash");
+  }
 
   for (const Tablet& tablet : context.map().tablets()) {
     std::set<std::string_view> names;

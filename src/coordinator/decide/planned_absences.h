@@ -12,7 +12,8 @@
 
 namespace gimbal::coordination {
 
-// Returns the servers that the request names. It is refused if a tablet would miss two servers.
+// Returns the servers that the request names. It is refused if a tablet would miss two servers,
+// and a restart also if it would take away the third machine.
 absl::StatusOr<std::vector<ServerInfo>> PlanAbsence(const Context& context,
                                                     const AbsenceRequest& request);
 
