@@ -14,8 +14,9 @@ constexpr Duration kQueryIntervalMin = 50ms;
 constexpr Duration kQueryIntervalMax = 1600ms;
 
 // Each holder answers with 24 bytes a slot, on the links that writes use. Asked about all at once,
-// they would overflow a slow link's queue. So the next batch waits for an answer to the last.
-constexpr size_t kSlotsPerBatch = 256;
+// they would overflow a slow link's queue. So the next batch waits for an answer to the last, and
+// is twice as large. A copy that has writes to lose goes with the next batch in any case.
+constexpr size_t kSlotsInFirstBatch = 256;
 constexpr Duration kBatchPatience = 200ms;
 
 // The only holder of the base may be the one that is down. Its disk may well have it, and the
@@ -107,11 +108,14 @@ void Bases::Advance(Instant now) {
 bool Bases::AskNextBatch() {
   std::map<const Tablet*, SyncQuery> queries;
   batch_.clear();
+  batch_size_ = std::max(2 * batch_size_, kSlotsInFirstBatch);
   for (Awaited& awaited : awaited_) {
-    if (batch_.size() == kSlotsPerBatch) break;
-    if (std::exchange(awaited.is_asked, true)) continue;
-    const Slot slot = awaited.copy.slot;
-    const Version since = Waiting(awaited)->saved.since;
+    if (awaited.is_asked) continue;
+    const Copy& copy = *Waiting(awaited);
+    const Slot slot = copy.slot;
+    const Version since = copy.saved.since;
+    if (batch_.size() >= batch_size_ && copy.last_write <= since) continue;
+    awaited.is_asked = true;
     std::vector<LogPoint>& points = queries[context_.map.FindTablet(slot)].points;
     points.push_back({{slot, slot}, since});
     batch_.insert(points.back());
@@ -127,6 +131,7 @@ bool Bases::AskNextBatch() {
   if (!std::ranges::all_of(awaited_, &Awaited::is_asked)) return false;
   for (Awaited& awaited : awaited_) awaited.is_asked = false;
   batch_.clear();
+  batch_size_ = 0;
   return true;
 }
 

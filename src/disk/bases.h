@@ -47,6 +47,7 @@ class Bases {
   std::vector<Awaited> awaited_;
   // An answer about any of these lets the next batch go.
   std::set<LogPoint> batch_;
+  size_t batch_size_ = 0;
   Instant next_query_at_;
   Duration query_interval_{};
 };

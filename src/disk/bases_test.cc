@@ -19,8 +19,6 @@ class BasesTest : public testing::Test, private Clock, private Outbox, private T
   static constexpr NodeId kSelf{ServerId{1}};
   static constexpr NodeId kHolder{ServerId{2}};
   static constexpr Slot kCopiesStarted = 4000;
-  // Its answers take 7 ms of a link of 7 Mbit/s.
-  static constexpr size_t kFewSlots = 256;
 
   BasesTest() {
     map_.Apply({.cluster = 1,
@@ -34,6 +32,13 @@ class BasesTest : public testing::Test, private Clock, private Outbox, private T
   // Each slot's last write is another.
   void StartCopies(Slot first, Slot end) {
     for (Slot slot = first; slot < end; ++slot) slots_.StartCopy(slot, Version{slot + 1U});
+  }
+
+  void Write(Slot slot) {
+    Copy& copy = *slots_[slot].copy;
+    Entry entry{slot, Next(copy.through)};
+    AppendRecord({{"key"}, "value", entry.version}, entry.records);
+    copy.Apply(entry, *this);
   }
 
   // What the holder is asked in the turn that comes after `time`.
@@ -78,13 +83,25 @@ class BasesTest : public testing::Test, private Clock, private Outbox, private T
   Saver saver_{context_, slots_, stream_, bases_, {}, {}};
 };
 
-TEST_F(BasesTest, ManySlotsAreAskedAboutAsFastAsAnswersCome) {
-  StartCopies(0, kCopiesStarted);
+TEST_F(BasesTest, AllSlotsAreAskedAboutInAFewRoundTripsThatBeginSmall) {
+  StartCopies(0, kSlotCount);
+  std::vector<size_t> sizes;
   for (auto asked = AskedAfter({}); !asked.empty(); asked = AskedAfter({})) {
-    ASSERT_LE(asked.size(), kFewSlots);
+    sizes.push_back(asked.size());
     Answer(kHolder, asked);
   }
-  for (Slot slot = 0; slot < kCopiesStarted; ++slot) ASSERT_TRUE(HasItsBase(slot)) << slot;
+  EXPECT_THAT(sizes, testing::ElementsAre(256, 512, 1024, 2048, 4096, 8192, 256));
+  for (Slot slot = 0; slot < kSlotCount; ++slot) ASSERT_TRUE(HasItsBase(slot)) << slot;
+}
+
+TEST_F(BasesTest, ACopyThatHasWritesGoesWithTheNextBatch) {
+  StartCopies(0, kCopiesStarted);
+  const std::vector<LogPoint> first = AskedAfter({});
+  Write(kCopiesStarted - 1);
+  Answer(kHolder, first);
+  Answer(kHolder, AskedAfter({}));
+  EXPECT_TRUE(HasItsBase(kCopiesStarted - 1));
+  EXPECT_FALSE(HasItsBase(kCopiesStarted - 2));
 }
 
 TEST_F(BasesTest, OnlyAnotherServersAnswerToTheLatestQuestionsBringsMore) {
@@ -94,7 +111,7 @@ TEST_F(BasesTest, OnlyAnotherServersAnswerToTheLatestQuestionsBringsMore) {
   StartCopies(kCopiesStarted, kCopiesStarted + 1);
   EXPECT_THAT(AskedAfter(1ms), testing::IsEmpty());
   Answer(kHolder, first);
-  EXPECT_THAT(AskedAfter({}), testing::SizeIs(kFewSlots));
+  EXPECT_THAT(AskedAfter({}), testing::SizeIs(2 * first.size()));
   Answer(NodeId{ServerId{3}}, first);
   EXPECT_THAT(AskedAfter(1ms), testing::IsEmpty());
 }
@@ -103,9 +120,7 @@ TEST_F(BasesTest, SlotsThatNobodyAnswersForKeepNoOtherFromBeingAskedAgain) {
   StartCopies(0, kCopiesStarted);
   std::multiset<Slot> times_asked;
   for (int turn = 0; turn < 1000; ++turn) {
-    const std::vector<LogPoint> asked = AskedAfter(10ms);
-    ASSERT_LE(asked.size(), kFewSlots);
-    for (const LogPoint& point : asked) times_asked.insert(point.slots.first);
+    for (const LogPoint& point : AskedAfter(10ms)) times_asked.insert(point.slots.first);
   }
   for (Slot slot = 0; slot < kCopiesStarted; ++slot) ASSERT_GE(times_asked.count(slot), 2) << slot;
 }
