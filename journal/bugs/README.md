@@ -22,7 +22,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 | P9 | [Legal requests made a sound link look broken](bug-legal-requests-made-a-link-look-broken.md) | partly fixed | none |
 | P26 | [An overloaded server refuses pipelined requests after more than 2 s](bug-an-overloaded-server-answers-late.md) | partly fixed | while requests are timing out, a turn can take 200 µs longer; a request that has waited in its socket, as in a pause of the server, is held that much less, down to 100 ms; otherwise unmeasured |
 | P27 | [A server that no fault has hit is now and then declared down](bug-a-sound-server-is-declared-down.md) | partly fixed | a server of which only some shards are stuck is replaced after 0.7 s, not 0.3 s |
-|  | [A backup between two restores undid the second](bug-a-backup-between-restores-undid-the-second.md) | partly fixed | one or two more look-ups for each key that `--keep-newer` stores. Not measured |
+|  | [A backup between two restores undid the second](bug-a-backup-between-restores-undid-the-second.md) | partly fixed | one or two more look-ups for each key that `--keep-newer` stores, and its notes outlast a flush: one for each slot, 32 KB of records or large collection that was restored. Not measured |
 |  | [A blip of two machines changes the layout](bug-a-blip-of-two-machines-changes-the-layout.md) | open | none |
 |  | [A client that lacked CPU time took its own backlog for the servers' silence](bug-a-busy-client-took-its-backlog-for-silence.md) | partly fixed | one poll can take longer; not measured |
 |  | [The proxy refused a busy connection's fresh writes as too old](bug-a-busy-connections-fresh-writes-were-too-old.md) | partly fixed | a connection that sends its own `ONCE` writes, and has been ahead of the proxy for a second, may take about 1 MiB more of the clients' memory; the effect on speed is unmeasured |
@@ -53,10 +53,11 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A proxy whose seeds are all gone does not find a cluster whose map was rebuilt](bug-a-proxy-without-a-seed-misses-a-rebuilt-map.md) | open | none |
 |  | [A repair that cannot fit makes no third copies at all](bug-a-repair-that-cannot-fit-makes-no-copies.md) | open | none |
 |  | [A restore after a loss cannot know what was lost](bug-a-restore-after-a-loss-cannot-know-what-was-lost.md) | open | none |
-|  | [A salvage leaves out some elements that a copy has](bug-a-salvage-leaves-out-some-elements.md) | open | none yet |
+|  | [A salvage leaves out some elements that a copy has](bug-a-salvage-leaves-out-some-elements.md) | partly fixed | a member that only the tree by order has takes two notes in the salvage file, each with its name. Not measured |
 |  | [A second power cut revives the evidence of failing disks](bug-a-second-cut-revives-old-disk-failures.md) | open | none yet |
 |  | [After a second power cut, the decider of a recovery needed a slot twice](bug-a-second-recovery-needed-a-slot-twice.md) | partly fixed | a decider that has no room for a slot twice folds up to 64 MiB in one step, and briefly holds a few times that beyond its `--memory`; unmeasured |
 |  | [One server of a cloned cluster stopped all failover](bug-a-server-of-a-copy-stopped-all-failover.md) | partly fixed | a note in etcd for an hour after such a server was last heard |
+|  | [A shutdown left a restarting server running](bug-a-shutdown-left-a-restarting-server-running.md) | open | none |
 |  | [A slot can run out of epochs](bug-a-slot-runs-out-of-epochs.md) | partly fixed | a slot can no longer be moved, merged, drained or taken off a limping server in its last 4,096 epochs |
 |  | [A slot that came back reordered a pipeline](bug-a-slot-that-came-back-reordered-a-pipeline.md) | partly fixed | a cancel right after a handover takes up to 0.5 s longer: 0.7 s in place of 0.15 s |
 |  | [A leap of 4 s ended keys early](bug-a-small-leap-ended-keys-early.md) | partly fixed | after a thread has stalled for 0.2 s, requests that need the time wait for one or two round trips to its peers |
@@ -103,7 +104,6 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [Stand-ins filled their servers with tombstones](bug-stand-ins-filled-with-tombstones.md) | partly fixed | such a tablet is copied, and the server that was away does not get that seat back |
 |  | [The proxy sends one key's writes singly](bug-the-proxy-sends-one-keys-writes-singly.md) | open | none |
 |  | [The way back to 0.1.0 loses later writes](bug-the-way-back-to-0-1-0-loses-later-writes.md) | open | none |
-|  | [Two crashes in a catch-up leave no complete copy](bug-two-crashes-in-a-catch-up-leave-no-complete-copy.md) | open | none yet |
 |  | [Two crashes in a restart gave CLUSTERDOWN](bug-two-crashes-in-a-restart-gave-clusterdown.md) | partly fixed | if the restarted server never returns, the slot says `CLUSTERDOWN` only once its plan has lapsed |
 |  | [An etcd that was restored beside a cut-off one gave a slot two owners](bug-two-etcds-gave-a-slot-two-owners.md) | partly fixed | two more calls to etcd in a takeover, not measured. After a restore, nothing is failed over while three servers or more are unheard |
 |  | [Two faults during a move cost over 2 s](bug-two-faults-in-a-move-cost-over-2-s.md) | open | none |
@@ -256,6 +256,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [CLUSTER SHARDS called a filling replica online](bug-a-filling-replica-was-called-online.md) | fixed | a client that heeds `health` does not read from that replica until it has its copies |
 |  | [A firewall in front of one server hung a rolling restart](bug-a-firewall-hung-a-rolling-restart.md) | fixed | none |
 |  | [A FLUSHALL through the proxy never ended, and outlived its client](bug-a-flush-through-the-proxy-never-ended.md) | fixed | a client that closes its sending half gets `UNCERTAIN` if the flush takes over one more timeout |
+|  | [A forced drain waited out a maintenance](bug-a-forced-drain-waited-out-a-maintenance.md) | fixed | not measured; nothing on the request path |
 |  | [A client that was forked during a look-up never reached a server](bug-a-fork-during-a-lookup-hung-the-child.md) | fixed | `fork()` waits for look-ups that are running: with a silent name server, for the resolver's timeout |
 |  | [A forked child went on with its parent's FLUSHALL](bug-a-forked-child-went-on-with-a-flush.md) | fixed | none |
 |  | [A parent was told that a write was not applied, though its child had applied it](bug-a-forked-parent-was-told-not-applied.md) | fixed | a write that is unfinished at a `fork()` and then fails is `kUncertain` in the parent too |
@@ -315,12 +316,14 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A server may refuse writes for a repair that cannot end](bug-a-repair-takes-the-room-to-serve.md) | fixed | a flag in the map. While the servers are too small for three copies of everything, some tablets that could have had their third copy do not get it. |
 |  | [A repeat behind a pipeline outlived the proxy's pause](bug-a-repeat-behind-a-pipeline-outlived-a-pause.md) | fixed | after a pause of over 8 s, a connection's own `ONCE` writes get `UNCERTAIN` until it has caught up, which takes at least a second or two |
 |  | [A repeat that waited behind its client's unread replies was applied twice](bug-a-repeat-waited-behind-unread-replies.md) | fixed | a connection that is [over 1 MiB ahead](bug-a-busy-connections-fresh-writes-were-too-old.md) of the proxy for 8 s on end gets `UNCERTAIN` for its own `ONCE` writes until the proxy has caught up |
+|  | [A repeat was invited behind a later write](bug-a-repeat-was-invited-behind-a-later-write.md) | fixed | a write that changed nothing and then times out gets `UNCERTAIN` for `TRYAGAIN`, and so does a read with a later write behind it. A write that is pipelined behind a request in its slot takes a place in a hash table |
 |  | [A restore or an import that repeated a write undid a later one](bug-a-repeated-load-undid-a-later-write.md) | fixed | each named write keeps a `ONCE` outcome in memory for 75 s, which added 5.8% to an import of 800,000 small keys from Redis, and adds more to one from a file, where each command has its own. The outcomes of a long file can fill a small cluster, so that other clients get `OOM` too until they expire; a file that nearly filled it took 81 s instead of 14 s. Through a proxy, a file is imported at least five times more slowly. An import that does not fit says so up to two minutes later. A tool stops if it cannot learn an outcome within 50 s, or at any unknown outcome once it has met `OOM` |
 |  | [A move that had been repeated or overtaken could not be cancelled](bug-a-repeated-move-could-not-be-cancelled.md) | fixed | a move's record in etcd has one more field, and an overtaken move's record is kept for as long as any of its tablets moves. A move that a later one sent elsewhere now exits with 1. |
 |  | [A filler whose log was behind asked in a loop](bug-a-replaced-filler-asked-in-a-loop.md) | fixed | a fill rests for 20 ms each time that a slot's sweep ends too early, from the seventeenth time on |
 |  | [A replaced owner that was full answered `OOM` to the repeat of an applied write](bug-a-replaced-owner-refused-a-repeat.md) | fixed | a full owner that cannot reach a backup holds writes and says `TRYAGAIN`, where it said `OOM` at once |
 |  | [A replica relayed a pipeline's reads singly](bug-a-replica-relayed-a-pipeline-singly.md) | fixed | a relayed read and its reply have one more field; not measured |
 |  | [After a reset, a pipeline's later writes were applied without the earlier ones](bug-a-reset-dropped-the-start-of-a-pipeline.md) | fixed | none |
+|  | [A restart of the third machine left new writes on two](bug-a-restart-of-the-third-machine-left-writes-on-two.md) | fixed | on three machines, `gimbal restart` no longer takes a whole machine; nothing on the request path |
 |  | [A restart seated stand-ins on two machines](bug-a-restart-seated-stand-ins-on-two-machines.md) | fixed | The neighbour of a server that is away holds all of the new writes to its tablets. |
 |  | [A rolling restart waited for an unrelated capped move](bug-a-restart-waited-for-a-capped-move.md) | fixed | none |
 |  | [A new server with a wrong address kept its copies if it was restarted](bug-a-restarted-newcomer-kept-its-copies.md) | fixed | none |
@@ -367,6 +370,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A client that streamed requests and read its replies steadily was closed](bug-a-steady-reader-of-a-long-stream-was-closed.md) | fixed | a pipeline of over 32 MiB that is sent whole can wait a second longer |
 |  | [Each step that made room for a repair first waited for 5 s](bug-a-step-that-made-room-waited-for-its-grant.md) | fixed | such a step takes its server's room for writes sooner |
 |  | [A clean stop beside an old hole counted as a crash](bug-a-stop-beside-an-old-hole-counted-as-a-crash.md) | fixed | none measured |
+|  | [A stop during a step of the balancer cost a tablet its third zone](bug-a-stop-during-a-step-of-the-balancer-cost-a-zone.md) | fixed | that step is given up, with what its target had copied; not measured |
 |  | [A stop or a crash in a move put copies on two machines](bug-a-stop-in-a-move-put-copies-on-two-machines.md) | fixed | What the target had copied is copied again, to a server on another machine. |
 |  | [A stopping proxy dropped the replies to writes that stood behind large reads](bug-a-stopping-proxy-dropped-replies-behind-large-reads.md) | fixed | requests that are unfinished one timeout after SIGTERM get an error, though their time was excused |
 |  | [A stopping proxy left a DBSIZE unanswered](bug-a-stopping-proxy-left-dbsize-unanswered.md) | fixed | none |
@@ -436,7 +440,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [An owner read behind its backup](bug-an-owner-read-behind-its-backup.md) | fixed | none |
 |  | [A log member that only the coordinator could not hear was declared down](bug-an-unheard-log-member-was-declared-down.md) | fixed | none |
 |  | [A third machine that the coordinator could not hear got no writes](bug-an-unheard-third-machine-got-no-writes.md) | fixed | a server that the coordinator cannot hear or dial may be seated, so its next fault holds those tablets up; not measured |
-|  | [Answers about bases flooded a slow link](bug-answers-about-bases-flooded-a-slow-link.md) | fixed | a shard that starts over 256 copies at once hears of their bases later, by a round trip or a sync for each 256, and by 200 ms at most for each; not measured |
+|  | [Answers about bases flooded a slow link](bug-answers-about-bases-flooded-a-slow-link.md) | fixed | a shard that starts over 256 copies at once hears of their bases later, by one round trip or sync for a slot that has been written and by up to six for the others, of 200 ms at most each |
 |  | [gimbal bench ran out of open files in silence](bug-bench-ran-out-of-files-in-silence.md) | fixed | none |
 |  | [`bit` differed from Redis's for large numbers](bug-bit-differed-from-redis-for-large-numbers.md) | fixed | a script's results for such numbers differ from 0.2.0's; the changelog says how to keep those |
 |  | [With `--allow-clusterdown`, `gimbal check` called keys durable that it could not read](bug-check-called-unread-keys-durable.md) | fixed | none |
@@ -553,6 +557,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [Three tests had races of their own](bug-three-tests-had-races.md) | fixed | none |
 |  | [`TRANSACT`, and any `MULTI` through the proxy, escaped `max-rate`](bug-transact-escaped-max-rate.md) | fixed | none |
 |  | [TSan saw a race in a process's first two HTTP requests](bug-tsan-saw-a-race-in-the-first-http-requests.md) | fixed | none |
+|  | [Two crashes in a catch-up leave no complete copy](bug-two-crashes-in-a-catch-up-leave-no-complete-copy.md) | fixed | a thinned copy's size now leaves out the new keys among its changes, as any donor's does; time not measured |
 |  | [Two rules of the check from outside always failed](bug-two-outside-rules-always-failed.md) | fixed | none to the program |
 |  | [Two members that reached neither the coordinator nor each other were not replaced](bug-two-unheard-members-that-are-apart-are-not-replaced.md) | fixed | pings and reports each have one more list, in format 4, which is empty unless somebody is silent. One of the two servers is declared down, and so loses its other tablets too |
 |  | [WAIT had the proxy's read deadline](bug-wait-had-the-read-deadline.md) | fixed | none |
