@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from harness import Error, SecureCluster, slot_of, wait_until
+from harness import SLOTS, Error, SecureCluster, key_in, slot_of, wait_until
 
 PASSWORD = "one-password-for-every-team"
 USERS = f"""
@@ -100,6 +100,47 @@ def test_a_proxy_whose_own_login_has_patterns_refuses_a_flush(new_cluster):
     assert proxy.call("AUTH", password) == "OK"
     assert code(proxy.call("FLUSHALL")) == "NOPERM"
     assert owner.call("GET", FOREIGN) == "theirs"
+
+
+def give_the_proxy_a_login(cluster, line_of):
+    """Each server gets its own line for the user `app`. Returns a connection to such a proxy."""
+    password, users = cluster.secrets.values["password"], cluster.secrets["users"]
+    others = users.read_text()
+    for server in cluster.servers:
+        users.write_text(f"{others}\napp {line_of(server.name).format(password)}\n")
+        os.kill(server.pid, signal.SIGHUP)
+        wait_until(lambda: "reloaded" in server.log(), "the reload")
+    proxy = cluster.connect(cluster.add_proxy("--cluster-user", "app", "--timeout-ms", 50_000).name)
+    assert proxy.call("AUTH", password) == "OK"
+    return proxy
+
+
+@pytest.mark.parametrize("line", ["read-only {}", "read-write {} ~a:*"])
+def test_a_flush_that_the_proxys_login_may_not_run_is_refused_as_such(new_cluster, line):
+    cluster = new_cluster(servers=3, kind=SecureCluster)
+    proxy = give_the_proxy_a_login(cluster, lambda _: line)
+    assert code(proxy.call("FLUSHALL")) == "NOPERM"
+    owner = cluster.connect(cluster.tablet(slot_of(OWN))["owner"])
+    password = cluster.secrets.values["password"]
+    assert owner.pipeline([("AUTH", password), ("SET", OWN, "ours")]) == ["OK", "OK"]
+    assert code(proxy.call("FLUSHALL")) == "NOPERM"
+    assert proxy.call("GET", OWN) == "ours"
+
+
+def test_a_flush_fails_if_one_server_hides_keys_from_the_proxy(new_cluster):
+    cluster = new_cluster(servers=3, kind=SecureCluster)
+    first = cluster.tablet(0)["owner"]
+    slot = next(s for s in range(512, SLOTS, 512) if cluster.tablet(s)["owner"] != first)
+    strict = cluster.tablet(slot)["owner"]
+    proxy = give_the_proxy_a_login(
+        cluster, lambda name: "read-write {} ~a:*" if name == strict else "read-write {}"
+    )
+    owner, password = cluster.connect(strict), cluster.secrets.values["password"]
+    assert owner.pipeline([("AUTH", password), ("SET", key_in(slot), "hidden")]) == ["OK", "OK"]
+    assert code(proxy.call("FLUSHALL")) == "NOPERM"
+    assert proxy.call("SET", key_in(0), "seen") == "OK"
+    assert code(proxy.call("FLUSHALL")) == "UNCERTAIN"
+    assert owner.call("GET", key_in(slot)) == "hidden"
 
 
 def test_a_scan_lists_only_ones_own_keys(log_in):

@@ -73,6 +73,10 @@ Slot SlotOfCursor(std::string_view text) {
       std::min<uint64_t>((std::max<uint64_t>(cursor, 1) - 1) >> 32, kAllSlots.last));
 }
 
+bool IsRefusal(const Result& result, std::string_view start) {
+  return result.outcome == Outcome::kRefused && result.error.starts_with(start);
+}
+
 // Scans to the next slot that has a key, empties that one and some after it, and scans on.
 class Flush : public std::enable_shared_from_this<Flush> {
  public:
@@ -82,49 +86,45 @@ class Flush : public std::enable_shared_from_this<Flush> {
         time_left_(std::move(time_left)),
         done_(std::move(done)) {}
 
+  // A plain scan hides keys from some logins. With TOFLUSH each server refuses those instead.
   bool ScanFrom(std::string_view cursor) {
-    const std::array<std::string_view, 4> scan{"SCAN", cursor, "COUNT", "1"};
-    return ScanCluster(router_, scan, StepTimeout(),
-                       [self = shared_from_this()](const Result& result) { self->OnScan(result); });
+    const std::array<std::string_view, 5> scan{"SCAN", cursor, "TOFLUSH", "COUNT", "1"};
+    return ScanCluster(
+        router_, scan, StepTimeout(),
+        [self = shared_from_this(), from = std::string(cursor)](const Result& result) {
+          // A server of 0.2.0 does not know that word.
+          IsRefusal(result, "ERR syntax error") ? self->ScanPlainlyFrom(from)
+                                                : self->OnScan(result);
+        });
   }
 
  private:
   Client::Timeout StepTimeout() const { return TimeoutOfAStep(timeout_, time_left_); }
 
+  void ScanPlainlyFrom(std::string_view cursor) {
+    const std::array<std::string_view, 4> scan{"SCAN", cursor, "COUNT", "1"};
+    ScanCluster(router_, scan, StepTimeout(),
+                [self = shared_from_this()](const Result& result) { self->OnScan(result); });
+  }
+
   void OnScan(const Result& result) {
+    if (IsRefusal(result, "NOPERM") && !has_begun_deleting_) return done_(result);
     if (!NoteOutcome(result)) return Finish();
     if (tablets_.empty()) NoteTablets();
     const std::string_view cursor = result.reply->elements[0].text;
     const std::vector<Reply>& keys = result.reply->elements[1].elements;
     if (!keys.empty()) {
       next_slot_ = SlotOfKey(keys[0].text);
+      has_begun_deleting_ = true;
       deleted_any_ = false;
       while (next_slot_ < kSlotCount && in_flight_ < kSlotsFlushedAtOnce && router_.room() > 0) {
         Empty(next_slot_++, 0);
       }
     } else if (cursor == "0") {
-      next_slot_ == 0 ? FinishIfTheScanWasWhole() : Finish();
+      Finish();
     } else {
       ScanFrom(cursor);
     }
-  }
-
-  // A scan hides others' keys from a user with patterns. Such a user may not read a whole slot.
-  void FinishIfTheScanWasWhole() {
-    const std::array<std::string_view, 3> words{"SLOTDUMP", ShortKeyOf(kAllSlots.last), "0"};
-    router_.Submit({.verb = Verb::kRead, .key = words[1], .timeout = StepTimeout(), .words = words},
-                   [self = shared_from_this()](const Result& result) { self->OnDump(result); });
-  }
-
-  void OnDump(const Result& result) {
-    if (result.outcome == Outcome::kRefused && result.error.starts_with("NOPERM")) {
-      return done_({.outcome = Outcome::kRefused,
-                    .error = "NOPERM this user has no permissions to run the 'flushall' command"});
-    }
-    // An ERR, as for a large collection that was written since, came after that check.
-    if (result.outcome != Outcome::kRefused || !result.error.starts_with("ERR "))
-      NoteOutcome(result);
-    Finish();
   }
 
   void NoteTablets() {
@@ -161,7 +161,7 @@ class Flush : public std::enable_shared_from_this<Flush> {
   void OnEmptied(Slot slot, const Result& result) {
     --in_flight_;
     written_.insert(written_.end(), result.written.begin(), result.written.end());
-    if (result.outcome == Outcome::kRefused && result.error.starts_with("OOM")) {
+    if (IsRefusal(result, "OOM")) {
       // A full server refuses to store the reply of a step that deletes nothing.
       next_slot_ = std::min(next_slot_, slot);
       lacked_memory_ = result.error;
@@ -205,6 +205,7 @@ class Flush : public std::enable_shared_from_this<Flush> {
   const Client::Callback done_;
   Slot next_slot_ = 0;
   size_t in_flight_ = 0;
+  bool has_begun_deleting_ = false;
   std::string error_;
   // Since the last scan. Slots that were refused for lack of memory are scanned again, as long as
   // there is progress.

@@ -332,11 +332,12 @@ constexpr Command kCluster[] = {
          kOwn),
     Reaching(
         Reach::kListedKeys,
-        Node("gimbal|scan cursor [MATCH pattern] [COUNT n] [TYPE type]", -3, h::GimbalScan,
+        Node("gimbal|scan cursor [TOFLUSH] [MATCH pattern] [COUNT n] [TYPE type]", -3,
+             h::GimbalScan,
              "As SCAN, but it passes over no slot, so one cursor covers the whole cluster, also "
              "during "
              "moves. Send it to the owner of slot (cursor - 1) / 2^32, or of slot 0 at the start; "
-             "another node replies MOVED.",
+             "another node replies MOVED. With TOFLUSH it refuses a user who may not run FLUSHALL.",
              kOwn)),
     Needing(Rights::kReadWrite,
             Node("gimbal|digest first last", 4, h::GimbalDigest,

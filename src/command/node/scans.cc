@@ -3,6 +3,7 @@
 #include "command/node/scans.h"
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <numeric>
 #include <optional>
@@ -16,6 +17,7 @@
 #include "command/node/handlers.h"
 #include "command/node/libraries.h"
 #include "command/node/node_sweep.h"
+#include "command/request_check.h"
 #include "command/scan_options.h"
 
 namespace gimbal {
@@ -325,6 +327,13 @@ std::optional<ScanPage> ParseScan(Args args, Reply& reply, std::optional<uint64_
   return std::nullopt;
 }
 
+bool RefuseWhoMayNotFlush(NodeCall& call) {
+  constexpr std::array<std::string_view, 1> kFlush{"flushall"};
+  const Caller caller{call.client.rights, call.client.user.get()};
+  Duration work{};
+  return CheckRequest(kFlush, caller, call.reply, work).command == nullptr;
+}
+
 }  // namespace
 
 std::unique_ptr<Procedure> ScanForAPeer(const NodeView& node, const SweepRequest& request,
@@ -351,7 +360,12 @@ void Scan(NodeCall& call) {
 }
 
 void GimbalScan(NodeCall& call) {
-  std::optional<ScanPage> page = ParseScan(call.args.subspan(2), call.reply);
+  std::vector<std::string_view> words(call.args.begin() + 2, call.args.end());
+  if (words.size() > 1 && IsWord(words[1], "toflush")) {
+    if (RefuseWhoMayNotFlush(call)) return;
+    words.erase(words.begin() + 1);
+  }
+  std::optional<ScanPage> page = ParseScan(words, call.reply);
   if (!page) return;
   call.client.procedure = std::make_unique<ScanOwnedSlots>(
       call.node, *std::move(page), kAllSlots.last, ScanOwnedSlots::WhileFilling::kTryAgain,
