@@ -40,7 +40,7 @@ std::string_view PrefixFor(std::string_view error, bool keeps_writes) {
   const bool is_reserved = std::ranges::any_of(kClustersErrorCodes, is_first) ||
                            std::ranges::any_of(kStartsOfRepeatedErrors, begins) ||
                            begins(once::kTooNew);
-  if (!keeps_writes) return is_reserved ? "ERR " : "";
+  if (!keeps_writes) return is_reserved || first_word == "APPLIED" ? "ERR " : "";
   return is_reserved || std::ranges::any_of(kRefusalCodes, is_first) ? "APPLIED " : "";
 }
 

@@ -85,6 +85,14 @@ TEST_F(ScriptTest, AnErrorThatComesWithWritesDoesNotSayThatNothingWasApplied) {
   }
 }
 
+TEST_F(ScriptTest, ItsOwnErrorSaysAppliedOnlyIfWritesStay) {
+  const std::string error = "redis.error_reply('APPLIED already')";
+  EXPECT_EQ(Eval("return " + error), "-ERR APPLIED already\r\n");
+  EXPECT_THAT(Eval("redis.call('incr', 'k') error(" + error + ")"), StartsWith("-ERR APPLIED"));
+  EXPECT_EQ(Eval("redis.call('incr', 'k') return " + error), "-APPLIED already\r\n");
+  EXPECT_EQ(node_("get k"), "$1\r\n1\r\n");
+}
+
 TEST_F(ScriptTest, ItsOwnErrorMakesNoLibraryRunItAgain) {
   for (const std::string error :
        {"READONLY account", "MASTERDOWN x", "MOVED_OUT x", "ASK_TOO_LOW 5"}) {
