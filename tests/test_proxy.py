@@ -98,6 +98,19 @@ def test_a_script_that_is_loaded_once_runs_on_every_connection(cluster):
     assert [other.call("EVALSHA", sha, 1, "n") for other in others] == list(range(1, 17))
 
 
+def test_a_flushed_script_runs_in_no_request_that_carries_it(cluster):
+    proxy = cluster.connect(cluster.add_proxy("--timeout-ms", 50_000).name)
+    source = "return redis.call('incr', KEYS[1])"
+    script = ("EVALSHA", proxy.call("SCRIPT", "LOAD", source), 1, "flushed")
+    assert proxy.call("ONCE", 7, 1, 0, *script) == 1
+    assert proxy.call("SCRIPT", "FLUSH") == "OK"
+    assert proxy.pipeline([("MULTI",), script, ("EXEC",)])[-1][0].startswith("NOSCRIPT")
+    assert proxy.call("ONCE", 7, 2, 0, *script).startswith("NOSCRIPT")
+    assert proxy.call("ONCE", 7, 1, 0, *script) == 1
+    assert proxy.call("SCRIPT", "LOAD", source) == script[1]
+    assert proxy.pipeline([("MULTI",), script, ("EXEC",)])[-1] == [2]
+
+
 def test_mget_and_pipelines_span_slots_and_keep_each_keys_order(proxy):
     keys, counts, rng = [f"k{i}" for i in range(30)], {}, random.Random(1)
     commands, expected = [("HSET", "hash", "f", 1)], [1]

@@ -46,6 +46,12 @@ void ScriptCache::Clear() {
   const std::scoped_lock lock(mutex_);
   by_sha_.clear();
   origins_ = {};
+  was_cleared_ = true;
+}
+
+bool ScriptCache::WasEverCleared() {
+  const std::scoped_lock lock(mutex_);
+  return was_cleared_;
 }
 
 void ScriptCache::NoteUse(Place place) {

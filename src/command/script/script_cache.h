@@ -31,6 +31,7 @@ class ScriptCache {
   // Takes the digits in either case. Null if there is no such script.
   Source Find(std::string_view sha);
   void Clear();
+  bool WasEverCleared();
 
  private:
   struct Script {
@@ -53,6 +54,7 @@ class ScriptCache {
   std::mutex mutex_;
   std::array<Scripts, 2> origins_;
   absl::flat_hash_map<std::string, Place> by_sha_;
+  bool was_cleared_ = false;
 };
 
 }  // namespace gimbal

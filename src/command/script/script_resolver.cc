@@ -50,6 +50,10 @@ std::string_view ScriptResolver::ResolvePart(const Command& command, Args part, 
   } else if (script = cache_.Find(source); script != nullptr) {
     name = command.access == Access::kWrite ? "eval" : "eval_ro";
     if (!limits.empty()) script = std::make_shared<std::string>(std::string(limits) + *script);
+  } else if (cache_.WasEverCleared()) {
+    // The next node may still know a script that was flushed here, so it gets a name that none has.
+    // The request must go on, since a repeat under ONCE finds its outcome there.
+    script = std::make_shared<std::string>(std::string(limits) + "flushed");
   }
   if (user_ != nullptr && user_->IsConfined()) {
     script = std::make_shared<std::string>(ConfineScript(*user_, script ? *script : part[1]));

@@ -164,6 +164,15 @@ TEST_F(ScriptTest, EvalShaWorksUnderOnceAndTransact) {
   EXPECT_EQ(node_("once 1 1 0 evalsha " + sha + " 1 k"), ":1\r\n");
 }
 
+TEST_F(ScriptTest, ARepeatThatCarriesPatternsFindsItsOutcomeAfterAFlush) {
+  const std::string source = "return redis.call('incr', KEYS[1])";
+  const std::string name = "#!keys k\n" + Sha1InHex(source);
+  Run({"script", "load", source});
+  EXPECT_EQ(Run({"once", "1", "1", "0", "evalsha", name, "1", "k"}), ":1\r\n");
+  node_("script flush");
+  EXPECT_EQ(Run({"once", "1", "1", "0", "evalsha", name, "1", "k"}), ":1\r\n");
+}
+
 TEST_F(ScriptTest, ShortRequestsCannotExpandWithoutBound) {
   const std::string source(kScriptBytesMax, ' ');
   EXPECT_THAT(Eval(source + ' '), HasSubstr("too large"));
