@@ -52,6 +52,17 @@ TEST_F(Absences, AClusterOnTwoMachinesHasNoThirdToKeep) {
   EXPECT_EQ(Restart("s1"), absl::OkStatus());
 }
 
+TEST_F(Absences, AServerIsNotDrainedInItsRestart) {
+  FormOn("abcde");
+  ASSERT_EQ(Restart("s3"), absl::OkStatus());
+  EXPECT_THAT(Drain("s3").ToString(), HasSubstr("is being restarted"));
+  server("s3").leaving = true;
+  Run(1s);
+  EXPECT_THAT(Drain("s3").ToString(), HasSubstr("is being restarted"));
+  EXPECT_THAT(Drain("s3", /*force=*/true).ToString(), HasSubstr("is being restarted"));
+  EXPECT_EQ(Drain("s1"), absl::OkStatus());
+}
+
 TEST_F(Absences, AForcedDrainEndsTheMaintenanceOfAServerThatIsDown) {
   FormOn("abcde");
   ASSERT_EQ(Plan("s3", PlannedAbsence::kMaintenance), absl::OkStatus());
