@@ -94,3 +94,11 @@ An independent model reader, which wrote none of these changes, read them. It ra
 | `alerts_test.yml`, for `GimbalMemoryFull` | The room falls from 20 MB to 109 KB, where it fell from 20 bytes to none. | Sound. The alert must fire with a rest too small to use. A room of 20 bytes now counts as full, on purpose. |
 | Five scripts of open bugs | Deleted with their fixes. | Each has a story or a test of the coordinator, but **none on real processes**. The remainders for a lone machine's clock and for a catch-up are expected failures. |
 | The new tests | | By reading, each asserts something, and none depends on scheduling. `AClientThatLooksUpAheadSoonAsksForTheMapAgain` uses the real clock, but polls once more after its wait. |
+
+## From 07cc1d37
+
+Independent model testers, which wrote none of these changes, read them.
+
+| test | change | verdict |
+|---|---|---|
+| `ALoadThatKeepsNewerKeysGoesByTheCollectionsVersion` and `TheNotesOfExpiredFieldsAreSmallAndGoWithTheirHashes` (b12a67a0) | A restore's notes must stay when their keys go. | The old checks were wrong: they demanded the loss of notes that row 192 needs. Otherwise as strict: an exact count, only such notes, and none after 30 days. |

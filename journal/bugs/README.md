@@ -35,6 +35,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A disk that was given up came back, and tore a slot without a name](bug-a-disk-that-was-given-up-tore-a-slot.md) | partly fixed | after a recovery that was cut short, more slots are named that may be whole. A second recovery pulls again what the first had not finished. Each copy takes 8 more bytes. No field or note is added. None of this was measured. |
 |  | [A failed WATCH aborts a later transaction on its connection](bug-a-failed-watch-aborts-a-later-transaction.md) | partly fixed | a `WATCH` no longer says that its slot is in trouble; the next read does |
 |  | [A third machine behind a firewall gets no copies back](bug-a-firewalled-third-machine-got-no-copies-back.md) | open | none |
+|  | [`FLUSHALL` through the proxy takes minutes beside busy writers of one slot](bug-a-flush-crawls-beside-writers-of-one-slot.md) | open | none, since nothing was changed |
 |  | [A full server refuses HEXPIRE](bug-a-full-server-refused-hexpire.md) | partly fixed | none measured |
 |  | [A full server refuses some writes that add nothing](bug-a-full-server-refuses-writes-that-add-nothing.md) | open | none yet |
 |  | [A killed restore or import keeps its memory](bug-a-killed-load-keeps-its-memory.md) | open | none |
@@ -53,6 +54,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A proxy whose seeds are all gone does not find a cluster whose map was rebuilt](bug-a-proxy-without-a-seed-misses-a-rebuilt-map.md) | open | none |
 |  | [A repair that cannot fit makes no third copies at all](bug-a-repair-that-cannot-fit-makes-no-copies.md) | open | none |
 |  | [A restore after a loss cannot know what was lost](bug-a-restore-after-a-loss-cannot-know-what-was-lost.md) | open | none |
+|  | [`restore --keep-newer` undoes a write that agreed with the stale copy](bug-a-restore-undoes-a-write-that-changed-nothing.md) | open | none, since nothing was changed |
 |  | [A salvage leaves out some elements that a copy has](bug-a-salvage-leaves-out-some-elements.md) | partly fixed | a member that only the tree by order has takes two notes in the salvage file, each with its name. Not measured |
 |  | [A second power cut revives the evidence of failing disks](bug-a-second-cut-revives-old-disk-failures.md) | open | none yet |
 |  | [After a second power cut, the decider of a recovery needed a slot twice](bug-a-second-recovery-needed-a-slot-twice.md) | partly fixed | a decider that has no room for a slot twice folds up to 64 MiB in one step, and briefly holds a few times that beyond its `--memory`; unmeasured |
@@ -230,7 +232,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A capped move keeps a server that was told to stop](bug-a-capped-move-keeps-a-leaver.md) | fixed | none |
 |  | [A client that was polled seldom never connected to a name](bug-a-client-that-polled-seldom-never-connected.md) | fixed | none |
 |  | [A comment at the top of a file became the token](bug-a-comment-became-the-token.md) | fixed | a cluster whose peer secret was such a comment needs a shutdown to change it |
-|  | [`FLUSHALL` said `OK` and deleted nothing, if the proxy's login had key patterns](bug-a-confined-proxy-says-ok-to-flushall.md) | fixed | one more read in a flush that finds no key; not measured |
+|  | [`FLUSHALL` said `OK` and deleted nothing, if the proxy's login had key patterns](bug-a-confined-proxy-says-ok-to-flushall.md) | fixed | see the later fix |
 |  | [A user with key patterns could run `SLOWLOG LEN`](bug-a-confined-user-ran-slowlog-len.md) | fixed | none |
 |  | [A coordinator that slowed down by degrees kept its place](bug-a-coordinator-that-slowed-by-degrees-kept-its-place.md) | fixed | an etcd that slows down by degrees costs two or three takeovers, as a sudden slowdown does; when etcd was slow for every coordinator, a tester saw 5 to 8 claims before the elections settled |
 |  | [A copy that got no data waited for ever](bug-a-copy-that-got-no-data-waited-for-ever.md) | fixed | a field in each report. If the fault is the donors', or one record takes over 10 s to arrive, a sound filler is replaced and loses what it had copied; not measured |
@@ -247,6 +249,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [After a recovery, a DEL of 32,000 hashes was refused](bug-a-del-of-many-hashes-is-refused-after-a-recovery.md) | fixed | a DEL of over about 900 hashes leaves the others' notes, of 24 bytes each, until they expire |
 |  | [A deleted collection kept its memory beside a busy backup](bug-a-deleted-collection-kept-its-memory.md) | fixed | not measured |
 |  | [A deletion that was acknowledged in a recovery seemed to be lost](bug-a-deletion-in-a-recovery-seemed-lost.md) | refuted | none |
+|  | [A drain that was given in a restart was forgotten](bug-a-drain-in-a-restart-was-forgotten.md) | fixed | the operator repeats the drain after the restart; nothing on the request path |
 |  | [A drain never ended beside repairs](bug-a-drain-never-ended-beside-repairs.md) | fixed | a drain's one copy can share a shard with repairs; not measured |
 |  | [A drained server was filled again after a shutdown](bug-a-drained-server-was-filled-again.md) | fixed | a server that is drained, killed and started again needs `gimbal drain --cancel` before it takes data |
 |  | [A dry run against a coordinator of 0.1.0 really accepted the loss](bug-a-dry-run-against-0-1-0-accepted-the-loss.md) | fixed | an admin command makes one more call before its first question, and none but `shutdown` works with a coordinator of 0.1.0 |
@@ -255,7 +258,9 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A fill that never heard its size took the room to serve](bug-a-fill-never-heard-its-size.md) | fixed | none |
 |  | [CLUSTER SHARDS called a filling replica online](bug-a-filling-replica-was-called-online.md) | fixed | a client that heeds `health` does not read from that replica until it has its copies |
 |  | [A firewall in front of one server hung a rolling restart](bug-a-firewall-hung-a-rolling-restart.md) | fixed | none |
+|  | [`FLUSHALL` said `OK` and left keys, if only some servers confined the proxy's login](bug-a-flush-missed-keys-that-one-server-hid.md) | fixed | at a server of 0.2.0, each step of a flush's scan takes two round trips; not measured |
 |  | [A FLUSHALL through the proxy never ended, and outlived its client](bug-a-flush-through-the-proxy-never-ended.md) | fixed | a client that closes its sending half gets `UNCERTAIN` if the flush takes over one more timeout |
+|  | [After `SCRIPT FLUSH` at the proxy, `EVALSHA` still ran inside `MULTI`](bug-a-flushed-script-ran-in-a-transaction.md) | fixed | one more lock for an `EVALSHA` of an unknown script; not measured |
 |  | [A forced drain waited out a maintenance](bug-a-forced-drain-waited-out-a-maintenance.md) | fixed | not measured; nothing on the request path |
 |  | [A client that was forked during a look-up never reached a server](bug-a-fork-during-a-lookup-hung-the-child.md) | fixed | `fork()` waits for look-ups that are running: with a silent name server, for the resolver's timeout |
 |  | [A forked child went on with its parent's FLUSHALL](bug-a-forked-child-went-on-with-a-flush.md) | fixed | none |
@@ -310,13 +315,14 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A recovery on slow disks left a slot on no disk at all](bug-a-recovery-on-slow-disks-left-a-slot-on-none.md) | fixed | while no member's disk has saved a tablet, `gimbal recover` waits, and members that lack the room for a second copy do not begin theirs. If the decider's disk hangs for good, that lasts until its server is stopped. Slots serve as early as before |
 |  | [A recruit is never seated around a hub](bug-a-recruit-is-never-seated-around-a-hub.md) | fixed | a recruit that is the hub owns its tablets while it fills, so their requests wait for priority pulls; not measured |
 |  | [After an upgrade, a refused cancel named a move that could not be cancelled](bug-a-refused-cancel-named-a-move-that-could-not-be-cancelled.md) | fixed | none |
+|  | [A flush that the proxy's login may not run was answered late, or with `UNCERTAIN` or `OK`](bug-a-refused-flush-crawled-or-said-uncertain.md) | fixed | none beyond that of the linked fix |
 |  | [A new server that was refused locked 0.1.0 out of its files](bug-a-refused-server-locked-the-old-program-out.md) | fixed | in the upgrade from 0.1.0, a server that is stopped between its first report and its first map comes back as after a crash |
 |  | [A relayed read gave an older value than the read before it](bug-a-relayed-read-passed-a-read-of-a-pending-entry.md) | fixed | such a read waits for its connection's earlier requests |
 |  | [A relayed `EXEC` was run unchecked](bug-a-relayed-transaction-was-not-checked.md) | fixed | a relayed transaction is parsed once more; not measured |
 |  | [A server may refuse writes for a repair that cannot end](bug-a-repair-takes-the-room-to-serve.md) | fixed | a flag in the map. While the servers are too small for three copies of everything, some tablets that could have had their third copy do not get it. |
 |  | [A repeat behind a pipeline outlived the proxy's pause](bug-a-repeat-behind-a-pipeline-outlived-a-pause.md) | fixed | after a pause of over 8 s, a connection's own `ONCE` writes get `UNCERTAIN` until it has caught up, which takes at least a second or two |
 |  | [A repeat that waited behind its client's unread replies was applied twice](bug-a-repeat-waited-behind-unread-replies.md) | fixed | a connection that is [over 1 MiB ahead](bug-a-busy-connections-fresh-writes-were-too-old.md) of the proxy for 8 s on end gets `UNCERTAIN` for its own `ONCE` writes until the proxy has caught up |
-|  | [A repeat was invited behind a later write](bug-a-repeat-was-invited-behind-a-later-write.md) | fixed | a write that changed nothing and then times out gets `UNCERTAIN` for `TRYAGAIN`, and so does a read with a later write behind it. A write that is pipelined behind a request in its slot takes a place in a hash table |
+|  | [A repeat was invited behind a later write](bug-a-repeat-was-invited-behind-a-later-write.md) | fixed | a write that changed nothing and then times out gets `UNCERTAIN` for `TRYAGAIN`, and so does a read with a later write behind it. A write that is pipelined behind a request in its slot takes a place in a hash table, which cost nothing that we could measure |
 |  | [A restore or an import that repeated a write undid a later one](bug-a-repeated-load-undid-a-later-write.md) | fixed | each named write keeps a `ONCE` outcome in memory for 75 s, which added 5.8% to an import of 800,000 small keys from Redis, and adds more to one from a file, where each command has its own. The outcomes of a long file can fill a small cluster, so that other clients get `OOM` too until they expire; a file that nearly filled it took 81 s instead of 14 s. Through a proxy, a file is imported at least five times more slowly. An import that does not fit says so up to two minutes later. A tool stops if it cannot learn an outcome within 50 s, or at any unknown outcome once it has met `OOM` |
 |  | [A move that had been repeated or overtaken could not be cancelled](bug-a-repeated-move-could-not-be-cancelled.md) | fixed | a move's record in etcd has one more field, and an overtaken move's record is kept for as long as any of its tablets moves. A move that a later one sent elsewhere now exits with 1. |
 |  | [A filler whose log was behind asked in a loop](bug-a-replaced-filler-asked-in-a-loop.md) | fixed | a fill rests for 20 ms each time that a slot's sweep ends too early, from the seventeenth time on |
@@ -345,6 +351,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A scan missed one of many names with one hash](bug-a-scan-missed-one-of-many-names-with-one-hash.md) | fixed | one SHA-256 of a name at each end of a step, only among such names; they may be given again |
 |  | [A scan of the cluster became slow](bug-a-scan-of-the-cluster-became-slow.md) | fixed | none |
 |  | [A script's error made libraries run it again](bug-a-scripts-error-made-libraries-run-it-again.md) | fixed | a script's own code that begins with `MOVED`, `ASK`, `READONLY` or `MASTERDOWN` gets a word in front |
+|  | [A script's error said `APPLIED` though nothing was written](bug-a-scripts-error-said-applied.md) | fixed | none |
 |  | [A script that had written answered "not applied"](bug-a-scripts-error-said-not-applied.md) | fixed | such an error has one more word than in Redis |
 |  | [A script's known error became UNCERTAIN](bug-a-scripts-known-error-became-uncertain.md) | fixed | such an error is logged as an outcome even with no write. Not measured |
 |  | [A script's own error became the reply to later commands](bug-a-scripts-own-error-answered-later-commands.md) | fixed | none |
