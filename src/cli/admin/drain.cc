@@ -21,13 +21,17 @@ Json ServerIn(const Json& status, const std::string& name) {
   return {{"name", name}, {"state", NameOf(ServerState::kDown)}, {"copies", 0}};
 }
 
-absl::StatusOr<Json> AwaitEmpty(AdminClient& client, const std::string& name) {
+bool HasMap(const Json& status) { return !status["tablets"].empty(); }
+
+// Without a map every server seems to hold nothing, which is true only before `gimbal init`.
+absl::StatusOr<Json> AwaitEmpty(AdminClient& client, const std::string& name, bool had_map) {
   SayIfInterrupted(
       fmt::format("Interrupted. The drain goes on; `gimbal drain {} --cancel` ends it.", name));
   ProgressLine line;
   double most = 1;
   Json server;
   const auto status = Follow(client, "/v1/status", [&](const Json& now) {
+    had_map = had_map || HasMap(now);
     server = ServerIn(now, name);
     const double copies = server["copies"];
     most = std::max(most, copies);
@@ -36,17 +40,30 @@ absl::StatusOr<Json> AwaitEmpty(AdminClient& client, const std::string& name) {
     return copies == 0 || server["state"] == NameOf(ServerState::kUp);
   });
   if (!status.ok()) return status.status();
+  if (had_map && !HasMap(*status)) {
+    return absl::AbortedError(fmt::format(
+        "etcd has lost the map, and {} may still hold data. Keep it, and drain it again "
+        "when the map is back; see \"etcd has lost its data\" in docs/operations.md",
+        name));
+  }
   if (server["copies"] != 0) return absl::AbortedError("the drain was cancelled");
   return server;
 }
 
 absl::Status Run(const Flags& flags) {
   AdminClient client = flags.Client();
+  const bool waits = !flags.cancel && !flags.no_wait;
+  bool had_map = false;
+  if (waits) {
+    const auto before = client.Get("/v1/status");
+    if (!before.ok()) return before.status();
+    had_map = HasMap(*before);
+  }
   auto result = client.Post(
       "/v1/drain", {{"server", flags.server}, {"cancel", flags.cancel}, {"force", flags.force}});
   const char* outcome = flags.cancel ? "is no longer draining" : "is draining";
-  if (result.ok() && !flags.cancel && !flags.no_wait) {
-    result = AwaitEmpty(client, flags.server);
+  if (result.ok() && waits) {
+    result = AwaitEmpty(client, flags.server, had_map);
     outcome = "holds nothing, and can be stopped";
   }
   return flags.Print(result,
