@@ -16,6 +16,8 @@ Multiplexed connections promise no order, and a watched `EXEC` gets nil, so both
 
 The test is `ServingTest.NoRepeatIsInvitedBehindALaterWriteThatWasOrdered`, which failed for both commands without the fix. The tester's script shows the bug before the fix and not after it, in one run each.
 
+An independent model tester of the fix found a hole: it remembered only the last write, which can time out first, since a shard that is cut off shortens its holds. It now counts them all; see `NorIfAStillLaterWriteHasTimedOutFirst`.
+
 ## Cost
 
 The worst case is a pipeline of writes to one key: `redis-benchmark -c 20 -P 16 -n 5000000 set k v` at the owner, among three servers of one thread without disks.

@@ -184,6 +184,20 @@ TEST_F(ServingTest, NoRepeatIsInvitedBehindALaterWriteThatWasOrdered) {
   }
 }
 
+// A request that comes while its shard is cut off gets a shorter hold than those before it.
+TEST_F(ServingTest, NorIfAStillLaterWriteHasTimedOutFirst) {
+  Turns(10, 10ms);
+  is_cut_off_ = true;
+  Turns(6, 10ms);
+  Client& client = Connect("SET a own\r\nGET a\r\n");
+  Turns(3, 10ms);
+  client.Send("SET a new\r\n");
+  Turns(50, 10ms);
+  client.Send("SET {a}other 1\r\n");
+  Turns(150, 10ms);
+  EXPECT_EQ(CodesOf(client.output), "-UNCERTAIN-UNCERTAIN-UNCERTAIN-UNCERTAIN");
+}
+
 TEST_F(ServingTest, AScriptsOwnErrorStopsNothing) {
   for (const std::string code : {"TRYAGAIN_LATER", "MOVED_ON", "CLUSTERDOWNS"}) {
     const std::string script = Encode({"EVAL", "return {err = '" + code + "'}", "1", "a"});

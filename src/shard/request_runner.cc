@@ -237,7 +237,10 @@ void RequestRunner::Await(Request& request, const Executor::Result& result) {
   if (result.wait.what != Wait::For::kCommit) return Hold(request);
   request.state = Request::State::kAwaitingCommit;
   LeaveOrder(request);
-  if (IsAnOrderedFollower(request)) last_followers_[PipelineOf(request)] = state.serial;
+  if (IsAnOrderedFollower(request)) {
+    Followers& followers = followers_[PipelineOf(request)];
+    followers = {followers.count + 1, state.serial};
+  }
   if (!request.call.ReadsKeys()) request.args.Clear();
   if (!request.call.route.writes) services_.overdue_reads.Add(request);
   Recount(request);
@@ -278,10 +281,8 @@ std::unique_ptr<Request> RequestRunner::Leave(Request& request) {
   LeaveOrder(request);
   services_.run_queue.Remove(request);
   if (IsAnOrderedFollower(request)) {
-    const auto last = last_followers_.find(PipelineOf(request));
-    if (last != last_followers_.end() && last->second == request.at_shard.serial) {
-      last_followers_.erase(last);
-    }
+    const auto found = followers_.find(PipelineOf(request));
+    if (found != followers_.end() && --found->second.count == 0) followers_.erase(found);
   }
   if (request.at_shard.read_number != 0) services_.overdue_reads.Remove(request);
   std::unique_ptr<Request> left = services_.waitlist.Leave(request);
@@ -315,8 +316,8 @@ bool RequestRunner::MayHaveBeenPassed(const Request& request) const {
   if (request.state != Request::State::kAwaitingCommit || !call.MayBeStopped()) return false;
   if (call.route.watches) return false;
   if (call.route.writes) return true;
-  const auto last = last_followers_.find(PipelineOf(request));
-  return last != last_followers_.end() && last->second > request.at_shard.serial;
+  const auto found = followers_.find(PipelineOf(request));
+  return found != followers_.end() && found->second.last_serial > request.at_shard.serial;
 }
 
 void RequestRunner::GiveUp(Request& request, std::string_view why) {

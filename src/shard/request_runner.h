@@ -75,9 +75,13 @@ class RequestRunner final : public Waiter {
 
   SessionServices& services_;
   HeldOrder order_;
-  // The serial of the last write that each connection has had ordered behind an unanswered request
-  // in a slot, until that write leaves.
-  absl::flat_hash_map<std::pair<const ReturnAddress*, Slot>, uint64_t> last_followers_;
+  // The waiting writes that each connection has had ordered behind an unanswered request in a slot.
+  // They may leave in any order.
+  struct Followers {
+    size_t count = 0;
+    uint64_t last_serial = 0;
+  };
+  absl::flat_hash_map<std::pair<const ReturnAddress*, Slot>, Followers> followers_;
   // Of the long replies that wait for a commit, and that no connection's account shows.
   size_t uncharged_bytes_ = 0;
 };
