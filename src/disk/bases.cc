@@ -17,6 +17,7 @@ constexpr Duration kQueryIntervalMax = 1600ms;
 // they would overflow a slow link's queue. So the next batch waits for an answer to the last, and
 // is twice as large. A copy that has writes to lose goes with the next batch in any case.
 constexpr size_t kSlotsInFirstBatch = 256;
+constexpr size_t kSlotsPerBatchMax = 1024;
 constexpr Duration kBatchPatience = 200ms;
 
 // The only holder of the base may be the one that is down. Its disk may well have it, and the
@@ -108,7 +109,7 @@ void Bases::Advance(Instant now) {
 bool Bases::AskNextBatch() {
   std::map<const Tablet*, SyncQuery> queries;
   batch_.clear();
-  batch_size_ = std::max(2 * batch_size_, kSlotsInFirstBatch);
+  batch_size_ = std::clamp(2 * batch_size_, kSlotsInFirstBatch, kSlotsPerBatchMax);
   for (Awaited& awaited : awaited_) {
     if (awaited.is_asked) continue;
     const Copy& copy = *Waiting(awaited);
@@ -116,6 +117,7 @@ bool Bases::AskNextBatch() {
     const Version since = copy.saved.since;
     if (batch_.size() >= batch_size_ && copy.last_write <= since) continue;
     awaited.is_asked = true;
+    awaited.first_asked_at = std::min(awaited.first_asked_at, context_.clock.Now());
     std::vector<LogPoint>& points = queries[context_.map.FindTablet(slot)].points;
     points.push_back({{slot, slot}, since});
     batch_.insert(points.back());
@@ -141,7 +143,7 @@ bool Bases::AnyOverdue() const {
     const SlotState& state = slots_[awaited.copy.slot];
     return copy != nullptr && copy->saved.base == Copy::Base::kOverdue &&
            state.replica != nullptr && state.copy.get() == copy &&
-           context_.clock.Now() - awaited.since >= kDiskLagAlarm;
+           awaited.first_asked_at <= context_.clock.Now() - kDiskLagAlarm;
   });
 }
 

@@ -30,6 +30,7 @@ class Bases {
   struct Awaited {
     CopyName copy;
     Instant since;
+    Instant first_asked_at = Instant::max();
     // In the round that is under way.
     bool is_asked = false;
   };

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "disk/saver.h"
+#include "tablet/log/backup.h"
 #include "tablet/log/replicas.h"
 
 namespace gimbal {
@@ -54,6 +55,15 @@ class BasesTest : public testing::Test, private Clock, private Outbox, private T
     bases_.OnReply(from, reply);
   }
 
+  // Starts a copy of every slot, as a member.
+  Backup Join() {
+    const TabletRef tablet{kAllSlots, Epoch{2}};
+    return {context_,
+            slots_,
+            {tablet, map_.tablets().front().members, {{kAllSlots, Epoch{1}, StartOf(Epoch{1})}}}};
+  }
+
+  bool AnyOverdue() const { return bases_.AnyOverdue(); }
   bool HasItsBase(Slot slot) const { return slots_[slot].copy->saved.base == Copy::Base::kSynced; }
 
  private:
@@ -90,8 +100,21 @@ TEST_F(BasesTest, AllSlotsAreAskedAboutInAFewRoundTripsThatBeginSmall) {
     sizes.push_back(asked.size());
     Answer(kHolder, asked);
   }
-  EXPECT_THAT(sizes, testing::ElementsAre(256, 512, 1024, 2048, 4096, 8192, 256));
+  EXPECT_THAT(sizes, testing::AllOf(testing::SizeIs(18), testing::Each(testing::Le(1024))));
+  EXPECT_EQ(sizes.front(), 256);
   for (Slot slot = 0; slot < kSlotCount; ++slot) ASSERT_TRUE(HasItsBase(slot)) << slot;
+}
+
+TEST_F(BasesTest, TheAlarmCountsFromTheQuestion) {
+  const Backup backup = Join();
+  std::vector<LogPoint> asked = AskedAfter({});
+  for (int batch = 0; batch < 15; ++batch) {
+    Answer(kHolder, asked);
+    asked = AskedAfter(150ms);
+    ASSERT_FALSE(AnyOverdue()) << batch;
+  }
+  AskedAfter(kDiskLagAlarm);
+  EXPECT_TRUE(AnyOverdue());
 }
 
 TEST_F(BasesTest, ACopyThatHasWritesGoesWithTheNextBatch) {
