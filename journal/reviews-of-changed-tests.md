@@ -102,3 +102,4 @@ Independent model testers, which wrote none of these changes, read them.
 | test | change | verdict |
 |---|---|---|
 | `ALoadThatKeepsNewerKeysGoesByTheCollectionsVersion` and `TheNotesOfExpiredFieldsAreSmallAndGoWithTheirHashes` (b12a67a0) | A restore's notes must stay when their keys go. | The old checks were wrong: they demanded the loss of notes that row 192 needs. Otherwise as strict: an exact count, only such notes, and none after 30 days. |
+| `test_every_statefulset_rolls_under_load` (417d9f1d) | Waits for every tablet to be in three zones, where it looked once after `healthy`. | The old check demanded too much: `healthy` leaves zones out, and row 77 makes them a preference. With the new `RollingZones` unit tests it is as strict as the promises, but **only those guard the bug**, since the balancer parts copies within seconds. |

@@ -53,6 +53,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A power cut behind three disk alarms loses more than a second](bug-a-power-cut-behind-three-alarms-loses-more.md) | open; no fix is possible within the promises | none |
 |  | [A proxy whose seeds are all gone does not find a cluster whose map was rebuilt](bug-a-proxy-without-a-seed-misses-a-rebuilt-map.md) | open | none |
 |  | [A repair that cannot fit makes no third copies at all](bug-a-repair-that-cannot-fit-makes-no-copies.md) | open | none |
+|  | [A restart of the third machine left new writes on two](bug-a-restart-of-the-third-machine-left-writes-on-two.md) | partly fixed | on three machines, `gimbal restart` no longer takes a whole machine; nothing on the request path |
 |  | [A restore after a loss cannot know what was lost](bug-a-restore-after-a-loss-cannot-know-what-was-lost.md) | open | none |
 |  | [`restore --keep-newer` undoes a write that agreed with the stale copy](bug-a-restore-undoes-a-write-that-changed-nothing.md) | open | none, since nothing was changed |
 |  | [A salvage leaves out some elements that a copy has](bug-a-salvage-leaves-out-some-elements.md) | partly fixed | a member that only the tree by order has takes two notes in the salvage file, each with its name. Not measured |
@@ -63,6 +64,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A slot can run out of epochs](bug-a-slot-runs-out-of-epochs.md) | partly fixed | a slot can no longer be moved, merged, drained or taken off a limping server in its last 4,096 epochs |
 |  | [A slot that came back reordered a pipeline](bug-a-slot-that-came-back-reordered-a-pipeline.md) | partly fixed | a cancel right after a handover takes up to 0.5 s longer: 0.7 s in place of 0.15 s |
 |  | [A leap of 4 s ended keys early](bug-a-small-leap-ended-keys-early.md) | partly fixed | after a thread has stalled for 0.2 s, requests that need the time wait for one or two round trips to its peers |
+|  | [A snapshot of etcd from just before a rebuild is not written over](bug-a-snapshot-from-before-a-rebuild-is-not-written-over.md) | open | none |
 |  | [A sound minority stops serving if the coordinators are down too](bug-a-sound-minority-stops-without-a-coordinator.md) | open | none |
 |  | [A stalled pipeline goes on behind its refusal](bug-a-stalled-pipeline-goes-on.md) | open, and no server can mend it | none |
 |  | [A stock client waits out its own timeouts for a lost zone](bug-a-stock-client-waits-for-a-lost-zone.md) | open | none |
@@ -74,6 +76,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [An overload that filled the links got sound members replaced](bug-an-overload-got-sound-members-replaced.md) | open; a fix was undone | none yet |
 |  | [A replaced owner gives a stale read after all its clocks stood still](bug-an-owner-whose-clocks-all-stood-still-reads-stale.md) | open | none |
 |  | [A `ONCE` without `@born` runs again after its 60 s](bug-an-undated-once-runs-again-after-a-minute.md) | open | none |
+|  | [Answers about bases flooded a slow link](bug-answers-about-bases-flooded-a-slow-link.md) | partly fixed | a shard that starts over 256 copies at once hears of their bases later, by one round trip or sync for a slot that has been written and by up to 17 for the others, of 200 ms at most each |
 |  | [`gimbal check` passed an outage of 4.5 s of a narrow tablet](bug-check-missed-an-outage-of-held-requests.md) | partly fixed | probes begin about a second sooner |
 |  | [Copies of 100,000 elements are refused](bug-copies-of-100000-elements-are-refused.md) | open | none |
 |  | [Disks that failed together with etcd seemed fresh](bug-disks-that-failed-with-etcd-seemed-fresh.md) | partly fixed | a recovery takes `gimbal accept-loss` if all of a tablet's disks were failing, however briefly. Such a disk keeps all its files for as long as its server has loaded copies |
@@ -251,6 +254,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A deletion that was acknowledged in a recovery seemed to be lost](bug-a-deletion-in-a-recovery-seemed-lost.md) | refuted | none |
 |  | [A drain that was given in a restart was forgotten](bug-a-drain-in-a-restart-was-forgotten.md) | fixed | the operator repeats the drain after the restart; nothing on the request path |
 |  | [A drain never ended beside repairs](bug-a-drain-never-ended-beside-repairs.md) | fixed | a drain's one copy can share a shard with repairs; not measured |
+|  | [A drain said that the server was empty when etcd was lost](bug-a-drain-said-empty-when-etcd-was-lost.md) | fixed | one more request for the status before a drain that waits; not measured |
 |  | [A drained server was filled again after a shutdown](bug-a-drained-server-was-filled-again.md) | fixed | a server that is drained, killed and started again needs `gimbal drain --cancel` before it takes data |
 |  | [A dry run against a coordinator of 0.1.0 really accepted the loss](bug-a-dry-run-against-0-1-0-accepted-the-loss.md) | fixed | an admin command makes one more call before its first question, and none but `shutdown` works with a coordinator of 0.1.0 |
 |  | [One fast clock made "whole as of" too late](bug-a-fast-clock-dated-a-loss.md) | fixed | none |
@@ -329,7 +333,6 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A replaced owner that was full answered `OOM` to the repeat of an applied write](bug-a-replaced-owner-refused-a-repeat.md) | fixed | a full owner that cannot reach a backup holds writes and says `TRYAGAIN`, where it said `OOM` at once |
 |  | [A replica relayed a pipeline's reads singly](bug-a-replica-relayed-a-pipeline-singly.md) | fixed | a relayed read and its reply have one more field; not measured |
 |  | [After a reset, a pipeline's later writes were applied without the earlier ones](bug-a-reset-dropped-the-start-of-a-pipeline.md) | fixed | none |
-|  | [A restart of the third machine left new writes on two](bug-a-restart-of-the-third-machine-left-writes-on-two.md) | fixed | on three machines, `gimbal restart` no longer takes a whole machine; nothing on the request path |
 |  | [A restart seated stand-ins on two machines](bug-a-restart-seated-stand-ins-on-two-machines.md) | fixed | The neighbour of a server that is away holds all of the new writes to its tablets. |
 |  | [A rolling restart waited for an unrelated capped move](bug-a-restart-waited-for-a-capped-move.md) | fixed | none |
 |  | [A new server with a wrong address kept its copies if it was restarted](bug-a-restarted-newcomer-kept-its-copies.md) | fixed | none |
@@ -447,7 +450,6 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [An owner read behind its backup](bug-an-owner-read-behind-its-backup.md) | fixed | none |
 |  | [A log member that only the coordinator could not hear was declared down](bug-an-unheard-log-member-was-declared-down.md) | fixed | none |
 |  | [A third machine that the coordinator could not hear got no writes](bug-an-unheard-third-machine-got-no-writes.md) | fixed | a server that the coordinator cannot hear or dial may be seated, so its next fault holds those tablets up; not measured |
-|  | [Answers about bases flooded a slow link](bug-answers-about-bases-flooded-a-slow-link.md) | fixed | a shard that starts over 256 copies at once hears of their bases later, by one round trip or sync for a slot that has been written and by up to six for the others, of 200 ms at most each |
 |  | [gimbal bench ran out of open files in silence](bug-bench-ran-out-of-files-in-silence.md) | fixed | none |
 |  | [`bit` differed from Redis's for large numbers](bug-bit-differed-from-redis-for-large-numbers.md) | fixed | a script's results for such numbers differ from 0.2.0's; the changelog says how to keep those |
 |  | [With `--allow-clusterdown`, `gimbal check` called keys durable that it could not read](bug-check-called-unread-keys-durable.md) | fixed | none |

@@ -1,7 +1,7 @@
 # A restart of the third machine left new writes on two
 
 - Row: 1, 99
-- State: fixed
+- State: partly fixed
 - Found by: an independent model tester of the operator's tools
 - Cost: on three machines, `gimbal restart` no longer takes a whole machine; nothing on the request path
 
@@ -10,7 +10,15 @@ All 24 tablets stayed unavailable, and after the recovery 239 to 338 of 3,096 to
 
 **Cause.** `CheckMayBeAbsent` counted the servers that would be left, and not their machines. With two machines up, the stand-ins sat on those, and the restarted disks had only the state at the handover.
 
-**Fix.** It refuses a restart if the servers that are left are on fewer than three machines, and would not be with the named ones. Nothing could keep the promise in that restart but refusing every write until it ends.
-Maintenance is still granted, since it counts as one of the two crashes, so it is the way to upgrade such a server. SIGUSR2 passes the same check, and a server that is refused leaves as on SIGTERM, which copies its data.
+**Fix.** It refuses a restart that takes a machine away and leaves fewer than three, in a cluster that has three. Nothing could keep the promise in that restart but refusing every write until it ends.
+Maintenance is still granted, since it counts as one of the two crashes, so it is the way to upgrade such a server.
 
-**Test.** `Absences.*` in `src/coordinator/tests/absence_test.cc`. The three tests of refusals failed before the fix.
+An independent model tester of the first version found two faults in it:
+
+- It refused only the step from three machines to two. After a machine's crash, a restart could leave one, whose crash lost 257 to 943 writes. That is refused too.
+- SIGUSR2 was refused as well, and so acted as SIGTERM. The third machine came back empty, and the loss of the other two a second later took 123 to 136 of 200 old keys. That is worse than the bug, so SIGUSR2 is granted as before.
+
+**What is left.** A signal cannot be refused, so SIGUSR2 to a third machine's last server still leaves new writes on two. Only refusing every write until it is back would keep the promise; we did not build that.
+`sigusr2_to_a_third_machine_and_two_crashes_lose_writes.py` shows it.
+
+**Test.** `Absences.*` in `src/coordinator/tests/absence_test.cc`. The four tests of refusals failed before the fix.

@@ -250,8 +250,8 @@ absl::Status Balancer::Drain(const std::string& name, bool force) {
     return Refusal("{} has loaded data, and etcd has no map. Run `gimbal recover` first", name);
   }
   // Its next run would not inherit the drain.
-  if (server->absence == PlannedAbsence::kRestart && server->state != ServerState::kDown) {
-    return Refusal("{} is being restarted; drain it when it is back", name);
+  if (server->absence == PlannedAbsence::kRestart) {
+    return Refusal("{} is being restarted; drain it when it is back, or overdue", name);
   }
   if (server->state == ServerState::kDraining || (server->state == ServerState::kDown && force)) {
     if (!force) return absl::OkStatus();

@@ -82,12 +82,19 @@ Nodes LostHolders(const Context& context, const Tablet& tablet) {
   return lost;
 }
 
-// Those that are left are on fewer than three machines, and would not be with these servers.
-bool TakesTheThirdMachine(const ClusterMap& map, const std::vector<ServerInfo>& servers,
-                          const Nodes& left) {
+// The cluster has three machines or more, and without these servers one more is missing from three.
+bool TakesOneOfThreeMachines(const ClusterMap& map, const std::vector<ServerInfo>& servers,
+                             const Nodes& left) {
   Nodes all = left;
   for (const ServerInfo& server : servers) all.push_back({server.id});
-  return map.CountMachines(left) < kCopies && map.CountMachines(all) >= kCopies;
+  return map.KnowsThreeMachines(all) &&
+         map.CountMachines(left) < std::min(kCopies, map.CountMachines(all));
+}
+
+bool AnnouncesARestart(const Context& context, ServerId id) {
+  const Reports::Server* heard = context.reports.Find(id);
+  const auto announces = [](const Reports::Shard& shard) { return shard.report.restarting; };
+  return heard != nullptr && std::ranges::any_of(heard->shards, announces);
 }
 
 absl::Status CheckMayBeAbsent(const Context& context, const std::vector<ServerInfo>& servers,
@@ -114,7 +121,10 @@ absl::Status CheckMayBeAbsent(const Context& context, const std::vector<ServerIn
     return Refusal("writes need three servers, and only {} would be left", left.size());
   }
   // Maintenance is one of the two crashes, so it may take a machine. A restart is none of them.
-  if (kind == PlannedAbsence::kRestart && TakesTheThirdMachine(context.map(), servers, left)) {
+  // But a server that got SIGUSR2 stops in any case, and a refusal would also empty its disk.
+  const auto stops_anyway = [&](ServerId id) { return AnnouncesARestart(context, id); };
+  if (kind == PlannedAbsence::kRestart && !std::ranges::all_of(absent, stops_anyway) &&
+      TakesOneOfThreeMachines(context.map(), servers, left)) {
     return Refusal(
         "fewer than three machines would take the writes, and their crash would lose them. Restart "
         "a machine's servers one at a time, or use `gimbal maintenance`, which counts as a crash");
@@ -155,9 +165,7 @@ void RecordRestart(const Context& context, const ServerInfo& server) {
 
 // One that is refused leaves as it would on SIGTERM.
 void TakeUpAnnouncedRestart(const Context& context, const ServerInfo& server) {
-  const Reports::Server* heard = context.reports.Find(server.id);
-  const auto announces = [](const Reports::Shard& shard) { return shard.report.restarting; };
-  if (heard == nullptr || std::ranges::none_of(heard->shards, announces)) return;
+  if (!AnnouncesARestart(context, server.id)) return;
   const absl::Status status =
       PlanAbsence(context, {.name = server.name, .kind = PlannedAbsence::kRestart}).status();
   if (status.ok()) return;

@@ -13,7 +13,7 @@
 namespace gimbal::coordination {
 
 // Returns the servers that the request names. It is refused if a tablet would miss two servers,
-// and a restart also if it would take away the third machine.
+// and a restart also if it would take away a machine and leave fewer than three.
 absl::StatusOr<std::vector<ServerInfo>> PlanAbsence(const Context& context,
                                                     const AbsenceRequest& request);
 

@@ -29,6 +29,13 @@ TEST_F(Absences, AThirdMachinesOnlyServerIsNotRestarted) {
   ExpectOnlyMaintenanceOf("s5");
 }
 
+TEST_F(Absences, ButItKeepsItsCopiesIfItHasBeenToldToRestart) {
+  FormOn("aabbc");
+  server("s5").leaving = server("s5").restarting = true;
+  Run(1s);
+  EXPECT_EQ(map().FindServer(server("s5").info.id)->absence, PlannedAbsence::kRestart);
+}
+
 TEST_F(Absences, AZoneThatIsAThirdMachineIsNotRestarted) {
   zones_ = 3;
   FormOn("abcabc");
@@ -40,6 +47,31 @@ TEST_F(Absences, AThirdMachinesServersRestartOneAtATime) {
   EXPECT_EQ(Restart("s5"), absl::OkStatus());
   EXPECT_THAT(Restart("s6").ToString(), HasSubstr("fewer than three machines"));
   EXPECT_EQ(Restart("s5"), absl::OkStatus());
+}
+
+TEST_F(Absences, NorIsTheSecondMachineWhileTheThirdIsDown) {
+  FormOn("aaabc");
+  Kill("s5");
+  Run(10s);
+  EXPECT_THAT(Restart("s4").ToString(), HasSubstr("fewer than three machines"));
+  EXPECT_EQ(Restart("s1"), absl::OkStatus());
+}
+
+TEST_F(Absences, ASecondMachineIsRestartedWholeIfThereIsNoThird) {
+  FormOn("aaab");
+  EXPECT_EQ(Restart("s4"), absl::OkStatus());
+}
+
+TEST_F(Absences, AServerIsNotDrainedBetweenItsRunsUntilItIsOverdue) {
+  FormOn("abcde");
+  ASSERT_EQ(Restart("s3"), absl::OkStatus());
+  server("s3").leaving = true;
+  Run(1s);
+  Kill("s3");
+  Run(5s);
+  EXPECT_THAT(Drain("s3", /*force=*/true).ToString(), HasSubstr("is being restarted"));
+  Run(90s);
+  EXPECT_EQ(Drain("s3", /*force=*/true), absl::OkStatus());
 }
 
 TEST_F(Absences, AFourthMachineIsRestartedWhole) {

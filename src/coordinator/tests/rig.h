@@ -39,6 +39,7 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     bool freeing = false;
     bool worn = false;
     bool leaving = false;
+    bool restarting = false;
     std::vector<ServerId> heir_of;
     bool scanned = false;
     bool flushed = false;

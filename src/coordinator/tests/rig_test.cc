@@ -194,16 +194,16 @@ void Rig::SendReports(Server& server) {
   if (load_due) server.next_load = now_ + kLoadInterval;
 
   std::vector<Report> reports(
-      server.info.shards,
-      {.sequence = ++server.sequence,
-       .server = server.info,
-       .cluster = MapOf(server).cluster(),
-       .map_version = MapOf(server).version(),
-       .freeing = server.freeing,
-       .leaving = server.leaving,
-       .interval = now_ - std::exchange(server.reported_at, now_),
-       .swept_ago = {server.scanned ? std::optional(Duration{}) : std::nullopt,
-                     server.flushed ? std::optional(Duration{}) : std::nullopt}});
+      server.info.shards, {.sequence = ++server.sequence,
+                           .server = server.info,
+                           .cluster = MapOf(server).cluster(),
+                           .map_version = MapOf(server).version(),
+                           .freeing = server.freeing,
+                           .leaving = server.leaving,
+                           .interval = now_ - std::exchange(server.reported_at, now_),
+                           .swept_ago = {server.scanned ? std::optional(Duration{}) : std::nullopt,
+                                         server.flushed ? std::optional(Duration{}) : std::nullopt},
+                           .restarting = server.restarting});
   uint64_t memory = server.bytes_of_logs;
   for (const Tablet* own : TabletsOf(server)) {
     const Tablet& tablet = *own;
