@@ -87,7 +87,11 @@ bool TakesOneOfThreeMachines(const ClusterMap& map, const std::vector<ServerInfo
                              const Nodes& left) {
   Nodes all = left;
   for (const ServerInfo& server : servers) all.push_back({server.id});
-  return map.KnowsThreeMachines(all) &&
+  Nodes expected_back;
+  for (const auto& [id, server] : map.servers()) {
+    if (!server.drains_but_stays) expected_back.push_back({id});
+  }
+  return map.KnowsThreeMachines(expected_back) &&
          map.CountMachines(left) < std::min(kCopies, map.CountMachines(all));
 }
 

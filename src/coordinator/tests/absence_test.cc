@@ -57,6 +57,13 @@ TEST_F(Absences, NorIsTheSecondMachineWhileTheThirdIsDown) {
   EXPECT_EQ(Restart("s1"), absl::OkStatus());
 }
 
+TEST_F(Absences, OrWhileTheThirdIsStopping) {
+  FormOn("aaabc");
+  server("s5").leaving = true;
+  Run(10s);
+  EXPECT_THAT(Restart("s4").ToString(), HasSubstr("fewer than three machines"));
+}
+
 TEST_F(Absences, ASecondMachineIsRestartedWholeIfThereIsNoThird) {
   FormOn("aaab");
   EXPECT_EQ(Restart("s4"), absl::OkStatus());
