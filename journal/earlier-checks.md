@@ -2,6 +2,19 @@
 
 Newest first, roughly. [promises.md](../docs/promises.md#latest-evidence) has the latest.
 
+**At `7edf466d`, 87 of 92 runs of [the check from outside](../docs/testing.md#the-check-from-outside) passed, 4 failed, and one was cut off. It saw no lost write and no wrong answer.**
+An independent model tester ran it once, on 32 cores, as `tools/promises/round.py build/gimbal --seed 73918` with `GIMBAL_OLDER` set to 0.2.0: 21.3 M operations, 209 moves and 490 faults.
+The longest outage that it judged was 1.70 s. The upgrade passed.
+
+| row | run | what was seen |
+|---|---|---|
+| 21 | some clocks run at 0.3 of the true rate, and their servers are cut off | 35 requests had no answer within 2 s. [Such a clock holds them too long](bugs/bug-a-very-slow-clock-holds-requests-too-long.md). |
+| 23 | a server's link is capped at 1, 5 or 20 Mbit/s | [Three requests had no answer within 2 s](bugs/bug-answers-are-late-on-a-slow-link.md). |
+| 32 | many short faults in a row | The proxy gave up on five requests; those that were read were writes of one pipeline, `UNCERTAIN` after 1.8 s. Not traced. |
+| 50 or 51 | `merges-stutter`: moves that are steered while tablets merge | A move that was capped at 60 kB/s was still copying after 60 s. Not traced. |
+
+A limit of 800 s ended the check in its last run, so it gave no count of the rows that were kept.
+
 **At `c7ffb9b8`, 89 of 91 runs of [the check from outside](../docs/testing.md#the-check-from-outside) passed. It saw no lost write and no wrong answer, but two rows were broken by late answers.**
 An independent model tester ran it once, on 32 cores, as `tools/promises/round.py build/gimbal --seed 86300`: 26.8 M operations, 214 moves and 473 faults in 12 minutes.
 The longest outage that it judged was 1.89 s, with the largest map on slow links.

@@ -52,6 +52,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A pipeline's read at a replica overtakes its write](bug-a-pipelines-read-at-a-replica-overtakes-its-write.md) | open, and no server can mend it | none |
 |  | [A power cut behind three disk alarms loses more than a second](bug-a-power-cut-behind-three-alarms-loses-more.md) | open; no fix is possible within the promises | none |
 |  | [A proxy whose seeds are all gone does not find a cluster whose map was rebuilt](bug-a-proxy-without-a-seed-misses-a-rebuilt-map.md) | open | none |
+|  | [A rebalance under load outlasted a minute](bug-a-rebalance-under-load-outlasted-a-minute.md) | open | none |
 |  | [A repair that cannot fit makes no third copies at all](bug-a-repair-that-cannot-fit-makes-no-copies.md) | open | none |
 |  | [A restart of the third machine left new writes on two](bug-a-restart-of-the-third-machine-left-writes-on-two.md) | partly fixed | on three machines, `gimbal restart` no longer takes a whole machine; nothing on the request path |
 |  | [A restore after a loss cannot know what was lost](bug-a-restore-after-a-loss-cannot-know-what-was-lost.md) | open | none |
