@@ -29,6 +29,9 @@ Only another server's answer counts, since a returning shard answers itself at o
 
 ## What is left
 
+With the batches as they now are, the test passed 70 runs of 70, ten at a time on an otherwise idle machine. But the slowest answer took over 1 s in 39 of them, with a median of 1.05 s and 1.47 s at worst.
+That is far more often than with the earlier batches, which ran on a busy machine; we did not find out which of the two differences matters.
+
 The installs and the writes that waited for them can still overflow that link for a moment: the router dropped 0 to 16 packets in nine runs, against 44 in one run before. A lost SYN then makes an answer take over 1 s.
 In that move of 16,284 slots the link was still called broken in one run of four, and in all three with fixed batches of 256. So something else in the move's start floods it too; we did not trace what.
 The flood also used to get the server removed again within a second, as if its link were broken. Now it stays while it catches up, which took 7 to 19 s, and [a filler is not judged](../../docs/coordinator.md#when-a-server-limps). Requests take up to 0.7 s meanwhile.
