@@ -19,7 +19,7 @@ find_package(GTest REQUIRED)
 enable_testing()
 
 # Each layer may use only those listed before it.
-foreach(layer base crypto store wire scheduler tablet disk command shard coordinator io client transfer check bench node proxy cli)
+foreach(layer base crypto store wire scheduler tablet disk command shard coordinator io client transfer check bench gateway node cli)
   add_subdirectory(src/${layer})
 endforeach()
 add_subdirectory(sim)

@@ -1,6 +1,6 @@
 find_package(CLI11 REQUIRED)
 
-gimbal_layer(sim gimbal_shard gimbal_coordinator gimbal_check gimbal_client gimbal_transfer gimbal_proxy
+gimbal_layer(sim gimbal_shard gimbal_coordinator gimbal_check gimbal_client gimbal_transfer gimbal_gateway
              absl::any_invocable)
 target_include_directories(gimbal_sim PUBLIC ${PROJECT_SOURCE_DIR})
 

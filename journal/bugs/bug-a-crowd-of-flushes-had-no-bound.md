@@ -9,7 +9,7 @@
 has 18 connections send 20 flushes each. Each flush swept all 16,384 slots by itself, on one shared connection, so a client's wait grew with the crowd: 62 s when starved, where 60 are allowed.
 That this made CI fail is likely, and not proven.
 
-Now a thread runs one sweep at a time (`proxy/shared_flush.h`), which answers every flush that was waiting when it began. It begins after each of them arrived and
+Now a thread runs one sweep at a time (`gateway/shared_flush.h`), which answers every flush that was waiting when it began. It begins after each of them arrived and
 ends before each is answered, so it is a right sweep for all. One deadline for a whole flush was rejected: a large cluster could then not be emptied.
 
 `test_flushes_that_wait_together_share_a_sweep` counts scans: 40 flushes took 1,641 where one sweep takes 36, and now stay within four sweeps.

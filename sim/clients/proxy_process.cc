@@ -4,7 +4,7 @@
 
 #include "client/resp_reader.h"
 #include "client/resp_writer.h"
-#include "proxy/session.h"
+#include "gateway/session.h"
 #include "sim/clients/library.h"
 #include "sim/world/describe.h"
 
@@ -14,9 +14,9 @@ namespace {
 constexpr size_t kRequestsOfAProxyMax = 100'000;
 
 // Both ends of one of the application's connections.
-class ProxyConnection final : proxy::Session::Link {
+class ProxyConnection final : gateway::Session::Link {
  public:
-  ProxyConnection(proxy::SessionServices& services, ClientProcess& process)
+  ProxyConnection(gateway::SessionServices& services, ClientProcess& process)
       : process_(process), session_(services, *this) {}
 
   void Send(check::Request request, ProxyProcess::Done done) {
@@ -69,14 +69,14 @@ class ProxyConnection final : proxy::Session::Link {
   std::string input_;
   std::string output_;
   std::deque<Call> calls_;
-  proxy::Session session_;
+  gateway::Session session_;
 };
 
 class RunningProxy final : public ProxyProcess, NodeView {
  public:
   RunningProxy(World& world, Cluster& cluster, Host host)
       : library_(world, cluster, host,
-                 {.timeout = proxy::Timeouts().request,
+                 {.timeout = gateway::Timeouts().request,
                   .requests_max = kRequestsOfAProxyMax,
                   .large_apart = true,
                   .zone = world.random.Chance(0.5) ? cluster.server(0).info().zone : ""}),
@@ -112,7 +112,7 @@ class RunningProxy final : public ProxyProcess, NodeView {
   const ClusterMap map_{};
   Library library_;
   Commands commands_;
-  proxy::SessionServices services_;
+  gateway::SessionServices services_;
   std::deque<ProxyConnection> connections_;
 };
 

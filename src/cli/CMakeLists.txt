@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
-gimbal_layer(cli gimbal_bench gimbal_check gimbal_node gimbal_proxy gimbal_transfer
+gimbal_layer(cli gimbal_bench gimbal_check gimbal_node gimbal_transfer
              systemd CLI11::CLI11 nlohmann_json::nlohmann_json)
 
 add_library(gimbal_main OBJECT gimbal_main.cc)

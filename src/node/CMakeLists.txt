@@ -1,7 +1,7 @@
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
 
-gimbal_layer(node gimbal_io gimbal_shard gimbal_coordinator PkgConfig::prometheus)
+gimbal_layer(node gimbal_gateway gimbal_io gimbal_shard gimbal_coordinator PkgConfig::prometheus)
 
 find_file(CHART_JS chart.min.js PATHS /usr/share/javascript/chart.js REQUIRED)
 file(GLOB web_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/web/*)

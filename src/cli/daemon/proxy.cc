@@ -1,4 +1,4 @@
-#include "proxy/proxy.h"
+#include "node/proxy/proxy.h"
 
 #include <memory>
 #include <string>
@@ -25,15 +25,15 @@ void AddMillisecondsFlag(CLI::App& app, const std::string& name, Target& duratio
       ->check(CLI::Range(0.1, kTimeoutMsMax).description(""));
 }
 
-absl::Status Run(const proxy::ProxyOptions& options) {
+absl::Status Run(const ProxyOptions& options) {
   if (options.memory_bytes < kMemoryMin) {
     return absl::InvalidArgumentError("--memory must be at least 128M");
   }
-  return RunUntilStopped<proxy::Proxy>(options);
+  return RunUntilStopped<Proxy>(options);
 }
 
 Action Define(CLI::App& app) {
-  auto options = std::make_shared<proxy::ProxyOptions>();
+  auto options = std::make_shared<ProxyOptions>();
   options->identity.port = 6379;
   AddIdentityFlags(app, options->identity);
   AddAnnounceFlags(app, options->identity);

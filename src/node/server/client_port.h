@@ -9,10 +9,10 @@
 #include <vector>
 
 #include "io/net/acceptor.h"
+#include "io/net/strangers.h"
 #include "io/net/stream.h"
 #include "node/server/client_spread.h"
 #include "node/server/handshaker.h"
-#include "node/server/strangers.h"
 #include "scheduler/input_queue.h"
 #include "shard/shard.h"
 

@@ -12,8 +12,8 @@
 #include <utility>
 
 #include "io/loop/event_loop.h"
+#include "io/net/strangers.h"
 #include "node/monitor/metrics.h"
-#include "node/server/strangers.h"
 #include "shard/client_memory.h"
 
 namespace gimbal {

@@ -9,20 +9,13 @@
 
 #include "base/time.h"
 #include "crypto/tls.h"
+#include "io/net/newcomer.h"
 #include "io/net/socket.h"
 
 namespace gimbal {
 
 class MemoryPool;
 class Metrics;
-
-// A connection that is ready for its first request, which is still in its socket.
-struct Newcomer {
-  Socket socket;
-  // Established, or null without TLS.
-  std::unique_ptr<TlsSession> tls;
-  Instant accepted_at;
-};
 
 // Shakes hands with new connections on threads of its own, so that a crowd that connects holds up
 // no request. It answers the newest hello first, and none whose client has gone: in the order of

@@ -1,0 +1,1 @@
+gimbal_layer(gateway gimbal_client gimbal_io gimbal_shard)

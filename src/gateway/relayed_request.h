@@ -1,0 +1,92 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+
+#include "base/time.h"
+#include "command/command.h"
+#include "shard/held_args.h"
+#include "shard/pipeline_stops.h"
+
+namespace gimbal::gateway {
+
+// A place in a connection's order of replies. Most are requests that the cluster must answer.
+struct RelayedRequest {
+  enum class State : uint8_t {
+    kBlocked,    // It waits for earlier requests of its connection.
+    kSent,       // The library has it.
+    kPostponed,  // Its reply found no room. It is sent again when it is first in line.
+    kAnswered,
+  };
+
+  // How it is sent, and how the cluster's reply becomes the client's.
+  enum class Form : uint8_t {
+    kPlain,
+    kMGet,     // An MGET within one slot.
+    kElement,  // One key of an MGET that spans slots, as a GET.
+    kPart,     // One slot's keys of any other command that spans slots.
+    kLastPart,
+    kWhole,  // Not sent, and has no reply. It follows the parts of a read, and has all their keys.
+    kWatch,  // Sent as STAMP.
+    kExec,   // Sent as TRANSACT.
+    kWait,   // Not sent: a write that has been answered is on all its copies.
+  };
+
+  bool IsPart() const { return form == Form::kPart || form == Form::kLastPart; }
+
+  size_t MemoryBytes() const {
+    return sizeof(RelayedRequest) + args.MemoryBytes() + reply.capacity() +
+           keys.size() * kBytesPerKey;
+  }
+
+  // For its place in KeyOrder's table.
+  static constexpr size_t kBytesPerKey = 48;
+
+  State state = State::kBlocked;
+  Form form = Form::kPlain;
+  Protocol protocol = Protocol::kResp2;
+  // As in Route.
+  const Command* counted_as = nullptr;
+  uint8_t key_at = 0;
+  bool is_read = false;
+  bool writes = false;
+  // Such as FLUSHALL.
+  bool writes_any_key = false;
+  // It was refused because an earlier request was.
+  bool was_stopped = false;
+  bool may_share_result = false;
+  // Also set for reads that are not sent as plain ones: SCAN, DBSIZE, and an EXEC with no write.
+  bool has_read_deadline = false;
+  bool is_sweep = false;
+  // It is under way, and its server has said that it is large.
+  bool has_reserved_reply = false;
+  // A scan by a user who may see only some keys.
+  bool hides_keys = false;
+  // The session's round in which it was parsed or, once it is, sent.
+  uint64_t round = 0;
+  InputPlace place;
+  Instant arrived;
+  Instant deadline;
+  // For a write: later, the cluster may have forgotten that an earlier attempt was applied.
+  Instant too_old_at = Instant::max();
+  // The same for one with a bare name of the client's, in SessionServices::FullTime().
+  Instant repeat_by = Instant::max();
+  // The session's time lost to others when this arrived.
+  Duration lost_before{};
+  // The session's excused time when `deadline` was set.
+  Duration excused_before{};
+  HeldArgs args;
+  std::string reply;
+  // What the session has counted for it.
+  size_t bytes = 0;
+
+  // These belong to KeyOrder.
+  absl::InlinedVector<uint64_t, 1> keys;
+  absl::InlinedVector<RelayedRequest*, 1> followers;
+  uint32_t blockers = 0;
+};
+
+}  // namespace gimbal::gateway

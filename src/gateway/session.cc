@@ -1,0 +1,471 @@
+#include "gateway/session.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/once.h"
+#include "client/command_kinds.h"
+#include "command/arguments.h"
+#include "command/confinement.h"
+#include "command/multi/multi.h"
+#include "command/script/scripts.h"
+#include "command/table.h"
+#include "gateway/relay.h"
+#include "gateway/request_kinds.h"
+
+namespace gimbal::gateway {
+namespace {
+
+using client::Outcome;
+using State = RelayedRequest::State;
+
+// Deep enough for a dozen auctions, or for a pipeline of writes to fill a round trip.
+constexpr size_t kRequestsMax = 512;
+// While the library is half full, so that many long pipelines slow down instead of being refused.
+constexpr size_t kRequestsMaxInACrowd = 8;
+// No more requests are read while a session holds this much. One of any size is let past.
+constexpr size_t kBufferedBytesMax = 1 * kMiB;
+// Closed connections cannot be evicted, so while they hold more than this, large requests are
+// turned away.
+constexpr size_t kOrphanedBytesMax = 16 * kMiB;
+
+// Once the library has this many requests, a connection may have only an equal share of them in
+// flight. So this bounds what a request can find ahead of it, unless there are more connections.
+constexpr size_t kSharedRequestsMax = 2048;
+// The replies that a connection has asked for may be expected to take this much.
+constexpr size_t kExpectedBytesMax = 4 * kMiB;
+
+// After this much work on one connection, the others have their turn.
+constexpr Duration kTurnWorkMax = 200us;
+constexpr Duration kWorkPerRequest = 300ns;
+
+bool KeepsItsDeadline(const RelayedRequest& request, const Timeouts& timeouts) {
+  return request.has_read_deadline && timeouts.read;
+}
+
+bool IsSameRead(const RelayedRequest& one, const RelayedRequest& other) {
+  return one.may_share_result && other.may_share_result &&
+         std::ranges::equal(one.args.args(), other.args.args());
+}
+
+}  // namespace
+
+Session::Session(SessionServices& services, Link& link) : services_(services), link_(&link) {
+  ++services_.traffic.sessions_opened;
+  client_.id = ++services_.commands.shared().last_client_id;
+  client_.rights = services_.commands.FirstRights();
+  client_.may_span_slots = true;
+  client_.address = link.PeerAddress();
+  client_.connected_at = services_.clock.Now();
+  services_.commands.clients()[client_.id] = {&client_, [&link] { link.Disconnect(); }};
+}
+
+Session::~Session() {
+  services_.commands.clients().erase(client_.id);
+  if (link_ == nullptr) services_.orphaned_bytes -= bytes_;
+}
+
+bool Session::HasRoom() const {
+  const bool is_crowded = services_.cluster.unfinished() >= services_.requests_max / 2;
+  return unanswered_ < (is_crowded ? kRequestsMaxInACrowd : kRequestsMax) &&
+         bytes_ + link_->Unsent() < kBufferedBytesMax;
+}
+
+bool Session::Ready() const {
+  return !client_.quit && !last_runs_alone_ && !IsSpreading() && costly_ == nullptr && HasRoom();
+}
+
+bool Session::CanResendFirst() const {
+  return !requests_.empty() && requests_.front().state == State::kPostponed &&
+         link_->Unsent() < kBufferedBytesMax;
+}
+
+bool Session::CanResume() const { return CanResendFirst() || (IsSpreading() && HasRoom()); }
+
+size_t Session::Receive(std::string_view input) {
+  const size_t offered = input.size();
+  ++round_;
+  now_ = services_.clock.Now();
+  if (output_stuck_since_) excused_ += now_ - *std::exchange(output_stuck_since_, now_);
+  if (!stalled_ && !input.empty()) {
+    const Instant earliest = backlog_.EarliestArrival(services_.pauses, services_.FullTime(now_));
+    input_arrival_ = {now_, std::max(earliest, dates_.sent_after()), excused_};
+  }
+  if (offered > 0) {
+    places_.BeginInput(now_, requests_.size());
+    if (!stops_.empty() && Idle()) stops_.ForgetBefore(places_.last());
+  }
+  if (CanResendFirst()) ResendFirst();
+  Spread();
+  auto status = RequestParser::Status::kRequest;
+  for (Duration work{}; status == RequestParser::Status::kRequest && Ready() && work < kTurnWorkMax;
+       work += kWorkPerRequest) {
+    status = parser_.Parse(input);
+    if (status == RequestParser::Status::kRequest && !parser_.args().empty()) {
+      work += Dispatch(parser_.args());
+    } else if (status == RequestParser::Status::kError) {
+      local_reply_.clear();
+      Reply(local_reply_, client_.protocol).Error(parser_.error());
+      Answer(local_reply_);
+      client_.quit = true;
+      input = {};
+    }
+  }
+  if (offered > 0 && input.empty()) places_.BeginPause(now_);
+  stalled_ = !input.empty() && status == RequestParser::Status::kRequest;
+  Settle();
+  return offered - input.size();
+}
+
+void Session::NoteFlushed() {
+  if (output_stuck_since_.has_value() == (link_->Unsent() >= kBufferedBytesMax)) return;
+  const Instant now = services_.clock.Now();
+  if (!output_stuck_since_) {
+    output_stuck_since_ = now;
+  } else {
+    excused_ += now - *std::exchange(output_stuck_since_, std::nullopt);
+  }
+}
+
+// The requests have waited for their connection's earlier replies, which is not held against them.
+// Their wait for other connections is, so a crowd that asks for too much is refused in time.
+void Session::ResendFirst() {
+  for (RelayedRequest& request : requests_) {
+    if (&request == &requests_.front() || !KeepsItsDeadline(request, services_.timeouts)) {
+      request.deadline = DeadlineFor(request, now_) - (lost_to_others_ - request.lost_before);
+      request.excused_before = excused_;
+    }
+  }
+  requests_.front().state = State::kBlocked;
+  unblocked_.push_front(&requests_.front());
+}
+
+Duration Session::Dispatch(Args args) {
+  ++services_.traffic.commands;
+  places_.Next();
+  local_reply_.clear();
+  Reply reply(local_reply_, client_.protocol);
+  const Route route = services_.commands.Resolve(args, client_, reply);
+  route_ = route;
+  Duration work = std::ssize(args) * 30ns + std::exchange(client_.matching_work, {});
+  if (route.command == nullptr) {
+    Answer(local_reply_);
+  } else if (route.must_be_split) {
+    BeginSpreading(*route.command, args);
+  } else if (route.slot && route.command->on_slot != handlers::EvalSha) {
+    RelayOnKeys(route, args);
+  } else {
+    work += RunLocally(*route.command, args, kTurnWorkMax);
+  }
+  return work;
+}
+
+Duration Session::RunLocally(const Command& command, Args args, Duration budget) {
+  // A client that has taken the proxy's map asks for the proof of its tag.
+  const bool is_of_its_map =
+      command.name == "gimbal|map" || (command.name == "gimbal|cluster" && args.size() == 3);
+  if (command.name.starts_with("gimbal|") && !is_of_its_map) {
+    Answer("-ERR this command is for servers, and this is a proxy\r\n");
+    return {};
+  }
+  if (IsTooLateToWatch(command, args)) return {};
+  const MeteredRun run =
+      services_.commands.RunOnNode(command, args, client_, local_reply_, {.time = budget});
+  if (run.stopped) {
+    costly_ = &command;
+    costly_args_.Assign(args);
+    services_.costly.push_back(this);
+  } else if (std::exchange(client_.procedure, nullptr) == nullptr) {
+    client_.hides_keys = false;
+    Answer(local_reply_);
+  } else {
+    // A command that leaves a procedure has found its arguments good, and needs the data.
+    const Form form = command.name == "watch"  ? Form::kWatch
+                      : command.name == "wait" ? Form::kWait
+                                               : Form::kPlain;
+    Admit(EnqueueAlone(form, args, client::KindOf(args[0]) == client::CommandKind::kFlush));
+  }
+  return run.work;
+}
+
+bool Session::RunCostlyCommand() {
+  now_ = services_.clock.Now();
+  local_reply_.clear();
+  const Command& command = *std::exchange(costly_, nullptr);
+  const Duration waited = now_ - input_arrival_.at - (excused_ - input_arrival_.excused_before);
+  const bool runs = waited < services_.timeouts.request;
+  if (runs) {
+    RunLocally(command, costly_args_.args(), kRequestWorkMax);
+  } else {
+    Reply reply(local_reply_, client_.protocol);
+    ReplyTryAgain(reply, "too many requests are waiting");
+    Answer(local_reply_);
+  }
+  costly_args_.Clear();
+  Settle();
+  link_->Wake();
+  return runs;
+}
+
+void Session::RelayOnKeys(const Route& route, Args args) {
+  const Command& command = *route.command;
+  if (command.in_multi != InMulti::kExecutes) {
+    RelayedRequest& request =
+        !NamesItsKeys(command)
+            ? EnqueueAlone(Form::kPlain, args, route.writes)
+            : Enqueue(IsMGet(args) ? Form::kMGet : Form::kPlain, args, !route.writes);
+    request.may_share_result &= !command.is_random && command.carries == Carries::kNothing;
+    AddKeys(command, args, request, order_);
+    return Admit(request);
+  }
+  const ExecArguments exec = ExecArguments::Of(args);
+  RelayedRequest& request = Enqueue(Form::kExec, args, /*is_read=*/false);
+  if (!route.writes) NoteThatItOnlyReads(request);
+  for (size_t i = 0; i < exec.watched.size(); i += 2) order_.Add(request, exec.watched[i]);
+  ForEachQueued(exec.queued, [&](Args queued) {
+    if (const Command* inner = FindCommand(queued[0])) {
+      last_runs_alone_ |= !NamesItsKeys(*inner);
+      AddKeys(*inner, queued, request, order_);
+    }
+    return true;
+  });
+  Admit(request);
+}
+
+RelayedRequest& Session::EnqueueAlone(Form form, Args args, bool writes) {
+  last_runs_alone_ = true;
+  RelayedRequest& request = Enqueue(form, args, /*is_read=*/false);
+  if (!writes) NoteThatItOnlyReads(request);
+  request.hides_keys = std::exchange(client_.hides_keys, false);
+  const client::CommandKind kind = client::KindOf(args[0]);
+  request.is_sweep = kind == client::CommandKind::kCountKeys ||
+                     kind == client::CommandKind::kFlush || kind == client::CommandKind::kWaitAof;
+  request.writes_any_key = kind == client::CommandKind::kFlush;
+  return request;
+}
+
+// WATCH is a part of a transaction that writes, and has that one's time. WAIT waits for writes.
+void Session::NoteThatItOnlyReads(RelayedRequest& request) const {
+  request.too_old_at = request.repeat_by = Instant::max();
+  const std::string_view name = request.args.args()[0];
+  if (request.form == Form::kWatch || request.form == Form::kWait || IsWord(name, "waitaof"))
+    return;
+  request.deadline -= DeadlineFor(request, now_) - now_;
+  request.has_read_deadline = true;
+  request.deadline += DeadlineFor(request, now_) - now_;
+}
+
+void Session::Answer(std::string_view reply) {
+  if (!route_.must_be_split) services_.commands.counts().NoteReply(route_.counted_as, reply);
+  if (requests_.empty()) {
+    link_->Output() += reply;
+    return;
+  }
+  RelayedRequest& place = requests_.emplace_back();
+  place.state = State::kAnswered;
+  place.reply = reply;
+  Recount(place);
+}
+
+RelayedRequest& Session::Enqueue(Form form, Args args, bool is_read) {
+  RelayedRequest& request = requests_.emplace_back();
+  ++unanswered_;
+  request.form = form;
+  request.counted_as = route_.counted_as;
+  request.key_at = route_.key_at;
+  request.writes = route_.writes;
+  request.place = places_.last();
+  request.protocol = client_.protocol;
+  request.is_read = request.may_share_result = request.has_read_deadline = is_read;
+  request.round = round_;
+  const Arrival& arrival =
+      form == Form::kElement || request.IsPart() ? spread_arrival_ : input_arrival_;
+  request.arrived = arrival.at;
+  request.deadline =
+      DeadlineFor(request, std::min(now_, arrival.at + excused_ - arrival.excused_before));
+  if (!is_read) request.too_old_at = client_.writes_deadline;
+  if (!is_read && MayBeARepeat(form, args)) {
+    backlog_.NoteRepeat();
+    request.repeat_by = arrival.earliest + once::kTimeoutOfARepeatMax;
+  }
+  request.lost_before = lost_to_others_;
+  request.excused_before = excused_;
+  request.args.Assign(args);
+  return request;
+}
+
+// One that runs alone has one more blocker, until it is first in line.
+void Session::Admit(RelayedRequest& request) {
+  Recount(request);
+  request.blockers += last_runs_alone_ && requests_.size() > 1;
+  if (request.blockers == 0) unblocked_.push_back(&request);
+}
+
+Instant Session::DeadlineFor(const RelayedRequest& request, Instant now) const {
+  const Timeouts& timeouts = services_.timeouts;
+  return now + (KeepsItsDeadline(request, timeouts) ? *timeouts.read : timeouts.request);
+}
+
+// Every connection may have one request in flight, so the end of one always lets it go on.
+bool Session::MaySend() const {
+  if (in_flight_ == 0) return true;
+  if (in_flight_ * expected_reply_bytes_ >= kExpectedBytesMax) return false;
+  return services_.cluster.unfinished() < kSharedRequestsMax ||
+         in_flight_ < kSharedRequestsMax / services_.sessions_in_flight;
+}
+
+void Session::Send(RelayedRequest& request) {
+  if (request.form == Form::kWhole) return FinishWhole(request);
+  // The library dates a bare name by the end of its timeout.
+  if (request.repeat_by != Instant::max()) {
+    const Instant repeat_by = now_ + (request.repeat_by - services_.FullTime(now_));
+    request.too_old_at = std::min(request.too_old_at, repeat_by);
+  }
+  if (now_ >= request.too_old_at) {
+    Finish(request, request.round,
+           {.outcome = Outcome::kUncertain, .error = "this attempt is too old to be run"});
+    return;
+  }
+  if (!stops_.empty() && IsStopped(request)) return;
+  // It may have waited for its turn behind the connection's own large replies.
+  if (!KeepsItsDeadline(request, services_.timeouts)) {
+    request.deadline =
+        std::min(request.deadline + (excused_ - std::exchange(request.excused_before, excused_)),
+                 DeadlineFor(request, now_));
+  }
+  request.deadline = std::min(request.deadline, services_.answer_by);
+  const bool may_go = now_ < request.deadline && (request.bytes <= kSmallBytesMax ||
+                                                  services_.orphaned_bytes < kOrphanedBytesMax);
+  if (may_go && request.form == Form::kWait) {
+    const client::Reply backups{.type = client::Reply::Type::kInteger, .integer = kCopies - 1};
+    Finish(request, request.round, {.outcome = Outcome::kOk, .reply = &backups});
+  } else if (may_go && Submit(request)) {
+    request.state = State::kSent;
+    request.round = round_;
+    if (in_flight_++ == 0) {
+      ++services_.sessions_in_flight;
+      waiting_since_ = now_;
+      large_bytes_before_ = services_.large_reply_bytes;
+    }
+  } else {
+    const std::string_view why = now_ < request.deadline ? "too many requests are waiting" : "";
+    Finish(request, request.round, {.outcome = Outcome::kTimedOut, .error = why});
+  }
+}
+
+bool Session::Submit(RelayedRequest& request) {
+  const Duration timeout = std::min(request.deadline, request.too_old_at) - now_;
+  const auto done = [this, &request](const auto& result) { OnResult(request, result); };
+  const auto kind =
+      request.is_sweep ? client::KindOf(request.args.args()[0]) : client::CommandKind{};
+  if (kind == client::CommandKind::kWaitAof) {
+    const auto time_left = [this, began = now_] { return TimeLeftForDisks(began); };
+    return services_.cluster.WaitAof(writes_, request.args.args(), time_left, done);
+  }
+  if (kind == client::CommandKind::kCountKeys) {
+    return services_.cluster.CountKeys(
+        [this, timeout] { return std::min(timeout, TimeLeftUntil(Instant::max())); }, done);
+  }
+  if (kind != client::CommandKind::kFlush) {
+    const auto has_room = [this, &request] { return link_ != nullptr && ReserveReply(request); };
+    return SendToCluster(request, timeout, services_.cluster, done, has_room);
+  }
+  const auto time_left = [this, timeout, too_old_at = request.too_old_at] {
+    return std::min(timeout, TimeLeftForFlush(too_old_at));
+  };
+  return services_.flush.Join(time_left, done);
+}
+
+void Session::OnResult(RelayedRequest& request, const client::Result& result) {
+  services_.sessions_in_flight -= --in_flight_ == 0;
+  const size_t reply_bytes = ReplyBytesOf(result);
+  now_ = services_.clock.Now();
+  AccountForWait(reply_bytes, request.is_sweep && result.outcome == Outcome::kOk);
+  if (link_ == nullptr) return;
+  reserved_replies_ -= std::exchange(request.has_reserved_reply, false);
+  writes_.Add(result);
+  expected_reply_bytes_ = std::max(reply_bytes, expected_reply_bytes_ / 2);
+  const uint64_t sent_in_round = request.round;
+  for (RelayedRequest* next = &request; next != nullptr;) {
+    if (!HasRoomForReply(*next, result)) {
+      next->state = State::kPostponed;
+      break;
+    }
+    next = Finish(*next, sent_in_round, result);
+  }
+  Settle();
+  link_->Wake();
+}
+
+RelayedRequest* Session::Finish(RelayedRequest& request, uint64_t sent_in_round,
+                                const client::Result& result) {
+  const bool is_late = result.outcome == Outcome::kTimedOut;
+  const bool is_next = &request == &requests_.front() && !request.IsPart();
+  Reply reply(is_next ? link_->Output() : request.reply, request.protocol);
+  WriteResult(request, result, reply);
+  if (request.form == Form::kWatch) NoteWatched(request, result, client_.multi, reply);
+  Count(request, result, reply.Written());
+  StopOthersIfRefused(request, reply.Written());
+  if (request.hides_keys) HideForeignKeys(*client_.user, reply);
+  client_.multi.exec_failed |= request.form == Form::kExec && reply.Written().starts_with('-');
+  request.state = State::kAnswered;
+  --unanswered_;
+
+  RelayedRequest* twin = nullptr;
+  order_.Remove(request, [&](RelayedRequest& follower) {
+    // Both were waiting when the read left, so its result is a right one for both.
+    if (!is_late && twin == nullptr && follower.round <= sent_in_round &&
+        IsSameRead(request, follower)) {
+      twin = &follower;
+    } else {
+      unblocked_.push_back(&follower);
+    }
+  });
+  request.args.Clear();
+  Recount(request);
+  return twin;
+}
+
+// Sends the requests that have become free to go, and passes on the replies that are next.
+void Session::Settle() {
+  do {
+    while (!unblocked_.empty() && MaySend()) {
+      RelayedRequest& request = *unblocked_.front();
+      unblocked_.pop_front();
+      Send(request);
+    }
+    bool passed_any = false;
+    for (; !requests_.empty() && requests_.front().state == State::kAnswered; passed_any = true) {
+      PassOn(requests_.front());
+      bytes_ -= requests_.front().bytes;
+      requests_.pop_front();
+    }
+    last_runs_alone_ &= !requests_.empty();
+    if (last_runs_alone_ && passed_any && requests_.size() == 1 &&
+        --requests_.front().blockers == 0) {
+      unblocked_.push_back(&requests_.front());
+    }
+  } while (!unblocked_.empty() && MaySend());
+  if (IsSpreading() && bytes_ >= kBufferedBytesMax) JoinLastElements();
+}
+
+void Session::Recount(RelayedRequest& request) {
+  const size_t before = std::exchange(request.bytes, request.MemoryBytes());
+  bytes_ += request.bytes - before;
+}
+
+size_t Session::MemoryBytes() const {
+  // The library keeps a copy of each request for its retries.
+  return 2 * bytes_ + split_.MemoryBytes() + costly_args_.MemoryBytes() + order_.MemoryBytes() +
+         parser_.MemoryBytes() + local_reply_.capacity() + client_.MemoryBytes() +
+         writes_.MemoryBytes() + stops_.MemoryBytes();
+}
+
+void Session::ReleaseSpareMemory() {
+  parser_.ReleaseMemory();
+  order_.ReleaseSpareMemory();
+  std::string().swap(local_reply_);
+}
+
+}  // namespace gimbal::gateway

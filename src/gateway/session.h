@@ -1,0 +1,258 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/latency_counts.h"
+#include "base/time.h"
+#include "command/command.h"
+#include "gateway/key_order.h"
+#include "gateway/key_stops.h"
+#include "gateway/pauses.h"
+#include "gateway/relayed_request.h"
+#include "gateway/shared_flush.h"
+#include "gateway/split_request.h"
+#include "gimbal/client.h"
+
+namespace gimbal::gateway {
+
+struct Timeouts {
+  // For a request with all its retries, counted from its arrival. It leaves the error time to reach
+  // the client within the 2 s that are promised.
+  Duration request = 1800ms;
+  // For a read of keys, counted from its arrival. Without it, reads have the other one.
+  std::optional<Duration> read;
+};
+
+struct Traffic {
+  uint64_t commands = 0;
+  uint64_t sessions_opened = 0;
+  // Requests that were given up with TRYAGAIN, and with UNCERTAIN.
+  uint64_t late = 0;
+  uint64_t uncertain = 0;
+  LatencyCounts reads;
+  LatencyCounts writes;
+};
+
+class Session;
+
+// What the sessions of one thread share.
+struct SessionServices {
+  const Clock& clock;
+  Commands& commands;
+  client::Client& cluster;
+  Timeouts timeouts;
+  // As in the library's options.
+  size_t requests_max = 0;
+  Traffic traffic;
+  // Of the requests that the library still holds for connections that have closed.
+  size_t orphaned_bytes = 0;
+  Pauses pauses;
+  SharedFlush flush{cluster};
+  // Those that have requests in the library.
+  size_t sessions_in_flight = 0;
+  // Of all the large replies that have come.
+  uint64_t large_reply_bytes = 0;
+  // Those that wait for RunCostlyCommand(), in order.
+  std::deque<Session*> costly;
+  // Once the proxy is stopping, no deadline is later than this, whatever time was excused. The
+  // replies to writes that ran ahead must still get out.
+  Instant answer_by = Instant::max();
+
+  bool IsStopping() const { return answer_by != Instant::max(); }
+  // With the time that the proxy's clock has missed, so that a freeze shows as a pause once a
+  // server has been heard. Input is dated on this clock.
+  Instant FullTime(Instant now) const { return now + cluster.time_missed(); }
+};
+
+// One client's conversation with the proxy. Commands without keys are answered here, by the code
+// that a server uses, and the others are relayed through the client library.
+//
+// - Replies leave in the order of the requests.
+// - Requests on the same key take effect in their order. A request whose keys are not known, such
+//   as SCAN, runs alone: after all earlier requests, and before any later one is read.
+// - Once a request gets TRYAGAIN, so do those behind it that depend on it: see PipelineStops.
+// - A command that spans slots is split, if it can be. All that is read from the connection
+//   together reaches the library before its next Poll(), and so is one batch.
+// - The requests and the replies that it holds are bounded, whatever the client sends or reads.
+// - It gets a fair share of the cluster: a bounded number of bytes in flight, and in a crowd no
+//   more requests than any other. The library keeps large requests out of the way of small ones.
+// - A command that is answered here and needs more than a turn's work, such as a long script with
+//   no keys, waits in its thread's queue of costly commands.
+// - It must not be destroyed while HasRequestsInFlight().
+class Session {
+ public:
+  class Link {
+   public:
+    virtual std::string& Output() = 0;
+    virtual size_t Unsent() const = 0;
+    // There is new output, or MemoryBytes() has changed. It may call Close().
+    virtual void Wake() = 0;
+    virtual std::string PeerAddress() = 0;
+    // It calls Close().
+    virtual void Disconnect() = 0;
+
+   protected:
+    ~Link() = default;
+  };
+
+  Session(SessionServices& services, Link& link);
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session();
+
+  // Goes on with what had to wait for room, and then reads requests from `input` for as long as it
+  // is Ready(), or for one turn's worth of work. Returns how many bytes it has finished with.
+  size_t Receive(std::string_view input);
+  // Some output has been sent, or the client has taken none.
+  void NoteFlushed();
+  Backlog& backlog() { return backlog_; }
+  InputDates& dates() { return dates_; }
+  // Whether the last Receive() stopped for another reason than the end of the whole requests.
+  bool stalled() const { return stalled_; }
+  // Whether Receive() would take a request.
+  bool Ready() const;
+  // Whether Receive() has something to do, even with no input.
+  bool CanResume() const;
+  // For the session that has just been taken off that queue. Returns false if the command had
+  // waited too long, and was refused.
+  bool RunCostlyCommand();
+
+  bool Idle() const { return requests_.empty() && !IsSpreading() && costly_ == nullptr; }
+  // The connection should be closed once its output has been sent.
+  bool Finished() const { return client_.quit && Idle(); }
+  bool Authenticated() const { return client_.rights != Rights::kNone; }
+  bool HasOpenTransaction() const { return client_.multi.bytes > 0; }
+
+  // Whether a proxy that is stopping must wait for its EXEC. Some libraries would send that on a
+  // new connection, without the watch.
+  bool HoldsUpTheStop() const;
+  // The client has closed the connection, or its sending half.
+  void NoteEndOfInput();
+  // The connection is over. Requests that have not been sent never will be.
+  void Close();
+  bool HasRequestsInFlight() const { return in_flight_ > 0; }
+
+  size_t MemoryBytes() const;
+  void ReleaseSpareMemory();
+
+ private:
+  using Form = RelayedRequest::Form;
+
+  // Of a request, or a reply.
+  static constexpr size_t kSmallBytesMax = 4096;
+
+  // When some input was read, and `excused_` then. It may be parsed much later.
+  struct Arrival {
+    Instant at;
+    Instant earliest;
+    Duration excused_before{};
+  };
+
+  bool HasRoom() const;
+  bool IsSpreading() const { return split_.HasMore(); }
+  bool CanResendFirst() const;
+
+  // Returns an estimate of the work that it did here.
+  Duration Dispatch(Args args);
+  Duration RunLocally(const Command& command, Args args, Duration budget);
+  // If so, it has been answered.
+  bool IsTooLateToWatch(const Command& command, Args args);
+  void RelayOnKeys(const Route& route, Args args);
+  RelayedRequest& EnqueueAlone(Form form, Args args, bool writes);
+  void ResendFirst();
+  void NoteThatItOnlyReads(RelayedRequest& request) const;
+  void BeginSpreading(const Command& command, Args args);
+  void Spread();
+  void EnqueueWhole();
+  void FinishWhole(RelayedRequest& whole);
+  void JoinLastElements();
+  void Answer(std::string_view reply);
+
+  RelayedRequest& Enqueue(Form form, Args args, bool is_read);
+  void Admit(RelayedRequest& request);
+  Instant DeadlineFor(const RelayedRequest& request, Instant now) const;
+  bool MaySend() const;
+  void Send(RelayedRequest& request);
+  // If so, it has been answered.
+  bool IsStopped(RelayedRequest& request);
+  void StopOthersIfRefused(const RelayedRequest& request, std::string_view reply);
+  // Returns false if the library has no room for it.
+  bool Submit(RelayedRequest& request);
+  Duration TimeLeftUntil(Instant end) const;
+  Duration TimeLeftForFlush(Instant too_old_at) const;
+  Duration TimeLeftForDisks(Instant began) const;
+  void OnResult(RelayedRequest& request, const client::Result& result);
+  void AccountForWait(size_t reply_bytes, bool is_sweep);
+  bool HasRoomForLargeReply(const RelayedRequest& request) const;
+  bool ReserveReply(RelayedRequest& request);
+  bool HasRoomForReply(const RelayedRequest& request, const client::Result& result) const;
+  // Returns the next request that may have the same result, if there is one.
+  RelayedRequest* Finish(RelayedRequest& request, uint64_t sent_in_round,
+                         const client::Result& result);
+  void Settle();
+  void Count(const RelayedRequest& request, const client::Result& result, std::string_view reply);
+  void PassOn(const RelayedRequest& request);
+  void Recount(RelayedRequest& request);
+
+  SessionServices& services_;
+  // Null once it is closed.
+  Link* link_;
+  ClientState client_;
+  client::Writes writes_;
+  RequestParser parser_;
+  // Of the request that was read last.
+  Route route_;
+  std::string local_reply_;
+  bool stalled_ = false;
+  // Counts the calls to Receive(). The library sends nothing during one.
+  uint64_t round_ = 0;
+  Instant now_;
+  // Of the input that is being parsed.
+  Arrival input_arrival_;
+  Backlog backlog_;
+  InputDates dates_;
+  // The time that does not count against input which waits: that in which the client did not take
+  // its replies, or its own large replies and sweeps were under way.
+  Duration excused_{};
+  std::optional<Instant> output_stuck_since_;
+  Instant input_ended_at_;
+
+  std::deque<RelayedRequest> requests_;
+  KeyOrder order_;
+  InputPlaces places_;
+  KeyStops stops_;
+  // For Settle() to send, as far as MaySend() allows.
+  std::deque<RelayedRequest*> unblocked_;
+  // The last of `requests_` must run alone.
+  bool last_runs_alone_ = false;
+  size_t unanswered_ = 0;
+  size_t in_flight_ = 0;
+  // Each wait for the cluster is divided by bytes between the reply that ends it and the large ones
+  // that others got meanwhile. This adds up the others' parts, as far as `waiting_since_`.
+  Duration lost_to_others_{};
+  Instant waiting_since_;
+  // SessionServices::large_reply_bytes at that time.
+  uint64_t large_bytes_before_ = 0;
+  // About the largest of its last few replies. At first it leaves room in flight for one auction.
+  size_t expected_reply_bytes_ = size_t{64} * 1024;
+  // The sum of the requests' `bytes`.
+  size_t bytes_ = 0;
+  // The requests with `has_reserved_reply`.
+  size_t reserved_replies_ = 0;
+
+  SplitRequest split_;
+  // Of the parts that have left the front of `requests_`, until the last has.
+  PartReplies part_replies_;
+  Arrival spread_arrival_;
+
+  // The command that waits in the queue of costly ones, if any.
+  const Command* costly_ = nullptr;
+  HeldArgs costly_args_;
+};
+
+}  // namespace gimbal::gateway

@@ -1,0 +1,26 @@
+#include "command/table.h"
+#include "gateway/session.h"
+
+namespace gimbal::gateway {
+
+// Each part of a command that was split counts as one call of it.
+void Session::Count(const RelayedRequest& request, const client::Result& result,
+                    std::string_view reply) {
+  const Duration waited = now_ - request.arrived;
+  Traffic& traffic = services_.traffic;
+  traffic.late += result.outcome == client::Outcome::kTimedOut;
+  traffic.uncertain += result.outcome == client::Outcome::kUncertain;
+  (request.is_read ? traffic.reads : traffic.writes).Record(waited);
+  services_.commands.counts().NoteReply(request.counted_as, reply);
+  if (waited < SlowLog::kThreshold || request.key_at == 0) return;
+  const std::string_view key = request.args.args()[request.key_at];
+  SlowLog::Entry entry{.answered_at = services_.clock.WallNow(),
+                       .waited = waited,
+                       .command = request.counted_as->name,
+                       .slot = SlotOfKey(key),
+                       .client = {client_.address, client_.name}};
+  entry.key.Assign(key);
+  services_.commands.slow_log().Add(std::move(entry));
+}
+
+}  // namespace gimbal::gateway

@@ -1,1 +1,0 @@
-gimbal_layer(proxy gimbal_client gimbal_node)
