@@ -161,13 +161,13 @@ def test_a_program_two_formats_away_is_refused_and_both_sides_say_why(new_cluste
     server.command[server.command.index("--name") + 1] = "newer"
     server.start()
     why = "it has format {} and this program has format {}".format
-    wait_until(lambda: f"refusing a peer: {why(7, 9)}" in server.log(), "the server's complaint")
-    wait_until(lambda: f"refusing a peer: {why(9, 7)}" in cluster["c1"].log(), "the coordinator's")
+    wait_until(lambda: f"refusing a peer: {why(8, 10)}" in server.log(), "the server's complaint")
+    wait_until(lambda: f"refusing a peer: {why(10, 8)}" in cluster["c1"].log(), "the coordinator's")
     assert "newer" not in [each["name"] for each in cluster.status()["servers"]]
 
     cluster["c1"].kill()
     coordinator.start()
-    wait_until(lambda: f"no server of the older cluster in etcd has been upgraded: {why(7, 9)}" in run_gimbal("status", "--at", coordinator.address).stderr,
+    wait_until(lambda: f"no server of the older cluster in etcd has been upgraded: {why(8, 10)}" in run_gimbal("status", "--at", coordinator.address).stderr,
                "the newer coordinator to refuse")
     cluster["c1"].start()
     assert cluster.wait_settled()["coordinator"] == "c1"
@@ -210,7 +210,7 @@ def test_files_two_formats_later_are_refused_and_left_as_they_are(new_cluster, t
     cluster.wait_settled()
     restart_all_as(cluster, GIMBAL)
     assert all(server.wait() != 0 and f".log {why}" in server.log() for server in cluster.servers)
-    wait_until(lambda: "refusing what etcd holds: it has format 9 and this program has format 7"
+    wait_until(lambda: "refusing what etcd holds: it has format 10 and this program has format 8"
                in cluster.gimbal("status").stderr, "the coordinator to refuse")
     for process in cluster.coordinators + cluster.servers:
         process.command[0] = ahead(2)

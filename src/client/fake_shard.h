@@ -103,7 +103,6 @@ class FakeShard {
   std::deque<std::string> script;
   std::string usual;
   std::string scan_reply;
-  bool scans_as_0_2_0 = false;
   std::string login_reply = "+OK\r\n";
   bool paused = false;
   int cluster = 0;
@@ -179,8 +178,7 @@ class FakeShard {
   std::string ReplyTo(const RespValue& words, const std::string& map) {
     const std::string_view name = words.elements[0].text;
     if (!scan_reply.empty() && name == "GIMBAL" && words.elements[1].text == "SCAN") {
-      const bool is_unknown = scans_as_0_2_0 && words.elements[3].text == "TOFLUSH";
-      return is_unknown ? "-ERR syntax error\r\n" : scan_reply;
+      return scan_reply;
     }
     if (name == "CLUSTER" || name == "GIMBAL") return map;
     if (name == "AUTH") return login_reply;

@@ -89,23 +89,12 @@ class Flush : public std::enable_shared_from_this<Flush> {
   // A plain scan hides keys from some logins. With TOFLUSH each server refuses those instead.
   bool ScanFrom(std::string_view cursor) {
     const std::array<std::string_view, 5> scan{"SCAN", cursor, "TOFLUSH", "COUNT", "1"};
-    return ScanCluster(
-        router_, scan, StepTimeout(),
-        [self = shared_from_this(), from = std::string(cursor)](const Result& result) {
-          // A server of 0.2.0 does not know that word.
-          IsRefusal(result, "ERR syntax error") ? self->ScanPlainlyFrom(from)
-                                                : self->OnScan(result);
-        });
+    return ScanCluster(router_, scan, StepTimeout(),
+                       [self = shared_from_this()](const Result& result) { self->OnScan(result); });
   }
 
  private:
   Client::Timeout StepTimeout() const { return TimeoutOfAStep(timeout_, time_left_); }
-
-  void ScanPlainlyFrom(std::string_view cursor) {
-    const std::array<std::string_view, 4> scan{"SCAN", cursor, "COUNT", "1"};
-    ScanCluster(router_, scan, StepTimeout(),
-                [self = shared_from_this()](const Result& result) { self->OnScan(result); });
-  }
 
   void OnScan(const Result& result) {
     if (IsRefusal(result, "NOPERM") && !has_begun_deleting_) return done_(result);

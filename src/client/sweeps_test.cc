@@ -16,17 +16,6 @@ TEST_F(ClientTest, ASweepWithWrongArgumentsIsRefusedAndNotBegun) {
   EXPECT_EQ(Await(client_->Call({"FLUSHALL", "Async"}, Keep())).outcome, Outcome::kUncertain);
 }
 
-TEST_F(ClientTest, AFlushWorksAtAServerThatKnowsOnlyThePlainScan) {
-  SetMembers({0});
-  Connect();
-  shards_[0].scans_as_0_2_0 = true;
-  const std::string key(ShortKeyOf(kAllSlots.last));
-  shards_[0].scan_reply = fmt::format("*2\r\n$1\r\n0\r\n*1\r\n${}\r\n{}\r\n", key.size(), key);
-  shards_[0].usual = "*3\r\n:0\r\n:1\r\n:9\r\n";
-  EXPECT_EQ(Await(client_->Call({"FLUSHALL"}, Keep())).outcome, Outcome::kOk);
-  EXPECT_THAT(shards_[0].received, testing::ElementsAre(testing::HasSubstr("SLOTFLUSH")));
-}
-
 TEST_F(ClientTest, AForkedChildDoesNotGoOnWithItsParentsFlush) {
   SetMembers({0});
   Connect();

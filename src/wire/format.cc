@@ -9,10 +9,10 @@
 
 namespace gimbal {
 
-uint32_t OwnFormat() { return 7 + GIMBAL_FORMATS_AHEAD; }
+uint32_t OwnFormat() { return 8 + GIMBAL_FORMATS_AHEAD; }
 
 bool WorksWithFormat(uint32_t peers) {
-  return peers >= kFirstTaggedFormat && peers >= OwnFormat() - 1 && peers <= OwnFormat() + 1;
+  return peers >= OwnFormat() - 1 && peers <= OwnFormat() + 1;
 }
 
 bool ReadsStoredFormat(uint32_t stored) { return stored >= 2 && stored <= OwnFormat() + 1; }

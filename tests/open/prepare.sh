@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Builds or installs, once, the other programs that some scripts of open bugs need.
-# It goes on without what cannot be had here, and the scripts that need that are skipped.
+# Builds or installs, once, the other programs that some tests need.
+# It goes on without what cannot be had here, and the tests that need that are skipped.
 set -uo pipefail
 cd "$(dirname "$0")/../.." || exit
 OTHERS=$PWD/build/others
@@ -22,9 +22,7 @@ node_libraries() (
   cd tests/clients && { npm ls &>/dev/null || timeout 300 npm ci --ignore-scripts --no-audit; }
 )
 
-gimbal 0.1.0 60206d17ef0d5b27bfff3475a4427b17cc3e625d ||
-  echo "Going on without Gimbal 0.1.0, which is built from the git history."
-gimbal 0.2.0 389f854014151810630091d974bc9664ee3d1fd6 ||
-  echo "Going on without Gimbal 0.2.0, which is built from the git history."
+gimbal 0.3.0 aa31933d72844217132f5b97b749f13df99a75d8 ||
+  echo "Going on without Gimbal 0.3.0, which is built from the git history."
 peers || echo "Going on without Redis 8.8 and redis-py 7.4, which micromamba installs."
 node_libraries || echo "Going on without the Node libraries, which npm installs."

@@ -15,8 +15,6 @@ SHOWN, NOT_SHOWN, NO_VERDICT, NOT_RUN = OUTCOMES = "shown", "not shown", "no ver
 
 # Where prepare.sh puts the other programs. The environment may name other places.
 OTHERS = {name: os.environ.get(name, str(ROOT / path)) for name, path in {
-    "OLD_GIMBAL": "build/others/0.1.0/build/gimbal",
-    "RELEASE_GIMBAL": "build/others/0.2.0/build/gimbal",
     "NEW_PYTHON": "build/others/peers/bin/python",
     "NEW_REDIS": "build/others/peers/bin/redis-server",
     "NODE_PATH": "tests/clients/node_modules",

@@ -63,8 +63,7 @@ absl::StatusOr<Json> AdminClient::Call(const std::string& path, const Json* body
 // A coordinator of 0.1.0 ignores arguments that it does not know, such as that of a dry run, where
 // later ones refuse them. It tells no version, and is known by its lack of this call.
 absl::Status AdminClient::FindActive(Duration timeout) {
-  const char* path = takes_any_version_ ? "/v1/active" : "/v1/operations";
-  absl::Status status = Attempt(path, nullptr, timeout).status();
+  absl::Status status = Attempt("/v1/operations", nullptr, timeout).status();
   found_active_ = status.ok();
   return status;
 }

@@ -29,9 +29,6 @@ class AdminClient {
   absl::StatusOr<Json> Post(const std::string& path, const Json& body,
                             Duration patience = kAdminPatience);
 
-  // For a shutdown, which is the first step of an upgrade from 0.1.0.
-  void TakeAnyVersion() { takes_any_version_ = true; }
-
   // Some try of a Post() got no verdict, and so may have been carried out.
   bool has_an_unanswered_change() const { return has_an_unanswered_change_; }
 
@@ -47,7 +44,6 @@ class AdminClient {
   size_t current_ = 0;
   // The current one answered the last call as the active coordinator.
   bool found_active_ = false;
-  bool takes_any_version_ = false;
   bool has_an_unanswered_change_ = false;
   // What a coordinator last said, which tells more than another's silence.
   std::string last_refusal_;

@@ -128,7 +128,6 @@ const Subcommand kShutdown("shutdown", "Save everything to disk, and stop every 
 
 absl::StatusOr<Json> ShutDownServers(AdminClient& client, bool force, Duration patience) {
   using enum Fates::Fate;
-  client.TakeAnyVersion();
   Fates fates(force);
   auto before = client.Get("/v1/status", patience);
   if (!before.ok()) return before;

@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "base/marks.h"
-#include "coordinator/ledger/log_members.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -91,7 +90,7 @@ void Ledger::Resign() {
 }
 
 void Ledger::AddUpdate(const MapUpdate& update, size_t room, MetaTxn& last) {
-  std::string value = ToStoredUpdate(update, map_);
+  std::string value = ToStored(update);
   update_bytes_stored_ += value.size();
   // The map has been rebuilt or is written back, so whatever the store has of another must go.
   const bool replaces = update.former_cluster != 0 || (update.from == 0 && map_.version() > 0);
@@ -106,7 +105,7 @@ void Ledger::AddUpdate(const MapUpdate& update, size_t room, MetaTxn& last) {
 
 void Ledger::AddSnapshot(const MapUpdate& snapshot, size_t room, MetaTxn& last) {
   Mark("coordinator.wrote_snapshot");
-  std::string value = ToStoredUpdate(snapshot, map_);
+  std::string value = ToStored(snapshot);
   if (value.size() > room) {
     uint32_t parts = 0;
     for (size_t at = 0; at < value.size(); at += kPartBytes) {

@@ -2,28 +2,14 @@
 
 #include <algorithm>
 
-#include "base/check.h"
 #include "coordinator/decide/proposal.h"
 #include "coordinator/ledger/schema.h"
 
 namespace gimbal::coordination {
 namespace {
 
-// No operation has it, and a coordinator makes up the record of one that a tablet names.
-constexpr OperationId kUnrecorded{1};
-
 bool HasALogMember(const Tablet& recorded) {
   return recorded.members.size() > kCopies && Includes(recorded.stand_ins, recorded.members.back());
-}
-
-void TurnIntoAMove(const ClusterMap& map, Tablet& tablet) {
-  // It reviews the stand-ins only of tablets with absentees, and then leaves a move none.
-  if (tablet.absentees.empty()) tablet.absentees = {tablet.members.back()};
-  if (tablet.next_members.empty()) tablet.next_members = BestThree(map, tablet.members);
-  tablet.turn = Turn::kNow;
-  if (tablet.IsMoving()) return;
-  tablet.cause = Cause::kBalancer;
-  tablet.operation = kUnrecorded;
 }
 
 }  // namespace
@@ -51,22 +37,6 @@ std::vector<Tablet> WithLogMembersApart(const ClusterMap& recorded) {
     drafted.log_members = {last};
   }
   return found;
-}
-
-std::string ToStoredUpdate(const MapUpdate& update, const ClusterMap& before) {
-  if (std::ranges::none_of(update.tablets, HasALogMember)) return ToStored(update);
-  ClusterMap after = update.from == 0 ? ClusterMap() : before;
-  CHECK(after.Apply(update));
-  MapUpdate for_older = update;
-  std::vector<Tablet> true_ones;
-  for (Tablet& tablet : for_older.tablets) {
-    if (!HasALogMember(tablet)) continue;
-    true_ones.push_back(tablet);
-    TurnIntoAMove(after, tablet);
-  }
-  std::string stored = ToStored(for_older);
-  Encode(true_ones, stored);
-  return stored;
 }
 
 std::optional<MapUpdate> FromStoredUpdate(std::string_view stored) {

@@ -5,7 +5,6 @@
 // all that servers need to know.
 
 #include <optional>
-#include <string>
 #include <string_view>
 #include <vector>
 
@@ -17,10 +16,8 @@ void MergeLogMembers(Tablet& drafted);
 // Those of its tablets that have any, as the draft has them.
 std::vector<Tablet> WithLogMembersApart(const ClusterMap& recorded);
 
-// A standby of 0.2.0 knows no log members, and would leave them waiting for ever. So the store has
-// each of their tablets as a move that it can finish, and the true ones after the update's end,
-// where it does not read. `before` is the map that the update applies to.
-std::string ToStoredUpdate(const MapUpdate& update, const ClusterMap& before);
+// Format 7 stored each tablet that has a log member as a move, and the true ones after the update's
+// end. Later formats store the update as it is.
 std::optional<MapUpdate> FromStoredUpdate(std::string_view stored);
 
 }  // namespace gimbal::coordination

@@ -169,24 +169,30 @@ TEST_P(BrokenLinks, LeaveEveryCopyOnThreeMachines) {
 
 INSTANTIATE_TEST_SUITE_P(Machines, BrokenLinks, Range(1, 16));
 
-TEST_F(PlannedStop, ACoordinatorThatKnowsNoLogMembersReadsThemAsMovesThatItCanFinish) {
-  ClusterMap older;
-  ClusterMap own;
+TEST_F(PlannedStop, LogMembersAreReadBackAsTheyWereStored) {
+  ClusterMap read;
   for (const auto& [key, value] : stored_) {
     if (key.find("map/") == std::string::npos) continue;
-    ASSERT_TRUE(older.Apply(FromStored<MapUpdate>(value).value()));
-    ASSERT_TRUE(own.Apply(ReadMapUpdate(value).value()));
+    ASSERT_TRUE(read.Apply(ReadMapUpdate(value).value()));
   }
-  EXPECT_EQ(ToStored(own.tablets()), ToStored(map().tablets()));
-  size_t moves = 0;
-  for (const Tablet& tablet : older.tablets()) {
+  EXPECT_EQ(ToStored(read.tablets()), ToStored(map().tablets()));
+}
+
+TEST_F(PlannedStop, LogMembersAreReadFromAfterTheEndOfAnUpdateOfFormat7) {
+  MapUpdate disguised = map().Snapshot();
+  std::vector<Tablet> true_ones;
+  for (Tablet& tablet : disguised.tablets) {
     if (tablet.members.size() == kCopies) continue;
-    ++moves;
-    EXPECT_TRUE(tablet.IsMoving() && !tablet.IsQueued() && !tablet.absentees.empty());
-    EXPECT_EQ(tablet.next_members.size(), kCopies);
-    EXPECT_EQ(older.CountMachines(tablet.next_members), kCopies);
+    true_ones.push_back(tablet);
+    tablet.cause = Cause::kBalancer;
+    tablet.absentees = {tablet.members.back()};
   }
-  EXPECT_GT(moves, 0);
+  ASSERT_FALSE(true_ones.empty());
+  std::string stored;
+  Encode(StoredPrefix{.format = 7}, stored);
+  Encode(disguised, stored);
+  Encode(true_ones, stored);
+  EXPECT_EQ(ToStored(ReadMapUpdate(stored).value().tablets), ToStored(map().tablets()));
 }
 
 TEST_F(Machines, OneThatOnlyTheCoordinatorCannotHearGetsEveryWrite) {
