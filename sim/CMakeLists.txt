@@ -6,6 +6,9 @@ target_include_directories(gimbal_sim PUBLIC ${PROJECT_SOURCE_DIR})
 
 add_executable(gimbal-sim sim_main.cc)
 target_link_libraries(gimbal-sim PRIVATE gimbal_sim CLI11::CLI11)
+if(NOT GIMBAL_SANITIZE)
+  target_link_libraries(gimbal-sim PRIVATE jemalloc)
+endif()
 
 # sim_test(NAME flags...)
 function(sim_test name)

@@ -10,6 +10,10 @@
 #include "sim/stories/stories.h"
 #include "sim/world/failure.h"
 
+// Read by jemalloc. A run keeps walking over each shard's 16,384 slots, which is quicker when their
+// objects lie side by side on huge pages (journal/ci-in-one-queue.md).
+const char* malloc_conf = "thp:always,metadata_thp:always,dirty_decay_ms:60000";
+
 namespace gimbal::sim {
 namespace {
 
