@@ -2,7 +2,7 @@
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(LUA REQUIRED IMPORTED_TARGET GLOBAL lua5.1-c++)
 
-gimbal_layer(command gimbal_crypto gimbal_tablet PkgConfig::LUA)
+gimbal_layer(command gimbal_crypto gimbal_tablet PkgConfig::LUA isal lzf)
 gimbal_fuzzer(request gimbal_command)
 gimbal_fuzzer(script gimbal_command)
 

@@ -95,6 +95,11 @@ void ReplyForbidden(const Command& command, const Caller& caller, Reply& reply) 
       fmt::format("NOPERM this user has no permissions to run the '{}' command", command.name));
 }
 
+// RESTORE's payload holds a whole collection. A request that is carried is checked by itself.
+bool MayOutgrowAValue(const Command& command, size_t argument) {
+  return command.carries > Carries::kScript || (command.name == "restore" && argument == 3);
+}
+
 // Checks one request, but not those that it carries.
 Route CheckOne(Args args, const Caller& caller, Reply& reply) {
   const Command* command = Identify(args, reply);
@@ -132,8 +137,8 @@ Route CheckOne(Args args, const Caller& caller, Reply& reply) {
     ReplyWrongArity(command->name, reply);
     return {};
   }
-  for (const std::string_view argument : args) {
-    if (argument.size() > kValueBytesMax) {
+  for (size_t i = 0; i < args.size(); ++i) {
+    if (args[i].size() > kValueBytesMax && !MayOutgrowAValue(*command, i)) {
       reply.Error(kValueTooLarge);
       return {};
     }

@@ -18,7 +18,7 @@ constexpr MissingFeature kMissingFeatures[] = {
      "PUBSUB"},
     {"functions, only scripts", "FUNCTION FCALL FCALL_RO"},
     {"listing of keys but by SCAN", "KEYS RANDOMKEY"},
-    {"commands that serialise or sort keys", "MOVE DUMP RESTORE MIGRATE SORT"},
+    {"commands that send away or sort keys", "MOVE MIGRATE SORT"},
     {"administration through the data port",
      "ACL SAVE BGSAVE BGREWRITEAOF LASTSAVE REPLICAOF SLAVEOF SYNC PSYNC FAILOVER SHUTDOWN SWAPDB "
      "DEBUG MONITOR MODULE"},

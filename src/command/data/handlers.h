@@ -26,6 +26,9 @@ SlotHandler Incr, Decr, IncrBy, DecrBy, IncrByFloat;
 // keys.cc
 SlotHandler Del, Exists, Type, Rename, RenameNx, Copy, MemoryUsage, ObjectFreq;
 
+// dumps.cc
+SlotHandler Dump, Restore;
+
 // expiry.cc
 SlotHandler Expire, PExpire, ExpireAt, PExpireAt, Persist, Ttl, PTtl, ExpireTime, PExpireTime;
 
