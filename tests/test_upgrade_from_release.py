@@ -1,0 +1,133 @@
+"""The rolling upgrade from the last release, with that program itself."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import (GIMBAL, Cluster, Connection, SecureCluster, assert_holds, load, members,
+                     wait_until)
+from harness.process import PATIENCE
+
+RELEASE = "0.3.0"
+MOVED = (0, 299)
+
+
+@pytest.fixture
+def released():
+    default = Path(__file__).parents[1] / f"build/others/{RELEASE}/build/gimbal"
+    program = Path(os.environ.get("RELEASE_GIMBAL", default))
+    if not program.exists():
+        (pytest.fail if os.environ.get("CI") else pytest.skip)(
+            f"there is no {program}; run tests/open/prepare.sh")
+    return program
+
+
+def install(program, path):
+    """As a package does: a running process keeps the file that it was started from."""
+    shutil.copy(program, path.with_suffix(".new"))
+    path.with_suffix(".new").replace(path)
+
+
+@contextlib.contextmanager
+def checked(cluster, program):
+    """Records a history meanwhile, by that program's client, and demands that it passes."""
+    seeds = ",".join(server.address for server in cluster.servers)
+    command = [program, "check", "--cluster", seeds, "--library", "--seconds", 10**6,
+               "--rate", 1000, "--json", *cluster.client_flags]
+    with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                          text=True) as check:
+        try:
+            assert "recording" in check.stderr.readline()
+            yield
+            check.send_signal(signal.SIGINT)
+            verdict = json.loads(check.communicate(timeout=2 * PATIENCE)[0])
+        finally:
+            check.kill()
+    assert verdict["passed"], verdict["examples"]
+
+
+def restart_coordinators(cluster):
+    for coordinator in cluster.coordinators:
+        assert coordinator.kill(signal.SIGTERM) == 0
+        coordinator.start()
+        cluster.status()
+
+
+def servers_of_the_release(cluster):
+    return {each["name"] for each in cluster.status()["servers"] if each["version"] == RELEASE}
+
+
+def sweep(cluster, *action):
+    done = cluster.run("bench", "--servers", cluster["s1"].address, "--keys", 20000, *action,
+                       *cluster.client_flags)
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.parametrize("kind, disks, rolls_back", [(Cluster, True, True),
+                                                     (SecureCluster, False, False)])
+def test_an_upgrade_rolls_under_load(new_cluster, released, tmp_path, kind, disks, rolls_back):
+    installed = tmp_path / "gimbal"
+    install(released, installed)
+    cluster = new_cluster(servers=4, coordinators=2, threads=2, kind=kind, disks=disks,
+                          program=installed)
+    sweep(cluster, "--load", "--duration", 0)
+    names = [server.name for server in cluster.servers]
+    with checked(cluster, released):
+        for program in [GIMBAL, released] if rolls_back else [GIMBAL]:
+            install(program, installed)
+            restart_coordinators(cluster)
+            for name in names:
+                cluster.admin("restart", name)
+                if not disks:
+                    cluster.admin("rebalance")
+            assert servers_of_the_release(cluster) == set(names if program == released else [])
+    sweep(cluster, "--verify")
+    if kind is Cluster:
+        cluster.assert_copies_identical()
+
+
+@pytest.mark.parametrize("coordinator", ["released", "new"])
+def test_old_and_new_servers_move_and_repair_each_others_slots(new_cluster, released, coordinator):
+    cluster = new_cluster(servers=3, threads=2, disks=False, program=released)
+    records = load(cluster.client(), (0, 16383), 5000)
+    records |= load(cluster.client(), MOVED, 5000, value_bytes=1000)
+    old = [server.name for server in cluster.servers]
+    cluster.program = GIMBAL
+    if coordinator == "new":
+        cluster["c1"].command[0] = str(GIMBAL)
+        restart_coordinators(cluster)
+    new = [cluster.add_server().name for _ in range(3)]
+    cluster.wait_healthy()
+    with checked(cluster, GIMBAL):
+        for target, team in ((new[0], new), (old[0], old)):
+            cluster.admin("move", "{}-{}".format(*MOVED), "--to", target, "--new-backups")
+            assert set(members(cluster.tablet(MOVED[0]))) == set(team)
+            cluster.assert_copies_identical(*MOVED)
+        cluster.admin("move", "{}-{}".format(*MOVED), "--to", new[0], "--new-backups")
+        for victim in (old[1], new[1]):
+            cluster[victim].kill()
+            cluster.wait_for(lambda status: status["healthy"] and not any(
+                victim in members(tablet) for tablet in status["tablets"]), "the repair")
+    cluster.assert_copies_identical()
+    assert_holds(cluster.client(), records)
+
+
+def test_the_released_proxy_works_with_new_servers(new_cluster, released):
+    cluster = new_cluster(threads=2)
+    cluster.program = released
+    proxy = cluster.add_proxy()
+    cluster.program = GIMBAL
+    with Connection(proxy.port) as connection:
+        wait_until(lambda: connection.call("SET", "ready", 1) == "OK", "the proxy to serve")
+        assert connection.pipeline([("INCR", f"n{i % 50}") for i in range(500)])[-1] == 10
+        cluster.admin("move", "0-3000", "--to", cluster.outsiders(cluster.tablet(0))[0])
+        cluster["s5"].kill()
+        assert connection.pipeline([("INCR", f"n{i % 50}") for i in range(500)])[-1] == 20
+        assert connection.call("MGET", "n0", "n1", "none") == ["20", "20", None]
+        assert connection.call("DBSIZE") == 51
