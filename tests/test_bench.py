@@ -171,3 +171,15 @@ def test_more_connections_than_it_may_open_are_refused(floor):
                "--keys", 2000, "--rate", 2000, "--warmup", 0.1, "--duration", 0.3, "--timeout", 20]
     result = subprocess.run(list(map(str, command)), capture_output=True, text=True, timeout=100)
     assert result.returncode == 1 and "limit of 100 open files" in result.stderr
+
+
+def test_plain_clients_fail_no_auction_when_one_of_their_gateways_dies(new_cluster):
+    cluster = new_cluster(servers=3, disks=False)
+    proxies = [cluster.add_proxy("--timeout-ms", 30_000) for _ in range(2)]
+    code, summary = bench(",".join(proxy.address for proxy in proxies), "--client", "plain", "--load",
+                          "--auction", 40, "--patience", 40, "--read-back", "--no-control",
+                          "--event", f"kill -9 {proxies[1].pid}")
+    proxies[1].wait()
+    assert (code, failures(summary), summary["wrong_answers"]) == (0, 0, 0)
+    assert summary["phases"]["after"]["auctions"]["count"] > 0 and summary["keys_read_back"] > 0
+    assert "cmdstat_mget" in cluster.connect(proxies[0].name).call("INFO", "commandstats")

@@ -8,6 +8,8 @@
 #include <string>
 #include <thread>
 
+#include "bench/run/plain_caller.h"
+
 namespace gimbal::bench {
 namespace {
 
@@ -72,24 +74,26 @@ Generator::Generator(const Plan& plan, size_t thread, AnswerChecker& checker)
     for (const Slot slot : range.Each()) moving_.set(slot);
   }
 
-  const size_t callers = plan.ShareOf(plan.maps, thread);
   const size_t connections = plan.ShareOf(plan.connections, thread);
+  const size_t maps = plan.ShareOf(plan.maps, thread);
+  const size_t callers = plan.plain ? std::max(maps, connections) : maps;
   client::Options options = plan.client;
   options.requests_max = kUnfinishedPerThreadMax / callers;
   for (size_t i = 0; i < callers; ++i) {
     options.connections = (connections + i) / callers;
-    callers_.emplace_back(reactor_, options);
+    // The seed keeps the generators of several machines from all beginning at the same gateways.
+    const size_t first_gateway = plan.seed % kSlotCount + i * plan.threads + thread;
+    senders_.push_back(
+        {plan.plain ? std::make_unique<PlainCaller>(reactor_, options, *plan.plain, first_gateway)
+                    : MakeClusterCaller(reactor_, options)});
   }
 }
 
 absl::Status Generator::Connect() {
   const Instant deadline = Reactor::Now() + plan_.client.timeout;
-  for (const Caller& caller : callers_) {
-    while (!caller.router.ready()) {
-      if (Reactor::Now() > deadline) {
-        return absl::UnavailableError("could not load the cluster's map: " +
-                                      caller.router.last_trouble());
-      }
+  for (const Sender& sender : senders_) {
+    while (const std::optional<std::string> why = sender.caller->WhyUnready()) {
+      if (Reactor::Now() > deadline) return absl::UnavailableError(*why);
       reactor_.Poll(1ms);
     }
   }
@@ -126,13 +130,13 @@ Duration Generator::SendWhatIsDue(Instant now) {
       SendGroup(StartBatch(), Reactor::Now());
     return kHousekeepingInterval;
   }
-  Caller* caller = nullptr;
+  Sender* sender = nullptr;
   for (const Instant limit = now + kSendingPerTurnMax; next_due_ <= now && now < limit;) {
-    if (caller == nullptr) caller = &StartBatch();
-    SendGroup(*caller, next_due_);
+    if (sender == nullptr) sender = &StartBatch();
+    SendGroup(*sender, next_due_);
     if (now - next_due_ < kLagBeforeSharing) {
       reactor_.Flush();
-      caller = nullptr;
+      sender = nullptr;
     }
     now = Reactor::Now();
     mailbox_.filling().samples.push_back(
@@ -142,19 +146,20 @@ Duration Generator::SendWhatIsDue(Instant now) {
   return next_due_ - now;
 }
 
-Generator::Caller& Generator::StartBatch() {
-  Caller& caller = callers_[random_.Below(callers_.size())];
-  caller.router.StartBatch();
-  return caller;
+Generator::Sender& Generator::StartBatch() {
+  Sender& sender = senders_[random_.Below(senders_.size())];
+  sender.caller->StartBatch();
+  return sender;
 }
 
-void Generator::SendGroup(Caller& caller, Instant due) {
+void Generator::SendGroup(Sender& sender, Instant due) {
   const Workload& workload = plan_.workload;
   const bool auctions = workload.auction_keys > 0;
   const bool is_auction = auctions && !random_.Chance(lone_write_chance_);
   const size_t size = is_auction ? workload.auction_keys : auctions ? 1 : workload.batch;
   Group& group = groups_.Acquire();
-  group = {&caller, due, size, is_auction, false};
+  group = {&sender, due, size, is_auction, false};
+  if (is_auction && workload.hashes_per_slot == 0) sender.caller->StartAuction(size);
   for (size_t i = 0; i < size; ++i) {
     Send(group, auctions ? !is_auction : random_.Chance(workload.write_share));
   }
@@ -181,7 +186,7 @@ void Generator::Send(Group& group, bool is_write) {
   }
   outages_[is_write].NoteAsked(access.key.key.slot(), group.due);
   const auto done = [this, &access](const client::Result& result) { OnResult(access, result); };
-  if (!group.caller->router.Submit(operation, done)) {
+  if (!group.sender->caller->Submit(operation, done)) {
     done({.outcome = Outcome::kRefused, .error = "too many requests were unfinished"});
   }
 }
@@ -206,8 +211,8 @@ void Generator::OnResult(Access& access, const client::Result& result) {
   Group& group = *access.group;
   const Slot slot = access.key.key.slot();
   const bool served = Served(result);
-  client::Counters& reported = group.caller->reported;
-  const client::Counters& actual = group.caller->router.counters();
+  client::Counters& reported = group.sender->reported;
+  const client::Counters& actual = group.sender->caller->counters();
   Samples& out = mailbox_.filling();
   out.samples.push_back({
       .due = group.due,

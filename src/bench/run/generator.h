@@ -7,12 +7,13 @@
 #include <deque>
 #include <stop_token>
 
+#include "bench/run/caller.h"
 #include "bench/run/outage_meter.h"
 #include "bench/run/plan.h"
 #include "bench/run/samples.h"
 #include "bench/workload/answer_checker.h"
 #include "client/net/reactor.h"
-#include "client/routing/router.h"
+#include "client/object_pool.h"
 
 namespace gimbal::bench {
 
@@ -27,20 +28,17 @@ class Generator {
   void Run(Instant start, const std::atomic<double>& rate, const std::stop_token& stop);
 
   SampleMailbox& mailbox() { return mailbox_; }
-  const client::SlotRoutes& routes() const { return callers_.front().router.routes(); }
+  const client::SlotRoutes* routes() const { return senders_.front().caller->routes(); }
 
  private:
-  // One client of the many that the thread stands for.
-  struct Caller {
-    Caller(client::Reactor& reactor, const client::Options& options) : router(reactor, options) {}
-
-    client::Router router;
+  struct Sender {
+    std::unique_ptr<Caller> caller;
     client::Counters reported;
   };
 
   // Requests that are due together: an auction, a batch, or one alone.
   struct Group {
-    Caller* caller;
+    Sender* sender;
     Instant due;
     size_t unfinished;
     bool is_auction;
@@ -55,8 +53,8 @@ class Generator {
   };
 
   Duration SendWhatIsDue(Instant now);
-  Caller& StartBatch();
-  void SendGroup(Caller& caller, Instant due);
+  Sender& StartBatch();
+  void SendGroup(Sender& sender, Instant due);
   void Send(Group& group, bool is_write);
   void PrepareWrite(const Access& access, client::Operation& operation);
   void OnResult(Access& access, const client::Result& result);
@@ -73,7 +71,7 @@ class Generator {
   Random random_;
   KeyPicker picker_;
   client::Reactor reactor_;
-  std::deque<Caller> callers_;
+  std::deque<Sender> senders_;
   client::ObjectPool<Group> groups_;
   client::ObjectPool<Access> accesses_;
   Instant next_due_;

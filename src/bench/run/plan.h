@@ -1,11 +1,13 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "bench/report/recording.h"
 #include "bench/workload/workload.h"
 #include "gimbal/client.h"
+#include "io/net/address.h"
 
 namespace gimbal::bench {
 
@@ -25,8 +27,18 @@ struct Schedule {
   WallMs start_at = 0;  // When the warm-up ends, for machines that run together.
 };
 
+// Clients that know nothing of clusters.
+struct PlainClients {
+  std::vector<Endpoint> gateways;
+  // A client turns to the next gateway when its own has been silent for this long. A running one
+  // answers within 2 s.
+  Duration patience = 2s;
+};
+
 struct Plan {
   client::Options client{.policy = client::Policy::kStock, .timeout = 5s};
+  // If set, the traffic comes from these. Loading and verifying still go by `client`.
+  std::optional<PlainClients> plain;
   Workload workload;
   Schedule schedule;
 

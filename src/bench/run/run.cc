@@ -32,20 +32,24 @@ void Collect(const std::stop_token& stop, const Generators& generators, Recorder
   collect();
 }
 
-// Connections are opened as they are needed, so the last nodes would only seem to be down.
-absl::Status CheckDescriptors(const Plan& plan, const client::SlotRoutes& routes) {
+size_t CountNodes(const Plan& plan, const client::SlotRoutes& routes) {
   std::set<const client::Remote*> owners;
   const KeyPicker picker(plan.workload);
   for (uint64_t i = 0; i < std::min<uint64_t>(picker.key_count(), kSlotCount); ++i) {
     const auto route = routes.Of(picker.KeyWithNumber(i).key.slot());
     if (!route.empty()) owners.insert(route.front().remote);
   }
+  return owners.size();
+}
+
+// Connections are opened as they are needed, so the last nodes would only seem to be down.
+absl::Status CheckDescriptors(const Plan& plan, size_t nodes) {
   const size_t each = std::max(plan.connections, plan.maps);
-  if (owners.size() * each < DescriptorLimit()) return absl::OkStatus();
+  if (nodes * each < DescriptorLimit()) return absl::OkStatus();
   return absl::ResourceExhaustedError(
       fmt::format("{} connections to each of {} nodes do not fit in the limit of {} open files: "
                   "lower --connections or --maps, or raise `ulimit -n`",
-                  each, owners.size(), DescriptorLimit()));
+                  each, nodes, DescriptorLimit()));
 }
 
 absl::Status SendTraffic(const Plan& plan, const Generators& generators, Instant start,
@@ -69,14 +73,18 @@ absl::Status SendTraffic(const Plan& plan, const Generators& generators, Instant
 absl::StatusOr<Recording> Run(const Plan& plan) {
   AnswerChecker checker(KeyPicker(plan.workload).key_count(), plan.other_writers,
                         plan.workload.churn, plan.remembered_keys);
+  // A plain client has one connection, and opens it at once.
+  if (absl::Status fits = CheckDescriptors(plan, plan.plain ? 1 : 0); !fits.ok()) return fits;
   Generators generators(plan.threads);
   const absl::Status connected = Join(OnEachThread(plan, [&](size_t thread) {
     generators[thread] = std::make_unique<Generator>(plan, thread, checker);
     return generators[thread]->Connect();
   }));
   if (!connected.ok()) return connected;
-  if (absl::Status fits = CheckDescriptors(plan, generators.front()->routes()); !fits.ok()) {
-    return fits;
+  if (const client::SlotRoutes* routes = generators.front()->routes()) {
+    if (absl::Status fits = CheckDescriptors(plan, CountNodes(plan, *routes)); !fits.ok()) {
+      return fits;
+    }
   }
 
   const WallMs wall_now = SystemClock().WallNow();

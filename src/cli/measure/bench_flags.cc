@@ -48,10 +48,17 @@ void BenchPlanFlags::Define(CLI::App& app) {
 }
 
 void BenchPlanFlags::DefineClient(CLI::App& app) {
-  AddEndpointsFlag(app, "--servers", seeds_, "Any servers of the cluster [127.0.0.1:7000]");
+  AddEndpointsFlag(
+      app, "--servers", seeds_,
+      "Any servers of the cluster, or for plain clients the gateways [127.0.0.1:7000]");
   AddLoginFlags(app, plan_.client.login);
-  app.add_option("--client", client_, "Behave as stock Redis Cluster clients do, or as Gimbal's")
-      ->check(CLI::IsMember({"stock", "gimbal"}));
+  app.add_option(
+         "--client", client_,
+         "Behave as stock Redis Cluster clients do, as Gimbal's, or as plain Redis clients, "
+         "which have one connection and send an auction as one MGET")
+      ->check(CLI::IsMember({"stock", "gimbal", "plain"}));
+  AddSeconds(app, "--patience", plain_.patience,
+             "A plain client turns to the next gateway after this much silence", 0.001);
   AddSeconds(app, "--timeout", plan_.client.timeout, "A request fails after this long", 0.001);
   app.add_option("--hedge-share", plan_.client.hedge_share,
                  "The share of reads that Gimbal's client may send twice")
@@ -125,7 +132,8 @@ void BenchPlanFlags::DefineLoad(CLI::App& app) {
   app.add_option("--concurrency", plan_.concurrency,
                  "With --rate 0: requests, batches or auctions in flight")
       ->check(kCount);
-  app.add_option("--connections", plan_.connections, "To each node, from all clients together")
+  app.add_option("--connections", plan_.connections,
+                 "To each node, from all clients together; plain clients have one each")
       ->check(kCount);
   app.add_option("--maps", plan_.maps, "Independent clients, each with a slot map of its own")
       ->check(kCount);
@@ -176,6 +184,10 @@ absl::StatusOr<bench::Plan> BenchPlanFlags::MakePlan() const {
     plan.client.seeds.push_back(fmt::format("{}:{}", seed.host, seed.port));
   }
   if (client_ == "gimbal") plan.client.policy = client::Policy::kGimbal;
+  if (client_ == "plain") {
+    plan.plain = plain_;
+    plan.plain->gateways = seeds_;
+  }
   if (!plan.cpus.empty()) plan.threads = plan.cpus.size();
   plan.schedule.start_at = static_cast<WallMs>(start_at_ * 1000);
   plan.other_writers = other_writers_ || start_at_ != 0;

@@ -26,6 +26,7 @@ class BenchPlanFlags {
 
   bench::Plan plan_;
   std::vector<Endpoint> seeds_{{"127.0.0.1", 7000}};
+  bench::PlainClients plain_;
   std::string client_ = "stock";
   uint64_t keys_ = 1'000'000;
   std::vector<std::string> ranges_;

@@ -1,0 +1,121 @@
+#include "bench/run/plain_caller.h"
+
+#include <gmock/gmock.h>
+
+#include <array>
+#include <functional>
+#include <optional>
+
+#include "client/fake_shard.h"
+
+namespace gimbal::bench {
+namespace {
+
+using client::FakeShard;
+using client::Verb;
+using testing::ElementsAre;
+
+class PlainCallerTest : public testing::Test {
+ protected:
+  void Start(client::Options options = {.timeout = 1h}, Duration patience = 1h) {
+    PlainClients plain{.patience = patience};
+    for (const FakeShard& each : gateways_) plain.gateways.push_back({"127.0.0.1", each.port()});
+    caller_.emplace(reactor_, options, plain, 0);
+  }
+
+  bool Submit(Verb verb, std::string_view key) {
+    return caller_->Submit({.verb = verb, .key = key, .value = "v"}, [this](const auto& result) {
+      using enum client::Outcome;
+      results_.push_back(fmt::format("{}{}",
+                                     result.outcome == kOk          ? result.value
+                                     : result.outcome == kNotFound  ? "nil"
+                                     : result.outcome == kUncertain ? "uncertain"
+                                                                    : "failed",
+                                     result.may_repeat ? ", perhaps twice" : ""));
+    });
+  }
+
+  void SubmitAuction(std::initializer_list<std::string_view> keys) {
+    caller_->StartAuction(keys.size());
+    for (const std::string_view key : keys) {
+      if (!Submit(Verb::kGet, key)) results_.emplace_back("no room");
+    }
+  }
+
+  void RunUntil(const std::function<bool()>& condition) {
+    for (const Instant end = client::Reactor::Now() + 60s; !condition();) {
+      ASSERT_LT(client::Reactor::Now(), end);
+      reactor_.Poll(1ms);
+      for (FakeShard& gateway : gateways_) gateway.Serve("");
+    }
+  }
+  void AwaitResults(size_t count) {
+    RunUntil([&] { return results_.size() >= count; });
+  }
+
+  std::array<FakeShard, 2> gateways_;
+  client::Reactor reactor_;
+  std::optional<PlainCaller> caller_;
+  std::vector<std::string> results_;
+};
+
+TEST_F(PlainCallerTest, AnAuctionIsOneMgetAndALateKeyFailsAlone) {
+  Start();
+  const std::string large(200'000, 'x');
+  gateways_[0].script = {fmt::format("*3\r\n$200000\r\n{}\r\n-TRYAGAIN 1 late\r\n$-1\r\n", large),
+                         "-UNCERTAIN lost\r\n", "-TRYAGAIN 1 full\r\n"};
+  SubmitAuction({"a", "b", "c"});
+  Submit(Verb::kSet, "a");
+  SubmitAuction({"d", "e"});
+  AwaitResults(6);
+  EXPECT_THAT(gateways_[0].received, ElementsAre("MGET a b c", "SET a v", "MGET d e"));
+  EXPECT_THAT(results_, ElementsAre(large, "failed", "nil", "uncertain", "failed", "failed"));
+  EXPECT_EQ(gateways_[0].accepted + gateways_[1].accepted, 1);
+}
+
+TEST_F(PlainCallerTest, WhatABrokenConnectionLeftUnansweredGoesToTheNextGateway) {
+  Start();
+  gateways_[0].script = {std::string(FakeShard::kHangUp)};
+  gateways_[1].script = {"+OK\r\n", "*1\r\n$1\r\n1\r\n"};
+  Submit(Verb::kSet, "a");
+  RunUntil([&] { return !gateways_[0].received.empty(); });
+  SubmitAuction({"b"});
+  AwaitResults(2);
+  EXPECT_THAT(results_, ElementsAre("OK, perhaps twice", "1"));
+}
+
+TEST_F(PlainCallerTest, ItLeavesASilentGateway) {
+  Start({.timeout = 1h}, 20ms);
+  gateways_[0].paused = true;
+  gateways_[1].usual = "$1\r\n1\r\n";
+  Submit(Verb::kGet, "a");
+  AwaitResults(1);
+  EXPECT_THAT(results_, ElementsAre("1"));
+}
+
+TEST_F(PlainCallerTest, AWriteThatNoGatewayAnswersIsUncertain) {
+  Start({.timeout = 50ms}, 20ms);
+  for (FakeShard& gateway : gateways_) gateway.paused = true;
+  Submit(Verb::kSet, "a");
+  Submit(Verb::kGet, "a");
+  AwaitResults(2);
+  EXPECT_THAT(results_, ElementsAre("uncertain", "failed"));
+}
+
+TEST_F(PlainCallerTest, AnAuctionWithoutRoomIsTurnedAwayWhole) {
+  Start({.timeout = 1h, .requests_max = 1});
+  gateways_[0].usual = "*2\r\n$-1\r\n$-1\r\n";
+  SubmitAuction({"a", "b"});
+  SubmitAuction({"c", "d"});
+  AwaitResults(4);
+  EXPECT_THAT(results_, ElementsAre("no room", "no room", "nil", "nil"));
+}
+
+TEST_F(PlainCallerTest, ARefusedLoginIsNamed) {
+  for (FakeShard& gateway : gateways_) gateway.login_reply = "-WRONGPASS no\r\n";
+  Start({.login = {.password = "wrong"}});
+  RunUntil([&] { return caller_->WhyUnready().value().ends_with("WRONGPASS no"); });
+}
+
+}  // namespace
+}  // namespace gimbal::bench
