@@ -14,6 +14,6 @@ No fix was built for these. Each that we considered breaks a promise or is a fea
 
 - **TLS is not demanded (J38, J39).** Clusters of 0.2.0 that follow its documents run without it, and a peer speaks either TLS or none. Demanding it would stop them, with no upgrade that rolls. Without TLS, `AUTH` is the only login that stock clients know, and it sends the password.
 - **Users share the names of `ONCE` (J40).** Putting the user into the outcome's key would run a write twice if it is repeated across the upgrade, or through a proxy and then directly. A refusal is the lesser harm, and random client ids avoid it.
-- **The proxy has no limits for each user (J42).** It refuses a users file that names them, so nobody relies on one that is not applied.
+- **The proxy had no limits for each user (J42).** [Gateways and proxies now apply them](the-gateways-guards.md).
 - **A flood of TLS hellos (J43).** Before the handshake a server cannot tell a user from a stranger, so it can only bound what each costs.
 - **A crowd of costly requests (J44).** They take turns by connection, so 300 of them put seconds of work ahead of another's. Turns by user would help only where there are users, and a request's cost is not known before it has run. Rising budgets are left to try: each would throw away more work.

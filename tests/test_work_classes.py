@@ -123,7 +123,7 @@ def test_a_request_that_costs_more_than_its_user_may_spend_changes_nothing(share
     ("server", "max-rate=0", "needs a max-rate from 1"),
     ("server", "max-rate=5K", "needs a max-rate from 1"),
     ("server", "max-cost-ms=31", "needs a max-cost-ms from 1 to 30"),
-    ("proxy", "batch", "only servers apply")])
+    ("proxy", "read-deadline-ms=soon", "read-deadline-ms must be from")])
 def test_a_limit_that_would_not_hold_is_refused(tmp_path, role, word, complaint):
     (tmp_path / "users").write_text(f"default read-write secret {word}\n")
     result = subprocess.run([GIMBAL, role, "--users-file", tmp_path / "users"],

@@ -81,9 +81,10 @@ class RunningProxy final : public ProxyProcess, NodeView {
                   .large_apart = true,
                   .zone = world.random.Chance(0.5) ? cluster.server(0).info().zone : ""}),
         commands_(*this),
-        services_{library_.process, commands_, library_.client, {}, kRequestsOfAProxyMax} {
+        services_{library_.process, commands_, lanes_, {}, kRequestsOfAProxyMax} {
     library_.process.RunTurns([this] {
       library_.client.Poll();
+      lanes_.NoteTimeMissed();
       for (ProxyConnection& connection : connections_) connection.FinishTurn();
       services_.pauses.NoteRunning(services_.FullTime(MonotonicNow()));
       library_.client.Poll();
@@ -112,6 +113,9 @@ class RunningProxy final : public ProxyProcess, NodeView {
   const ClusterMap map_{};
   Library library_;
   Commands commands_;
+  gateway::Lanes lanes_{[this](const gateway::Lane::Key& /*key*/) {
+    return std::make_shared<gateway::Lane>(library_.client);
+  }};
   gateway::SessionServices services_;
   std::deque<ProxyConnection> connections_;
 };

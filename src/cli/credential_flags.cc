@@ -88,7 +88,7 @@ void AddUsersFlag(CLI::App& app, Credentials& credentials) {
   AddFileFlag(app, "--users-file",
               "Lines of NAME read-only|read-write PASSWORD [+@scripting] [~PATTERN...]",
               [&credentials](const std::string& path) {
-                credentials.users = OrThrow("--users-file", ReadUsers(path, credentials.has_peers));
+                credentials.users = OrThrow("--users-file", ReadUsers(path));
                 credentials.files.users = path;
               });
   // It keeps Lua out of the process, whatever the users' rights. It is off because most locks and

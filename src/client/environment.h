@@ -42,6 +42,8 @@ class Stream {
     bool is_timed = false;
     // Whether to end it after about 1.5 s in which the other machine has acknowledged nothing.
     bool leaves_dead_paths = false;
+    // What its certificate must name, if not `host`.
+    std::string certified_host;
   };
 
   virtual ~Stream() = default;

@@ -143,7 +143,7 @@ Route Commands::Resolve(Args& args, ClientState& client, Reply& reply) {
     route.command->on_node(call);
     return {};
   }
-  if (client.user != nullptr) route.cost_max_ms = client.user->cost_max_ms;
+  route.cost_max_ms = client.CostMaxMs();
   route.deadline = client.writes_deadline;
   route.clock_doubted_at = client.clock_doubted_at;
   return route;
@@ -210,9 +210,9 @@ MeteredRun Commands::RunOnNode(const Command& command, Args args, ClientState& c
                                std::string& out, WorkBudget budget) {
   WorkMeter meter;
   // The cost of the others, such as the map's, is not the client's choice.
-  const bool is_limited = command.needs_right_to_scripts && client.user != nullptr;
+  const bool is_limited = command.needs_right_to_scripts;
   return RunMetered(
-      meter, budget, is_limited ? client.user->cost_max_ms : 0, Reply(out, client.protocol),
+      meter, budget, is_limited ? client.CostMaxMs() : 0, Reply(out, client.protocol),
       [&](Reply metered) {
         NodeCall call{args,         node_,
                       users_,       client,

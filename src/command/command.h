@@ -62,9 +62,11 @@ struct ClientState {
   Opening opening = Opening::kNoneYet;
   // It has sent CLIENT CAPA BATCH.
   bool is_batch = false;
+  // From CLIENT CAPA MAX-COST-MS, or 0.
+  uint8_t cost_max_ms = 0;
   // It has sent GIMBAL MULTIPLEX.
   bool multiplexed = false;
-  // It is the proxy's, which splits the commands that can be by slot.
+  // It is a gateway's client. A gateway splits the commands that can be by slot.
   bool may_span_slots = false;
   // The reply of its procedure must be narrowed to the user's keys.
   bool hides_keys = false;
@@ -81,6 +83,9 @@ struct ClientState {
   Duration matching_work{};
   // Null unless that user has a `rate_max`.
   RateLimit* rate_limit = nullptr;
+  // Between GIMBAL CHALLENGE and GIMBAL PROVE.
+  std::string awaited_signature;
+  GatewayOptions gateway;
   // Close once the replies so far are sent.
   bool quit = false;
   // It has closed its connection, or the sending half.
@@ -94,6 +99,12 @@ struct ClientState {
   // Left by a command instead of a reply, for the shard to run and then reset.
   std::unique_ptr<Procedure> procedure;
 
+  bool IsBatch() const { return is_batch || (user && user->is_batch); }
+  // The lower of its own and its user's; 0 if neither has one.
+  uint8_t CostMaxMs() const {
+    const uint8_t of_user = user ? user->cost_max_ms : 0;
+    return of_user != 0 && (cost_max_ms == 0 || of_user < cost_max_ms) ? of_user : cost_max_ms;
+  }
   size_t MemoryBytes() const {
     return name.capacity() + library_name.capacity() + library_version.capacity() +
            multi.MemoryBytes() + written.MemoryBytes() + uncertain.MemoryBytes() +
@@ -168,7 +179,10 @@ class NodeView {
     return std::nullopt;
   }
 
-  // Has a shard of the same server run the task soon, unless that shard is not running.
+  // The threads that a survey asks: a server's shards, or those of a gateway.
+  virtual uint16_t CountThreads() const { return Server().shards; }
+  virtual uint16_t OwnThread() const { return Self().shard; }
+  // Has one of those run the task soon, unless it is not running.
   virtual bool PostTo(uint16_t /*shard*/, std::function<void(Commands&)> /*task*/) { return false; }
 
   // For sweeps. The defaults are those of a node that is alone.

@@ -38,6 +38,9 @@ class Procedure {
   // The client has said how long it may take, so that is not held against its later requests.
   virtual bool HasItsOwnTimeout() const { return false; }
 
+  // If not, a gateway runs it. The others it replaces by requests to the cluster.
+  virtual bool NeedsData() const { return true; }
+
   enum class Steps : uint8_t {
     kRead,
     // Each counts what its whole tablet has committed, so it waits for what others may have seen

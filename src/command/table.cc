@@ -252,7 +252,8 @@ constexpr Command kConnection[] = {
          "LARGE-APART: it sends large requests on another multiplexed connection. "
          "MAP-CHANGES: see GIMBAL MAP. "
          "KEEPS-WATCH: it sends EXEC on the connection of its WATCH. "
-         "BATCH: its requests can wait for all others."),
+         "BATCH: its requests can wait for all others. "
+         "MAX-COST-MS=n: they have that limit, unless its user has a lower one."),
     Node("client|info", 2, h::ClientInfo, "Describes the connection.", "Has fewer fields."),
     Reaching(Reach::kEverything,
              Node("client|list [TYPE NORMAL|ID id...]", -2, h::ListClients,
@@ -321,6 +322,17 @@ constexpr Command kCluster[] = {
          "the reply has only the tablets that have changed since then, and no servers if none has. "
          "If versions have been skipped since then, a sixth has the two around each gap.",
          kOwn),
+    Node("gimbal|options [READ-DEADLINE-MS ms] [SPLIT-MULTI YES|NO] [ORDERED YES|NO]", -2,
+         h::GimbalOptions,
+         "At a gateway, sets these for the connection's later commands, or with no words lists "
+         "them.",
+         kOwn),
+    Needing(Rights::kNone,
+            Node("gimbal|challenge host port nonce", 5, h::GimbalChallenge,
+                 "Returns a nonce, and the server's proof that it has the peer secret.", kOwn)),
+    Needing(Rights::kNone,
+            Node("gimbal|prove signature", 3, h::GimbalProve,
+                 "Logs a gateway in, by its proof of the peer secret for that challenge.", kOwn)),
     Node("gimbal|multiplex", 2, h::GimbalMultiplex,
          "Lets the connection reach every shard of the server. Later requests have no order, and "
          "each reply follows an integer: the number of its request, counted from 0. Only commands "

@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "command/gateway_options.h"
+
 namespace gimbal {
 
 // Each includes those before it.
@@ -21,8 +23,8 @@ struct User {
   // Commands on keys a second, at each server, and the estimated time of one. Zero is no limit.
   uint32_t rate_max = 0;
   uint8_t cost_max_ms = 0;
+  GatewayOptions gateway;
 
-  bool HasLimits() const { return is_batch || rate_max != 0 || cost_max_ms != 0; }
   bool IsConfined() const { return !key_patterns.empty(); }
   bool operator==(const User&) const = default;
 };

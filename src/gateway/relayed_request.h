@@ -57,6 +57,8 @@ struct RelayedRequest {
   bool writes_any_key = false;
   // It was refused because an earlier request was.
   bool was_stopped = false;
+  // Its user has passed its max-rate, so it is refused in its turn.
+  bool is_over_its_rate = false;
   bool may_share_result = false;
   // Also set for reads that are not sent as plain ones: SCAN, DBSIZE, and an EXEC with no write.
   bool has_read_deadline = false;

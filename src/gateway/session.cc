@@ -11,6 +11,7 @@
 #include "command/multi/multi.h"
 #include "command/script/scripts.h"
 #include "command/table.h"
+#include "gateway/rate_guard.h"
 #include "gateway/relay.h"
 #include "gateway/request_kinds.h"
 
@@ -59,6 +60,7 @@ Session::Session(SessionServices& services, Link& link) : services_(services), l
   client_.address = link.PeerAddress();
   client_.connected_at = services_.clock.Now();
   services_.commands.clients()[client_.id] = {&client_, [&link] { link.Disconnect(); }};
+  ReviewTerms();
 }
 
 Session::~Session() {
@@ -67,13 +69,15 @@ Session::~Session() {
 }
 
 bool Session::HasRoom() const {
-  const bool is_crowded = services_.cluster.unfinished() >= services_.requests_max / 2;
+  const bool is_crowded =
+      terms_.HaveALane() && terms_.lane().cluster.unfinished() >= services_.requests_max / 2;
   return unanswered_ < (is_crowded ? kRequestsMaxInACrowd : kRequestsMax) &&
          bytes_ + link_->Unsent() < kBufferedBytesMax;
 }
 
 bool Session::Ready() const {
-  return !client_.quit && !last_runs_alone_ && !IsSpreading() && costly_ == nullptr && HasRoom();
+  return !client_.quit && !last_runs_alone_ && !IsSpreading() && costly_ == nullptr &&
+         !IsSurveying() && !terms_.AreChanging() && HasRoom();
 }
 
 bool Session::CanResendFirst() const {
@@ -81,7 +85,9 @@ bool Session::CanResendFirst() const {
          link_->Unsent() < kBufferedBytesMax;
 }
 
-bool Session::CanResume() const { return CanResendFirst() || (IsSpreading() && HasRoom()); }
+bool Session::CanResume() const {
+  return CanResendFirst() || (IsSpreading() && HasRoom()) || (IsSurveying() && !survey_sleeps_);
+}
 
 size_t Session::Receive(std::string_view input) {
   const size_t offered = input.size();
@@ -96,6 +102,8 @@ size_t Session::Receive(std::string_view input) {
     places_.BeginInput(now_, requests_.size());
     if (!stops_.empty() && Idle()) stops_.ForgetBefore(places_.last());
   }
+  if (terms_.AreOlderThan(services_.lanes)) ReviewTerms();
+  if (IsSurveying()) GoOnSurveying();
   if (CanResendFirst()) ResendFirst();
   Spread();
   auto status = RequestParser::Status::kRequest;
@@ -132,7 +140,7 @@ void Session::NoteFlushed() {
 // Their wait for other connections is, so a crowd that asks for too much is refused in time.
 void Session::ResendFirst() {
   for (RelayedRequest& request : requests_) {
-    if (&request == &requests_.front() || !KeepsItsDeadline(request, services_.timeouts)) {
+    if (&request == &requests_.front() || !KeepsItsDeadline(request, terms_.timeouts())) {
       request.deadline = DeadlineFor(request, now_) - (lost_to_others_ - request.lost_before);
       request.excused_before = excused_;
     }
@@ -148,6 +156,7 @@ Duration Session::Dispatch(Args args) {
   Reply reply(local_reply_, client_.protocol);
   const Route route = services_.commands.Resolve(args, client_, reply);
   route_ = route;
+  is_over_its_rate_ = !MayRunForItsRate(route, args, client_, now_);
   Duration work = std::ssize(args) * 30ns + std::exchange(client_.matching_work, {});
   if (route.command == nullptr) {
     Answer(local_reply_);
@@ -159,53 +168,6 @@ Duration Session::Dispatch(Args args) {
     work += RunLocally(*route.command, args, kTurnWorkMax);
   }
   return work;
-}
-
-Duration Session::RunLocally(const Command& command, Args args, Duration budget) {
-  // A client that has taken the proxy's map asks for the proof of its tag.
-  const bool is_of_its_map =
-      command.name == "gimbal|map" || (command.name == "gimbal|cluster" && args.size() == 3);
-  if (command.name.starts_with("gimbal|") && !is_of_its_map) {
-    Answer("-ERR this command is for servers, and this is a proxy\r\n");
-    return {};
-  }
-  if (IsTooLateToWatch(command, args)) return {};
-  const MeteredRun run =
-      services_.commands.RunOnNode(command, args, client_, local_reply_, {.time = budget});
-  if (run.stopped) {
-    costly_ = &command;
-    costly_args_.Assign(args);
-    services_.costly.push_back(this);
-  } else if (std::exchange(client_.procedure, nullptr) == nullptr) {
-    client_.hides_keys = false;
-    Answer(local_reply_);
-  } else {
-    // A command that leaves a procedure has found its arguments good, and needs the data.
-    const Form form = command.name == "watch"  ? Form::kWatch
-                      : command.name == "wait" ? Form::kWait
-                                               : Form::kPlain;
-    Admit(EnqueueAlone(form, args, client::KindOf(args[0]) == client::CommandKind::kFlush));
-  }
-  return run.work;
-}
-
-bool Session::RunCostlyCommand() {
-  now_ = services_.clock.Now();
-  local_reply_.clear();
-  const Command& command = *std::exchange(costly_, nullptr);
-  const Duration waited = now_ - input_arrival_.at - (excused_ - input_arrival_.excused_before);
-  const bool runs = waited < services_.timeouts.request;
-  if (runs) {
-    RunLocally(command, costly_args_.args(), kRequestWorkMax);
-  } else {
-    Reply reply(local_reply_, client_.protocol);
-    ReplyTryAgain(reply, "too many requests are waiting");
-    Answer(local_reply_);
-  }
-  costly_args_.Clear();
-  Settle();
-  link_->Wake();
-  return runs;
 }
 
 void Session::RelayOnKeys(const Route& route, Args args) {
@@ -273,6 +235,7 @@ RelayedRequest& Session::Enqueue(Form form, Args args, bool is_read) {
   ++unanswered_;
   request.form = form;
   request.counted_as = route_.counted_as;
+  request.is_over_its_rate = is_over_its_rate_;
   request.key_at = route_.key_at;
   request.writes = route_.writes;
   request.place = places_.last();
@@ -303,7 +266,7 @@ void Session::Admit(RelayedRequest& request) {
 }
 
 Instant Session::DeadlineFor(const RelayedRequest& request, Instant now) const {
-  const Timeouts& timeouts = services_.timeouts;
+  const Timeouts& timeouts = terms_.timeouts();
   return now + (KeepsItsDeadline(request, timeouts) ? *timeouts.read : timeouts.request);
 }
 
@@ -311,8 +274,8 @@ Instant Session::DeadlineFor(const RelayedRequest& request, Instant now) const {
 bool Session::MaySend() const {
   if (in_flight_ == 0) return true;
   if (in_flight_ * expected_reply_bytes_ >= kExpectedBytesMax) return false;
-  return services_.cluster.unfinished() < kSharedRequestsMax ||
-         in_flight_ < kSharedRequestsMax / services_.sessions_in_flight;
+  return terms_.lane().cluster.unfinished() < kSharedRequestsMax ||
+         in_flight_ < kSharedRequestsMax / terms_.lane().sessions_in_flight;
 }
 
 void Session::Send(RelayedRequest& request) {
@@ -327,9 +290,9 @@ void Session::Send(RelayedRequest& request) {
            {.outcome = Outcome::kUncertain, .error = "this attempt is too old to be run"});
     return;
   }
-  if (!stops_.empty() && IsStopped(request)) return;
+  if ((!stops_.empty() && IsStopped(request)) || IsRefusedForItsRate(request)) return;
   // It may have waited for its turn behind the connection's own large replies.
-  if (!KeepsItsDeadline(request, services_.timeouts)) {
+  if (!KeepsItsDeadline(request, terms_.timeouts())) {
     request.deadline =
         std::min(request.deadline + (excused_ - std::exchange(request.excused_before, excused_)),
                  DeadlineFor(request, now_));
@@ -344,7 +307,7 @@ void Session::Send(RelayedRequest& request) {
     request.state = State::kSent;
     request.round = round_;
     if (in_flight_++ == 0) {
-      ++services_.sessions_in_flight;
+      ++terms_.lane().sessions_in_flight;
       waiting_since_ = now_;
       large_bytes_before_ = services_.large_reply_bytes;
     }
@@ -361,24 +324,24 @@ bool Session::Submit(RelayedRequest& request) {
       request.is_sweep ? client::KindOf(request.args.args()[0]) : client::CommandKind{};
   if (kind == client::CommandKind::kWaitAof) {
     const auto time_left = [this, began = now_] { return TimeLeftForDisks(began); };
-    return services_.cluster.WaitAof(writes_, request.args.args(), time_left, done);
+    return terms_.lane().cluster.WaitAof(writes_, request.args.args(), time_left, done);
   }
   if (kind == client::CommandKind::kCountKeys) {
-    return services_.cluster.CountKeys(
+    return terms_.lane().cluster.CountKeys(
         [this, timeout] { return std::min(timeout, TimeLeftUntil(Instant::max())); }, done);
   }
   if (kind != client::CommandKind::kFlush) {
     const auto has_room = [this, &request] { return link_ != nullptr && ReserveReply(request); };
-    return SendToCluster(request, timeout, services_.cluster, done, has_room);
+    return SendToCluster(request, timeout, terms_.lane().cluster, done, has_room);
   }
   const auto time_left = [this, timeout, too_old_at = request.too_old_at] {
     return std::min(timeout, TimeLeftForFlush(too_old_at));
   };
-  return services_.flush.Join(time_left, done);
+  return terms_.lane().flush.Join(time_left, done);
 }
 
 void Session::OnResult(RelayedRequest& request, const client::Result& result) {
-  services_.sessions_in_flight -= --in_flight_ == 0;
+  terms_.lane().sessions_in_flight -= --in_flight_ == 0;
   const size_t reply_bytes = ReplyBytesOf(result);
   now_ = services_.clock.Now();
   AccountForWait(reply_bytes, request.is_sweep && result.outcome == Outcome::kOk);
@@ -447,6 +410,7 @@ void Session::Settle() {
       unblocked_.push_back(&requests_.front());
     }
   } while (!unblocked_.empty() && MaySend());
+  if (requests_.empty() && !IsSpreading()) terms_.Change();
   if (IsSpreading() && bytes_ >= kBufferedBytesMax) JoinLastElements();
 }
 

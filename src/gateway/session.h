@@ -14,19 +14,11 @@
 #include "gateway/key_stops.h"
 #include "gateway/pauses.h"
 #include "gateway/relayed_request.h"
-#include "gateway/shared_flush.h"
 #include "gateway/split_request.h"
+#include "gateway/terms.h"
 #include "gimbal/client.h"
 
 namespace gimbal::gateway {
-
-struct Timeouts {
-  // For a request with all its retries, counted from its arrival. It leaves the error time to reach
-  // the client within the 2 s that are promised.
-  Duration request = 1800ms;
-  // For a read of keys, counted from its arrival. Without it, reads have the other one.
-  std::optional<Duration> read;
-};
 
 struct Traffic {
   uint64_t commands = 0;
@@ -44,7 +36,8 @@ class Session;
 struct SessionServices {
   const Clock& clock;
   Commands& commands;
-  client::Client& cluster;
+  Lanes& lanes;
+  // For a client that has asked for no others.
   Timeouts timeouts;
   // As in the library's options.
   size_t requests_max = 0;
@@ -52,9 +45,6 @@ struct SessionServices {
   // Of the requests that the library still holds for connections that have closed.
   size_t orphaned_bytes = 0;
   Pauses pauses;
-  SharedFlush flush{cluster};
-  // Those that have requests in the library.
-  size_t sessions_in_flight = 0;
   // Of all the large replies that have come.
   uint64_t large_reply_bytes = 0;
   // Those that wait for RunCostlyCommand(), in order.
@@ -66,7 +56,7 @@ struct SessionServices {
   bool IsStopping() const { return answer_by != Instant::max(); }
   // With the time that the proxy's clock has missed, so that a freeze shows as a pause once a
   // server has been heard. Input is dated on this clock.
-  Instant FullTime(Instant now) const { return now + cluster.time_missed(); }
+  Instant FullTime(Instant now) const { return now + lanes.time_missed(); }
 };
 
 // One client's conversation with the proxy. Commands without keys are answered here, by the code
@@ -122,7 +112,9 @@ class Session {
   // waited too long, and was refused.
   bool RunCostlyCommand();
 
-  bool Idle() const { return requests_.empty() && !IsSpreading() && costly_ == nullptr; }
+  bool Idle() const {
+    return requests_.empty() && !IsSpreading() && costly_ == nullptr && !IsSurveying();
+  }
   // The connection should be closed once its output has been sent.
   bool Finished() const { return client_.quit && Idle(); }
   bool Authenticated() const { return client_.rights != Rights::kNone; }
@@ -156,10 +148,14 @@ class Session {
   bool HasRoom() const;
   bool IsSpreading() const { return split_.HasMore(); }
   bool CanResendFirst() const;
+  // It waits for what the other threads have to say to INFO or the like.
+  bool IsSurveying() const { return client_.procedure != nullptr; }
 
   // Returns an estimate of the work that it did here.
   Duration Dispatch(Args args);
   Duration RunLocally(const Command& command, Args args, Duration budget);
+  void GoOnSurveying();
+  void ReviewTerms();
   // If so, it has been answered.
   bool IsTooLateToWatch(const Command& command, Args args);
   void RelayOnKeys(const Route& route, Args args);
@@ -180,6 +176,7 @@ class Session {
   void Send(RelayedRequest& request);
   // If so, it has been answered.
   bool IsStopped(RelayedRequest& request);
+  bool IsRefusedForItsRate(RelayedRequest& request);
   void StopOthersIfRefused(const RelayedRequest& request, std::string_view reply);
   // Returns false if the library has no room for it.
   bool Submit(RelayedRequest& request);
@@ -203,10 +200,13 @@ class Session {
   // Null once it is closed.
   Link* link_;
   ClientState client_;
+  Terms terms_;
   client::Writes writes_;
   RequestParser parser_;
   // Of the request that was read last.
   Route route_;
+  bool is_over_its_rate_ = false;
+  bool survey_sleeps_ = false;
   std::string local_reply_;
   bool stalled_ = false;
   // Counts the calls to Receive(). The library sends nothing during one.

@@ -8,7 +8,7 @@ void Session::Count(const RelayedRequest& request, const client::Result& result,
                     std::string_view reply) {
   const Duration waited = now_ - request.arrived;
   Traffic& traffic = services_.traffic;
-  traffic.late += result.outcome == client::Outcome::kTimedOut;
+  traffic.late += result.outcome == client::Outcome::kTimedOut && !request.is_over_its_rate;
   traffic.uncertain += result.outcome == client::Outcome::kUncertain;
   (request.is_read ? traffic.reads : traffic.writes).Record(waited);
   services_.commands.counts().NoteReply(request.counted_as, reply);

@@ -26,7 +26,7 @@ bool Session::IsTooLateToWatch(const Command& command, Args args) {
     return false;
   }
   NoteBadRequest(args, client_.multi);
-  Answer("-ERR WATCH is refused: the proxy is stopping\r\n");
+  Answer("-ERR WATCH is refused: the gateway is stopping\r\n");
   return true;
 }
 
@@ -46,10 +46,11 @@ void Session::Close() {
   costly_args_.Clear();
   order_ = {};
   client_.multi.End();
+  client_.procedure.reset();
   ReleaseSpareMemory();
 }
 
-// No request outlasts its connection or the proxy.
+// No request outlasts its connection or the gateway.
 Duration Session::TimeLeftUntil(Instant end) const {
   if (link_ == nullptr) return {};
   return std::min(end, services_.answer_by) - services_.clock.Now();
@@ -59,7 +60,7 @@ Duration Session::TimeLeftUntil(Instant end) const {
 // more timeout.
 Duration Session::TimeLeftForFlush(Instant too_old_at) const {
   const Instant left_by =
-      client_.input_ended ? input_ended_at_ + services_.timeouts.request : Instant::max();
+      client_.input_ended ? input_ended_at_ + terms_.timeouts().request : Instant::max();
   return TimeLeftUntil(std::min(too_old_at, left_by));
 }
 

@@ -1,5 +1,6 @@
 // The part of a session that stops a pipeline at a refusal.
 
+#include "gateway/rate_guard.h"
 #include "gateway/session.h"
 
 namespace gimbal::gateway {
@@ -13,13 +14,19 @@ bool Session::IsStopped(RelayedRequest& request) {
   return true;
 }
 
+bool Session::IsRefusedForItsRate(RelayedRequest& request) {
+  if (!request.is_over_its_rate) return false;
+  Finish(request, request.round, {.outcome = client::Outcome::kTimedOut, .error = kOverItsRate});
+  return true;
+}
+
 // A late key of an MGET is not repeated. A read's deadline may be far shorter than a pause, and the
 // write that its client sends next must not fail for it.
 void Session::StopOthersIfRefused(const RelayedRequest& request, std::string_view reply) {
   if (!PipelineStops::InvitesARepeat(reply) || request.was_stopped ||
       request.form == Form::kElement)
     return;
-  const bool is_brief = request.has_read_deadline && services_.timeouts.read;
+  const bool is_brief = request.has_read_deadline && terms_.timeouts().read;
   stops_.Add(request, reply, now_, is_brief ? Duration{} : PipelineStops::kPipelinePause);
 }
 

@@ -17,6 +17,15 @@ constexpr Duration kDrainInterval = 25ms;
 // Connections with megabytes to send take turns within this, and all others are served every turn.
 constexpr Duration kBulkyTimePerTurn = 1ms;
 constexpr Duration kInputTimeMin = 200us;
+// A client that connects for each request finds its lane still open.
+constexpr Duration kUnusedLaneTime = 30s;
+
+void AddCounters(const client::Counters& part, client::Counters& sum) {
+  sum.redirects += part.redirects;
+  sum.retries += part.retries;
+  sum.hedges += part.hedges;
+  sum.map_loads += part.map_loads;
+}
 
 ClusterMap MapOfOneNode(const ServerInfo& self) {
   ClusterMap map;
@@ -31,23 +40,28 @@ ClusterMap MapOfOneNode(const ServerInfo& self) {
 
 }  // namespace
 
-Worker::Worker(const Setup& setup, MemoryPool& pool)
+Worker::Worker(const Setup& setup, const Team& team, MemoryPool& pool)
     : self_(setup.self),
+      team_(team),
+      index_(team.size()),
+      lane_options_(setup.cluster),
+      has_users_(!setup.users.empty()),
+      inside_(setup.inside),
+      pool_(pool),
       map_(MapOfOneNode(self_)),
       commands_(*this, setup.users, setup.shared),
-      memory_(pool, setup.workers),
-      cluster_(setup.cluster),
-      sessions_{clock_, commands_, cluster_, setup.timeouts, setup.cluster.requests_max},
+      memory_(pool, setup.memory_shares),
+      sessions_{clock_, commands_, lanes_, setup.timeouts, setup.cluster.requests_max},
       services_{loop_, memory_, sessions_} {
   if (setup.scripts_are_off) commands_.TurnScriptsOff();
-  loop_.Watch(cluster_.descriptor(), *this, {.read = true});
+  if (!inside_) close_lanes_at_ = Instant{};
 }
 
 Worker::~Worker() { Stop(); }
 
 void Worker::Start() {
   thread_ = std::thread([this] {
-    pthread_setname_np(pthread_self(), "proxy");
+    pthread_setname_np(pthread_self(), "gateway");
     while (!stopping_) Turn();
   });
 }
@@ -60,24 +74,52 @@ void Worker::Stop() {
 
 // The requests of all connections that are read in one turn leave together, one message a server.
 void Worker::Turn() {
-  const uint64_t cluster_changes = cluster_.counters().cluster_changes;
   const Instant began = loop_.Now();
-  cluster_.Poll();
-  if (cluster_.counters().cluster_changes != cluster_changes) {
-    spdlog::warn("the cluster does not answer, and --servers leads to another; going on with that");
-  }
+  PollLanes();
   if (began >= drain_at_) DrainConnections();
   RunOneCostlyCommand();
   FinishConnectionsTurns();
   std::erase_if(orphans_, [](const auto& session) { return !session->HasRequestsInFlight(); });
   if (leave_by_) has_left_ = connections_.empty() || loop_.Now() >= *leave_by_;
   sessions_.pauses.NoteRunning(sessions_.FullTime(clock_.Now()));
-  const Duration sleep =
-      std::min(cluster_.NextTimeout(), leave_by_ ? kDrainInterval : Pauses::kInterval);
+  Duration sleep = leave_by_ ? kDrainInterval : Pauses::kInterval;
+  for (const SocketLane* lane : socket_lanes_) sleep = std::min(sleep, lane->NextTimeout());
   const Instant now = loop_.Now();
   // Input gets as much time as replies took, or large replies would starve it.
   loop_.Poll(services_.woken.empty() && sessions_.costly.empty() ? now + sleep : Instant{},
              std::max(kInputTimeMin, now - began));
+}
+
+// Only a gateway that checks its own clients may claim the rights of a peer. One without users
+// logs in nowhere, and so opens no door to servers that have some.
+std::shared_ptr<Lane> Worker::OpenLane(const Lane::Key& key) {
+  client::Options options = lane_options_;
+  options.is_batch = key.is_batch;
+  options.cost_max_ms = key.cost_max_ms;
+  if (!key.user.empty()) {
+    options.login.user = key.user;
+    options.login.password = key.password;
+  }
+  const bool proves_the_secret = inside_ && has_users_ && key.user.empty();
+  const auto close = [this](SocketLane* closed) {
+    AddCounters(closed->cluster().counters(), closed_lanes_);
+    std::erase(socket_lanes_, closed);
+    delete closed;
+  };
+  const std::shared_ptr<SocketLane> opened(
+      new SocketLane(loop_, std::move(options), inside_ ? &*inside_ : nullptr, proves_the_secret),
+      close);
+  socket_lanes_.push_back(opened.get());
+  return {opened, &opened->lane()};
+}
+
+void Worker::PollLanes() {
+  if (const Instant now = loop_.Now(); now >= close_lanes_at_) {
+    close_lanes_at_ = now + kUnusedLaneTime;
+    lanes_.CloseUnused();
+  }
+  for (SocketLane* lane : socket_lanes_) lane->Poll();
+  lanes_.NoteTimeMissed();
 }
 
 void Worker::RunOneCostlyCommand() {
@@ -119,6 +161,28 @@ void Worker::DrainConnections() {
   for (const auto& connection : connections_) connection->Drain(now);
 }
 
+void Worker::AcceptFrom(Socket listener, std::function<void(Socket)> take) {
+  loop_.Post(
+      [this, listener = std::make_shared<Socket>(std::move(listener)), take = std::move(take)] {
+        if (!leave_by_) acceptors_.emplace_back(loop_, std::move(*listener), take);
+      });
+}
+
+void Worker::SetPeers(Peers peers) {
+  loop_.Post([this, peers = std::move(peers)] {
+    inside_->peers = peers;
+    lanes_.SetPassesLoginsOn(has_users_ &&
+                             (peers.some_need_passwords || inside_->peer_secret.empty()));
+    close_lanes_at_ = Instant{};
+  });
+}
+
+bool Worker::PostTo(uint16_t thread, std::function<void(Commands&)> task) {
+  Worker& other = *team_[thread];
+  other.loop_.Post([&other, task = std::move(task)] { task(other.commands_); });
+  return true;
+}
+
 void Worker::Adopt(Newcomer newcomer) {
   loop_.Post([this, newcomer = std::make_shared<Newcomer>(std::move(newcomer))] {
     if (leave_by_) return;
@@ -135,8 +199,7 @@ void Worker::SetUsers(Users users) {
 
 void Worker::Leave() {
   loop_.Post([this] {
-    const Timeouts& timeouts = sessions_.timeouts;
-    const Duration timeout = std::max(timeouts.request, timeouts.read.value_or(Duration{}));
+    const Duration timeout = sessions_.timeouts.Longest();
     sessions_.answer_by = clock_.Now() + timeout;
     leave_by_ = loop_.Now() + timeout + kLastRepliesTime;
     DrainConnections();
@@ -150,17 +213,33 @@ std::future<Worker::Vitals> Worker::AskForVitals() {
 }
 
 Worker::Vitals Worker::TakeVitals() const {
-  Vitals vitals{sessions_.traffic, cluster_.counters(), memory_.usage(), connections_.size(),
-                cluster_.unfinished()};
-  if (!cluster_.ready()) vitals.trouble = cluster_.last_trouble();
+  Vitals vitals{sessions_.traffic, closed_lanes_, memory_.usage(), connections_.size()};
+  bool is_ready = false;
+  for (const SocketLane* lane : socket_lanes_) {
+    const client::Client& cluster = lane->cluster();
+    AddCounters(cluster.counters(), vitals.cluster);
+    vitals.unfinished += cluster.unfinished();
+    is_ready |= cluster.ready();
+  }
+  if (!is_ready) {
+    vitals.trouble = socket_lanes_.empty() ? "" : socket_lanes_.front()->cluster().last_trouble();
+  }
   return vitals;
 }
 
+std::optional<ClusterClock::Time> Worker::ClusterTime() const {
+  for (const SocketLane* lane : socket_lanes_) {
+    if (!lane->cluster().ready()) continue;
+    const WallMs time = lane->cluster().ClusterTime();
+    return ClusterClock::Time{time, time};
+  }
+  return std::nullopt;
+}
+
 NodeFacts Worker::Facts() const {
-  const ClientMemory::Usage usage = memory_.usage();
   return {.clients = connections_.size(),
           .connections_made = sessions_.traffic.sessions_opened,
-          .memory_used = usage.fixed_bytes + usage.buffered_bytes,
+          .memory_used = pool_.Used() + pool_.ClientBytes(),
           .commands = sessions_.traffic.commands,
           .uptime = clock_.Now() - started_at_};
 }

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <atomic>
+#include <deque>
 #include <future>
 #include <memory>
 #include <optional>
@@ -12,19 +13,22 @@
 
 #include "command/command.h"
 #include "gateway/connection.h"
+#include "gateway/inside.h"
 #include "gateway/session.h"
+#include "gateway/socket_lane.h"
 #include "gimbal/client.h"
 #include "io/loop/event_loop.h"
+#include "io/net/acceptor.h"
 #include "shard/client_memory.h"
 
 namespace gimbal::gateway {
 
-// One of the proxy's threads: some of the clients' connections, and a client of the cluster.
+// One of a gateway's threads: some of the clients' connections, and its lanes to the cluster.
 // Workers share only the budget of memory and a SharedNodeState. The public calls are for other
 // threads.
 //
 // To its clients it is a cluster of one node, which owns every slot.
-class Worker final : private NodeView, private Watcher {
+class Worker final : private NodeView {
  public:
   struct Setup {
     // The address that clients are told.
@@ -34,6 +38,10 @@ class Worker final : private NodeView, private Watcher {
     Users users;
     bool scripts_are_off = false;
     size_t workers = 1;
+    // Each worker is assured of one of this many parts of the memory for clients.
+    size_t memory_shares = 1;
+    // Nothing in a proxy, all of whose lanes have the login in `cluster`.
+    std::optional<Inside> inside;
     std::shared_ptr<SharedNodeState> shared = std::make_shared<SharedNodeState>();
   };
 
@@ -47,10 +55,17 @@ class Worker final : private NodeView, private Watcher {
     std::optional<std::string> trouble;
   };
 
-  Worker(const Setup& setup, MemoryPool& pool);
+  using Team = std::vector<std::unique_ptr<Worker>>;
+
+  // It is to be the next of `team`, which must be complete before any of them starts.
+  Worker(const Setup& setup, const Team& team, MemoryPool& pool);
   ~Worker() override;
 
+  // Until it leaves. `take` is called on its thread.
+  void AcceptFrom(Socket listener, std::function<void(Socket)> take);
   void Adopt(Newcomer newcomer);
+  // Inside a server it opens no lane before the first call.
+  void SetPeers(Peers peers);
   void SetUsers(Users users);
   std::future<Vitals> AskForVitals();
   // It answers the requests that it has read, and closes its connections.
@@ -60,18 +75,15 @@ class Worker final : private NodeView, private Watcher {
   void Start();
   // Returns when its thread has ended.
   void Stop();
-  // Only for use while its thread does not run.
-  EventLoop& loop() { return loop_; }
 
  private:
   void Turn();
+  std::shared_ptr<Lane> OpenLane(const Lane::Key& key);
+  void PollLanes();
   void RunOneCostlyCommand();
   void FinishConnectionsTurns();
   void DrainConnections();
   Vitals TakeVitals() const;
-
-  // The library's descriptor only wakes the loop, since every turn polls the library.
-  void OnReady(Readiness /*ready*/) override {}
 
   NodeId Self() const override { return {self_.id, 0}; }
   const ServerInfo& Server() const override { return self_; }
@@ -79,23 +91,33 @@ class Worker final : private NodeView, private Watcher {
   NodeFacts Facts() const override;
   const Clock& clock() const override { return clock_; }
   Instant MonotonicNow() const override { return clock_.Now(); }
-  std::optional<ClusterClock::Time> ClusterTime() const override {
-    if (!cluster_.ready()) return std::nullopt;
-    const WallMs time = cluster_.ClusterTime();
-    return ClusterClock::Time{time, time};
-  }
+  std::optional<ClusterClock::Time> ClusterTime() const override;
+  uint16_t CountThreads() const override { return team_.size(); }
+  uint16_t OwnThread() const override { return index_; }
+  bool PostTo(uint16_t thread, std::function<void(Commands&)> task) override;
   std::optional<DigestPart> DigestOf(Slot /*slot*/, uint32_t /*hash_from*/) const override {
     return std::nullopt;
   }
 
   const ServerInfo self_;
+  const Team& team_;
+  const uint16_t index_;
+  const client::Options lane_options_;
+  const bool has_users_;
+  std::optional<Inside> inside_;
+  const MemoryPool& pool_;
   const ClusterMap map_;
   const SystemClock clock_;
   const Instant started_at_ = clock_.Now();
   EventLoop loop_;
   Commands commands_;
   ClientMemory memory_;
-  client::Client cluster_;
+  std::vector<SocketLane*> socket_lanes_;
+  // What the lanes that have been closed had counted.
+  client::Counters closed_lanes_;
+  Lanes lanes_{std::bind_front(&Worker::OpenLane, this)};
+  Instant close_lanes_at_ = Instant::max();
+  std::deque<Acceptor> acceptors_;
   SessionServices sessions_;
   Connection::Services services_;
   absl::flat_hash_set<std::unique_ptr<Connection>> connections_;

@@ -20,10 +20,15 @@ uint32_t LimitIn(std::string_view word, uint32_t most) {
   return limit <= most ? limit : 0;
 }
 
+bool IsAGatewayOption(std::string_view word) {
+  const size_t equals = word.find('=');
+  return equals != std::string_view::npos && GatewayOptions::IsName(word.substr(0, equals));
+}
+
 // As a password, it is far likelier to show that the real one is missing.
 bool ReadsAsAnOption(std::string_view word) {
   return word == "+@scripting" || word == "batch" || word.starts_with("max-rate=") ||
-         word.starts_with("max-cost-ms=") || word.starts_with('~');
+         word.starts_with("max-cost-ms=") || word.starts_with('~') || IsAGatewayOption(word);
 }
 
 absl::StatusOr<User> UserIn(const TypedLine& line, std::span<const std::string> words) {
@@ -48,12 +53,17 @@ absl::StatusOr<User> UserIn(const TypedLine& line, std::span<const std::string> 
       if (user.cost_max_ms == 0) {
         return line.Mistake(fmt::format("needs a max-cost-ms from 1 to {}", kRequestWorkMax / 1ms));
       }
+    } else if (IsAGatewayOption(word)) {
+      const size_t equals = word.find('=');
+      const std::string_view mistake =
+          user.gateway.Set(word.substr(0, equals), word.substr(equals + 1));
+      if (!mistake.empty()) return line.Mistake(fmt::format("has a bad option: {}", mistake));
     } else if (word.size() > 1 && word.starts_with('~')) {
       pattern_bytes += user.key_patterns.emplace_back(word.substr(1)).size();
     } else {
       return line.Mistake(
           "is not NAME read-only|read-write PASSWORD [+@scripting] [~PATTERN...] [batch] "
-          "[max-rate=N] [max-cost-ms=N]");
+          "[max-rate=N] [max-cost-ms=N] [read-deadline-ms=N] [split-multi=yes] [ordered=yes]");
     }
   }
   if (pattern_bytes > kPatternBytesMax) return line.Mistake("has over 1024 bytes of patterns");
@@ -77,7 +87,7 @@ absl::Status Credentials::Reload() {
   const auto fresh_token =
       files.token.empty() ? token.Get() : ReadSecret(files.token, kSecretBytesMin);
   if (!fresh_token.ok()) return fresh_token.status();
-  const auto fresh_users = files.users.empty() ? Users() : ReadUsers(files.users, has_peers);
+  const auto fresh_users = files.users.empty() ? Users() : ReadUsers(files.users);
   if (!fresh_users.ok()) return fresh_users.status();
   const TlsContext fresh_tls(files.tls);
   if (!fresh_tls.error().empty()) return absl::InvalidArgumentError(fresh_tls.error());
@@ -111,7 +121,7 @@ absl::StatusOr<std::string> ReadSecret(const std::string& path, size_t bytes_min
   return first.Mistake(fmt::format("must have at least {} characters", bytes_min));
 }
 
-absl::StatusOr<Users> ReadUsers(const std::string& path, bool is_for_a_server) {
+absl::StatusOr<Users> ReadUsers(const std::string& path) {
   const auto lines = ReadTypedFile(path);
   if (!lines.ok()) return lines.status();
   Users users;
@@ -122,11 +132,6 @@ absl::StatusOr<Users> ReadUsers(const std::string& path, bool is_for_a_server) {
     if (absl::Status visible = CheckVisible(line); !visible.ok()) return visible;
     const absl::StatusOr<User> user = UserIn(line, words);
     if (!user.ok()) return user.status();
-    if (user->HasLimits() && !is_for_a_server) {
-      return line.Mistake(
-          "has batch, max-rate or max-cost-ms, which only servers apply: give them to the proxy's "
-          "--cluster-user");
-    }
     users.push_back(*user);
   }
   if (users.empty()) return absl::InvalidArgumentError("cannot read any user from " + path);

@@ -67,6 +67,6 @@ struct Credentials {
 // Its first line, which only comments may follow. Errors never quote the file's contents.
 absl::StatusOr<std::string> ReadSecret(const std::string& path, size_t bytes_min);
 // Lines of NAME read-only|read-write PASSWORD; blank ones and those that start with # are skipped.
-absl::StatusOr<Users> ReadUsers(const std::string& path, bool is_for_a_server = true);
+absl::StatusOr<Users> ReadUsers(const std::string& path);
 
 }  // namespace gimbal

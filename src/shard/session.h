@@ -69,7 +69,7 @@ class Session final : private Requester, private RunQueue::Task {
   // Not if its input is overdue already. Nor in the midst of a client's greeting, or its several
   // round trips would each wait a second.
   bool MayBePutOff() const;
-  bool IsBatch() const { return client_.is_batch || (client_.user && client_.user->is_batch); }
+  bool IsBatch() const { return client_.IsBatch(); }
   bool IsMultiplexed() const { return client_.multiplexed; }
   uint64_t requests() const { return client_.requests; }
   uint64_t writes() const { return writes_; }

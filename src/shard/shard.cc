@@ -36,7 +36,7 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
       map_follower_({options.server.id, options.index}, clock, outbox, options.coordinators),
       store_(pool),
       context_{{options.server.id, options.index}, clock, outbox, pool, store_, map(), *this},
-      client_memory_(pool, options.server.shards),
+      client_memory_(pool, options.client_memory_shares.value_or(options.server.shards)),
       waitlist_(client_memory_, runner_),
       run_queue_(clock, client_memory_),
       tablets_(context_, options.server.shards, options.chunk_bytes),

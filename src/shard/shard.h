@@ -55,6 +55,8 @@ struct ShardOptions {
   std::shared_ptr<ShardGroup> group;
   // Optional. It must outlive the shard.
   KernelCounts* kernel = nullptr;
+  // It is assured of one of this many parts of the memory for clients; by default, the shards.
+  std::optional<size_t> client_memory_shares;
 };
 
 // Everything that one thread of a server does, without the I/O. A turn of its loop is

@@ -66,9 +66,11 @@ struct ServerInfo {
   // A coordinator has found only new processes running. This one is dead, or else the map is a
   // clone's, and it runs in the original. So it is not dialled, and no client is sent there.
   bool is_unproven = false;
+  // As clients are told it. The port is zero if it has none.
+  ClientAddress gateway;
   GIMBAL_FIELDS(id, name, host, zone, port, shards, memory_budget, state, may_free_loaded, version,
                 has_died, announced, has_tls, absence, expected_by, drains_but_stays, has_saved,
-                is_unproven)
+                is_unproven, gateway)
 
   bool Valid() const {
     return id != ServerId{} && shards > 0 && absence <= PlannedAbsence::kMaintenance;

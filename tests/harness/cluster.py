@@ -1,5 +1,6 @@
 """etcd, coordinators and servers, as separate processes on free ports."""
 
+import contextlib
 import http.client
 import json
 import shutil
@@ -38,13 +39,14 @@ class Cluster:
         self.ports = PortBlock(port_count)
         self.etcd, self.coordinators, self.servers, self.proxies, self.watchers = [], [], [], [], []
         # For processes that are added from now on, and for admin commands.
-        self.program, self.environment = GIMBAL, {}
+        self.program, self.environment, self.gateways = GIMBAL, {}, False
         self.admin_host = Host()
         self._to_close = []
 
     def start(self, servers=5, coordinators=1, etcd=1, init=True, machines=None,
-              server_flags=(), coordinator_flags=(), etcd_flags=(), program=None, environment=()):
-        """The servers are dealt out over `machines` in turn."""
+              server_flags=(), coordinator_flags=(), etcd_flags=(), program=None, environment=(), gateways=False):
+        """The servers are dealt out over `machines` in turn. With `gateways`, each has one."""
+        self.gateways |= gateways
         self.program = program or self.program
         self.environment.update(environment)
         self.add_etcd(etcd, *etcd_flags)
@@ -84,12 +86,16 @@ class Cluster:
     def add_server(self, *flags, memory=None, machine=None):
         """Servers with the same `machine`, a number from 1, have the same address."""
         name = f"s{len(self.servers) + 1}"
-        host, port = self._place(name, 2 * self.threads + 2, machine)
-        return self._add(self.servers, name, host, port, [
+        host, port = self._place(name, 2 * self.threads + 2 + self.gateways, machine)
+        server = self._add(self.servers, name, host, port, [
             self.program, "server", "--name", name, *self._listen_flags(host, port), "--coordinators", self.at,
             "--threads", self.threads, "--memory", memory or self.memory,
-            *(["--data-dir", self.folder / name] if self.disks else []), *flags,
+            *(["--data-dir", self.folder / name] if self.disks else []),
+            *(["--gateway-port", port + 2 * self.threads + 2] if self.gateways else []), *flags,
         ])
+        server.gateway_port = port + 2 * self.threads + 2
+        server.gateway_address = f"{host.address}:{server.gateway_port}"
+        return server
 
     def add_proxy(self, *flags, seeds=None):
         """Returns when it listens."""
@@ -294,6 +300,13 @@ class Cluster:
     def connect(self, server, shard=0):
         self._to_close.append(self._connect(self[server], shard))
         return self._to_close[-1]
+
+    def connect_gateway(self, server="s1"):
+        """Waits until that server's gateway listens."""
+        def attempt():
+            with contextlib.suppress(ConnectionRefusedError):
+                return self.connect(server, self[server].gateway_port - self[server].port)
+        return wait_until(attempt, f"the gateway of {server}")
 
     def _connect(self, process, shard):
         port = process.port + shard

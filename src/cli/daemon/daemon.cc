@@ -68,21 +68,22 @@ void AddIdentityFlags(CLI::App& app, Identity& identity) {
   app.add_flag("--insecure", identity.insecure, "Listen beyond loopback without credentials");
 }
 
-void AddAnnounceFlags(CLI::App& app, Identity& identity) {
-  // It goes into MOVED and CLUSTER NODES as it is, and need not resolve here.
-  const auto check_host = [](const std::string& host) -> std::string {
-    const auto is_allowed = [](char c) {
-      return std::isalnum(static_cast<unsigned char>(c)) != 0 ||
-             std::string_view(".-_:").find(c) != std::string_view::npos;
-    };
-    const bool is_host = !host.empty() && host.size() <= 253 &&
-                         std::ranges::all_of(host, is_allowed) &&
-                         std::ranges::count(host, ':') != 1 && host != "0.0.0.0" && host != "::";
-    return is_host ? "" : "give an address or a name that clients can connect to, without a port";
+// It goes into MOVED and CLUSTER NODES as it is, and need not resolve here.
+std::string CheckAnnouncedHost(const std::string& host) {
+  const auto is_allowed = [](char c) {
+    return std::isalnum(static_cast<unsigned char>(c)) != 0 ||
+           std::string_view(".-_:").find(c) != std::string_view::npos;
   };
+  const bool is_host = !host.empty() && host.size() <= 253 &&
+                       std::ranges::all_of(host, is_allowed) &&
+                       std::ranges::count(host, ':') != 1 && host != "0.0.0.0" && host != "::";
+  return is_host ? "" : "give an address or a name that clients can connect to, without a port";
+}
+
+void AddAnnounceFlags(CLI::App& app, Identity& identity) {
   app.add_option("--announce-host", identity.announced.host,
                  "What clients are told instead of --host, as behind a NAT")
-      ->check(check_host);
+      ->check(CheckAnnouncedHost);
   app.add_option("--announce-port", identity.announced.port,
                  "What clients are told instead of --port")
       ->check(CLI::Range(1, UINT16_MAX).description(""));

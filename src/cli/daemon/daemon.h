@@ -16,6 +16,8 @@ namespace gimbal {
 void AddIdentityFlags(CLI::App& app, Identity& identity);
 // For those that tell clients where to connect.
 void AddAnnounceFlags(CLI::App& app, Identity& identity);
+// Returns what is wrong with it; empty if nothing is.
+std::string CheckAnnouncedHost(const std::string& host);
 
 // Sets up logging and signals. Call it before any thread starts.
 void BeginDaemon(const std::string& name);

@@ -19,6 +19,14 @@ constexpr int kThreadsMax = 128;
 // The other half is for the kernel's network work, which costs about as much as ours.
 uint16_t DefaultThreads() { return std::clamp<size_t>(CountCores() / 2, 1, 16); }
 
+Endpoint GatewayAddressIn(const std::string& text) {
+  const absl::StatusOr<Endpoint> endpoint = Endpoint::Parse(text);
+  const std::string mistake =
+      endpoint.ok() ? CheckAnnouncedHost(endpoint->host) : std::string(endpoint.status().message());
+  if (!mistake.empty()) throw CLI::ValidationError("--announce-gateway", mistake);
+  return *endpoint;
+}
+
 // Returns whether the process must start itself again.
 absl::StatusOr<bool> Serve(const ServerOptions& options) {
   BeginDaemon(options.identity.name);
@@ -59,6 +67,21 @@ Action Define(CLI::App& app) {
   app.add_option("--threads", options->threads,
                  "Shards, one thread each [half the cores, up to 16]")
       ->check(CLI::Range(1, kThreadsMax));
+  // It spares clients the map, and gathers many clients' keys into one packet. It is off only
+  // because it needs a port; the packages and `gimbal local` give it one. See docs/gateway.md.
+  app.add_option("--gateway-port", options->gateway.port,
+                 "Where plain Redis clients reach every key of the cluster [no gateway]")
+      ->check(CLI::Range(1, UINT16_MAX).description(""));
+  app.add_option_function<std::string>(
+         "--announce-gateway",
+         [options](const std::string& text) {
+           options->gateway.announced = GatewayAddressIn(text);
+         },
+         "Where clients reach the gateway, such as a load balancer [--gateway-port on its host]")
+      ->type_name("HOST:PORT");
+  app.add_option("--gateway-threads", options->gateway.threads,
+                 "Fewer gather more keys into each packet [one for every four shards]")
+      ->check(CLI::Range(1, kThreadsMax));
   // Pinned shards do not queue for a CPU. Unpinned ones on 10 crowded CPUs queued for up to 18% of
   // a move, and pinned ones on 32 for none; pinning alone was not measured. It is off because only
   // the operator knows which CPUs are free; turn it on wherever the server has cores of its own.
@@ -87,7 +110,8 @@ Action Define(CLI::App& app) {
                       .description(""))
       ->type_name("auto|on|off");
   app.footer(
-      "It uses the ports from --port to --port + 2 * threads + 1. Clients start at --port;\n"
+      "It uses the ports from --port to --port + 2 * threads + 1. Cluster clients start at\n"
+      "--port, and plain ones use --gateway-port.\n"
       "/metrics, /healthz, /servingz and /readyz are at --port + 2 * threads.\n\n"
       "On SIGTERM it serves until other servers have its data, and then exits. A second signal\n"
       "stops it at once. If you will start it again at once, send SIGUSR2: its data then stays\n"

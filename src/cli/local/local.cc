@@ -50,14 +50,17 @@ absl::Status CheckFree(const fs::path& dir, const LocalPlan& plan) {
     return absl::FailedPreconditionError(fmt::format(
         "a cluster is running there; stop it with `gimbal local down --dir {}`", dir.string()));
   }
+  std::vector<Endpoint> wanted = plan.gateways;
   for (const LocalPlan::Process& process : plan.processes) {
     for (int i = 0; i < process.port_count; ++i) {
-      const auto probe =
-          Socket::Listen({kLocalHost, static_cast<uint16_t>(process.first_port + i)});
-      if (probe.ok()) continue;
-      return absl::UnavailableError(std::string(probe.status().message()) +
-                                    "; choose another --port");
+      wanted.push_back({kLocalHost, static_cast<uint16_t>(process.first_port + i)});
     }
+  }
+  for (const Endpoint& endpoint : wanted) {
+    const auto probe = Socket::Listen(endpoint);
+    if (probe.ok()) continue;
+    return absl::UnavailableError(std::string(probe.status().message()) +
+                                  "; choose another --port");
   }
   return absl::OkStatus();
 }
@@ -211,19 +214,26 @@ std::string HowToLogIn(const LocalSecrets& secrets) {
 void PrintWelcome(const Flags& flags, const LocalPlan& plan) {
   if (flags.json) {
     const std::string server = fmt::format("{}:{}", kLocalHost, flags.options.port);
-    fmt::print("{}\n", Json{{"server", server}, {"at", plan.coordinator_list}}.dump());
+    Json gateways = Json::array();
+    for (const Endpoint& gateway : plan.gateways) gateways.push_back(gateway.ToString());
+    fmt::print(
+        "{}\n",
+        Json{{"server", server}, {"gateways", gateways}, {"at", plan.coordinator_list}}.dump());
     return;
   }
   fmt::print(
       "A cluster of {0} servers is serving. Each process has its log, its pid and a script that\n"
-      "restarts it in {1}/NAME. The dashboard is at {5}://{6}/\n\n"
-      "{4} -c -p {2} set greeting hello\n"
+      "restarts it in {1}/NAME. The dashboard is at {5}://{6}/\n"
+      "Any Redis client reaches every key at a gateway: {7} to port {9}.\n"
+      "Cluster clients start at port {2}.\n\n"
+      "{4} -p {8} set greeting hello\n"
       "  export GIMBAL_AT={3}\n"
       "  gimbal status\n"
       "  gimbal local down --dir {1}\n",
       flags.options.servers, flags.dir, flags.options.port, plan.coordinator_list,
       flags.options.secure ? HowToLogIn(LocalSecrets(flags.dir)) : "  redis-cli",
-      flags.options.secure ? "https" : "http", plan.coordinators.front().ToString());
+      flags.options.secure ? "https" : "http", plan.coordinators.front().ToString(),
+      plan.gateways.front().ToString(), plan.gateways.front().port, plan.gateways.back().port);
 }
 
 absl::Status Up(Flags flags, const CLI::App& up) {
@@ -322,8 +332,9 @@ void AddUpFlags(CLI::App& up, LocalOptions& options) {
   add_count("--servers", options.servers, "Servers", kCopies, 100);
   add_count("--threads", options.threads, "Threads of each server", 1, 64);
   AddSizeFlag(up, "--memory", options.memory_bytes, "Memory of each server [1G]");
-  add_count("--port", options.port, "The first server's; the first coordinator's is 400 more", 1,
-            UINT16_MAX);
+  add_count("--port", options.port,
+            "The first server's; the first coordinator's is 400 more, and the first gateway's 430",
+            1, UINT16_MAX);
   add_count("--coordinators", options.coordinators, "Coordinators", 1, kLocalCoordinatorsMax);
   add_count("--etcd-members", options.etcd_members, "Members of etcd", 1, 7);
   // It keeps this machine's other users out. It is off because every client then needs the

@@ -11,10 +11,11 @@
 namespace gimbal {
 namespace {
 
-// From --port: the servers, then the coordinators, then etcd.
+// From --port: the servers, then the coordinators, then etcd, then the gateways.
 constexpr int kCoordinatorOffset = 400;
 constexpr int kEtcdOffset = kCoordinatorOffset + kLocalCoordinatorsMax * kCoordinatorPortCount;
 constexpr int kEtcdPortCount = 2;
+constexpr int kGatewayOffset = 430;
 
 std::string Url(int port) { return fmt::format("https://{}:{}", kLocalHost, port); }
 
@@ -88,7 +89,7 @@ absl::StatusOr<LocalPlan> LocalPlan::For(const LocalOptions& options) {
         fmt::format("{} servers of {} threads need more than the {} ports that there are for them",
                     options.servers, options.threads, kCoordinatorOffset));
   }
-  if (options.port + kEtcdOffset + options.etcd_members * kEtcdPortCount > UINT16_MAX) {
+  if (options.port + kGatewayOffset + options.servers > UINT16_MAX) {
     return absl::InvalidArgumentError("--port is too high");
   }
 
@@ -105,9 +106,12 @@ absl::StatusOr<LocalPlan> LocalPlan::For(const LocalOptions& options) {
     plan.coordinator_list += (i > 0 ? "," : "") + plan.coordinators.back().ToString();
   }
   for (int i = 0; i < options.servers; ++i) {
+    const auto gateway_port = static_cast<uint16_t>(options.port + kGatewayOffset + i);
+    plan.gateways.push_back({kLocalHost, gateway_port});
     AddGimbal(plan, options, "server", i, options.port + i * server_ports, server_ports,
               {"--coordinators", plan.coordinator_list, "--threads",
-               std::to_string(options.threads), "--memory", std::to_string(options.memory_bytes)});
+               std::to_string(options.threads), "--memory", std::to_string(options.memory_bytes),
+               "--gateway-port", std::to_string(gateway_port)});
     if (options.secure) Secure(plan, {{"--users-file", LocalSecrets::kUsers}});
     if (!options.no_disk) plan.processes.back().command.emplace_back("--data-dir=data");
   }

@@ -37,7 +37,8 @@ struct LocalPlan {
   // In the order in which to start them.
   std::vector<Process> processes;
   std::vector<Endpoint> coordinators;
-  // The same, for --at.
+  std::vector<Endpoint> gateways;
+  // The coordinators, for --at.
   std::string coordinator_list;
 };
 

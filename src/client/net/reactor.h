@@ -19,7 +19,7 @@ class SocketStream;
 
 // The client's environment in a real program: an event loop over sockets. It is apart from the
 // servers' loop so that the library links nothing else.
-class Reactor final : public Environment {
+class Reactor : public Environment {
  public:
   Reactor();
   ~Reactor() override;
@@ -38,6 +38,9 @@ class Reactor final : public Environment {
   // that it shared with the parent, and their owners must close them.
   bool LeaveParent();
   int descriptor() const { return epoll_; }
+
+  // Streams that name this file then use `tls`, and never read the file.
+  void UseTls(const std::string& ca_file, const TlsContext& tls) { tls_[ca_file] = tls; }
 
   // The rest is for its streams. Watching is edge-triggered, for reading and writing, until the
   // descriptor is closed.

@@ -71,7 +71,8 @@ SocketStream::~SocketStream() {
 
 void SocketStream::Open(Target target) {
   target_ = std::move(target);
-  tls_ = reactor_.TlsWith(target_.tls_ca_file).DialOrResume(target_.host, target_.port);
+  const std::string& name = target_.certified_host.empty() ? target_.host : target_.certified_host;
+  tls_ = reactor_.TlsWith(target_.tls_ca_file).DialOrResume(name, target_.port);
 }
 
 bool SocketStream::Send(std::string& bytes) {

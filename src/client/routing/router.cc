@@ -52,6 +52,10 @@ RemoteSettings SettingsFor(const Options& options, const RoutingPolicy& policy) 
   }
   if (options.is_batch)
     AppendCommand({"CLIENT", "CAPA", "BATCH"}, settings.greeting.emplace_back());
+  if (options.cost_max_ms != 0) {
+    AppendCommand({"CLIENT", "CAPA", "MAX-COST-MS=" + std::to_string(options.cost_max_ms)},
+                  settings.greeting.emplace_back());
+  }
   settings.looks_up_ahead = options.looks_up_ahead;
   policy.Configure(settings);
   return settings;

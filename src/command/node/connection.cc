@@ -48,7 +48,8 @@ bool Authenticate(std::string_view name, std::string_view password, NodeCall& ca
     call.client.rights = user.rights;
     call.client.user = std::make_unique<const User>(user);
     call.client.rate_limit =
-        user.rate_max == 0 ? nullptr : &call.commands.shared().rate_limits.Of(user.name);
+        user.rate_max == 0 ? nullptr : &call.commands.shared().rate_limits->Of(user.name);
+    call.client.gateway = user.gateway;
     return true;
   }
   // So that the time taken does not tell which names exist.
@@ -195,12 +196,17 @@ void ClientSetInfo(NodeCall& call) {
 
 // Words that are not known are ignored, so that a client can name later ones.
 void ClientCapa(NodeCall& call) {
+  constexpr std::string_view kMaxCost = "max-cost-ms=";
   for (size_t i = 2; i < call.args.size(); ++i) {
     call.client.skips_filling |= IsWord(call.args[i], "skip-filling");
     call.client.keeps_large_apart |= IsWord(call.args[i], "large-apart");
     call.client.takes_map_changes |= IsWord(call.args[i], "map-changes");
     call.client.keeps_watch |= IsWord(call.args[i], "keeps-watch");
     call.client.is_batch |= IsWord(call.args[i], "batch");
+    if (IsWord(call.args[i].substr(0, kMaxCost.size()), kMaxCost)) {
+      const uint8_t ms = ParseInteger<uint8_t>(call.args[i].substr(kMaxCost.size())).value_or(0);
+      call.client.cost_max_ms = std::min<int64_t>(ms, kRequestWorkMax / 1ms);
+    }
   }
   call.reply.Ok();
 }
@@ -238,6 +244,8 @@ void Reset(NodeCall& call) {
   client.user.reset();
   client.rate_limit = nullptr;
   client.is_batch = false;
+  client.cost_max_ms = 0;
+  client.gateway = {};
   client.rights = call.commands.FirstRights();
   call.reply.Simple("RESET");
 }

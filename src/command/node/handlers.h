@@ -17,6 +17,12 @@ NodeHandler Ok, Ping, Echo, Quit, Select, Hello, Auth, ReadOnly, ReadWrite;
 NodeHandler ClientId, ClientGetName, ClientSetName, ClientSetInfo, ClientCapa, Reset;
 NodeHandler GimbalMultiplex, GimbalDeadline, GimbalClock;
 
+// gateway_proof.cc
+NodeHandler GimbalChallenge, GimbalProve;
+
+// command/gateway_options.cc
+NodeHandler GimbalOptions;
+
 // clients.cc
 NodeHandler ClientInfo, ListClients, ClientKill;
 

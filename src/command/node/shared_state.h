@@ -2,6 +2,8 @@
 
 #include <atomic>
 #include <cstdint>
+#include <memory>
+#include <string>
 
 #include "base/time.h"
 #include "command/node/map_replies.h"
@@ -27,12 +29,15 @@ class SharedMaximum {
   std::atomic<T> value_;
 };
 
-// What the threads of a server or a proxy share, so that clients see one node. What changes with
+// What the threads of a server or a gateway share, so that clients see one node. What changes with
 // every request stays with each thread, and is gathered by a survey.
 struct SharedNodeState {
   ScriptCache scripts;
   SlowLog slow_log;
-  RateLimits rate_limits;
+  // A server's gateway has the same, so a user gains nothing by using both ports.
+  std::shared_ptr<RateLimits> rate_limits = std::make_shared<RateLimits>();
+  // For GIMBAL CHALLENGE. Only a server has it, and it is set before the threads start.
+  std::string peer_secret;
   LatestMapReplies map_replies;
   std::atomic<uint64_t> last_client_id = 0;
   // The newest map by which any thread has swept.

@@ -20,16 +20,16 @@ namespace gimbal {
 template <typename Question>
 class Survey final : public Procedure {
  public:
-  // Replies at once if it can, as in a proxy, and otherwise leaves a procedure.
+  // Replies at once if it can, as on a single thread, and otherwise leaves a procedure.
   static void Run(NodeCall& call, const Question& empty) {
     Question own = empty;
     const bool is_done = own.Ask(call.commands, call.meter);
-    const uint16_t threads = call.node.Server().shards;
+    const uint16_t threads = call.node.CountThreads();
     if (is_done && threads == 1) return own.Answer(call.reply);
 
     auto survey = std::make_unique<Survey>(call.commands, empty);
     Tally& tally = *survey->tally_;
-    const uint16_t home = call.node.Self().shard;
+    const uint16_t home = call.node.OwnThread();
     for (uint16_t thread = 0; thread < threads; ++thread) {
       if (thread != home && call.node.PostTo(thread, Visit{survey->tally_, home, empty})) {
         ++tally.awaited;
@@ -69,6 +69,7 @@ class Survey final : public Procedure {
   bool HasItsOwnTimeout() const override {
     return requires { Question::kMayTakeLong; };
   }
+  bool NeedsData() const override { return false; }
   void RunStep(Slot /*slot*/, Transaction& /*transaction*/) override {}
   size_t MemoryBytes() const override {
     return tally_->total.MemoryBytes() + (own_ ? own_->MemoryBytes() : 0);
@@ -100,7 +101,7 @@ class Survey final : public Procedure {
       }
       WorkMeter unlimited;
       is_answered = question.Ask(thread, unlimited);
-      const uint16_t next = is_answered ? home : thread.node().Self().shard;
+      const uint16_t next = is_answered ? home : thread.node().OwnThread();
       thread.node().PostTo(next, std::move(*this));
     }
   };

@@ -44,6 +44,9 @@ void to_json(Json& json, const ServerStatus& server) {
   const ServerInfo& info = server.info;
   json = {{"name", info.name},
           {"address", Endpoint{info.host, info.port}.ToString()},
+          {"gateway", info.gateway.port == 0
+                          ? Json()
+                          : Json(Endpoint{info.gateway.host, info.gateway.port}.ToString())},
           {"state", NameOf(info.state)},
           {"absence", info.absence == PlannedAbsence::kNone ? Json() : Json(NameOf(info.absence))},
           {"incarnation", IncarnationOf(info)},

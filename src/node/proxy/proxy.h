@@ -4,17 +4,16 @@
 
 #include <atomic>
 #include <cstdint>
-#include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
-#include "gateway/worker.h"
 #include "gimbal/client.h"
-#include "io/net/acceptor.h"
 #include "node/http/http_server.h"
 #include "node/identity.h"
 #include "node/monitor/monitor.h"
+#include "node/server/gateway_port.h"
 #include "node/server/handshaker.h"
 #include "store/memory/memory_pool.h"
 
@@ -33,8 +32,8 @@ struct ProxyOptions {
   gateway::Timeouts timeouts;
 };
 
-// A process that speaks plain Redis to its clients, and uses the client library on their behalf.
-// See docs/proxy.md.
+// A gateway in a process of its own, without shards.
+// See docs/gateway.md.
 class Proxy {
  public:
   // It listens at once. Requests wait until it has the cluster's map, or for their timeout.
@@ -48,9 +47,6 @@ class Proxy {
   bool HasLeft() const;
 
  private:
-  // The first worker accepts, and the workers take the connections in turn.
-  void AcceptFrom(Socket listener, bool is_local);
-  void Deal(Newcomer newcomer);
   absl::StatusOr<Checkup> CheckUp() const;
   void ReportFirstContact() const;
 
@@ -58,10 +54,8 @@ class Proxy {
   Credentials credentials_;
   // It holds no data, and only gives the connections their budget.
   MemoryPool pool_;
-  std::vector<std::unique_ptr<gateway::Worker>> workers_;
-  std::deque<Acceptor> acceptors_;
-  std::atomic<size_t> next_worker_ = 0;
-  // It calls the workers, so it must end before they are destroyed.
+  std::optional<GatewayPort> gateway_;
+  // It calls the gateway, so it must end before that is destroyed.
   Handshaker handshaker_;
   // Empty unless it has made that file.
   std::string socket_path_;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <barrier>
 #include <future>
+#include <numeric>
 #include <thread>
 
 #include "base/keyed_hash.h"
@@ -24,9 +25,11 @@ constexpr size_t kHttpThreads = 4;
 // A server that was killed may keep its ports until it has given all its memory back.
 absl::Status AwaitPredecessor(const ServerOptions& options) {
   const auto deadline = std::chrono::steady_clock::now() + 5s;
-  for (int i = 0; i < ServerPortCount(options.threads);) {
-    absl::Status status =
-        Socket::Listen(options.identity.Bound(options.identity.port + i)).status();
+  std::vector<uint16_t> ports(ServerPortCount(options.threads));
+  std::iota(ports.begin(), ports.end(), options.identity.port);
+  if (options.gateway.port != 0) ports.push_back(options.gateway.port);
+  for (size_t i = 0; i < ports.size();) {
+    absl::Status status = Socket::Listen(options.identity.Bound(ports[i])).status();
     if (!absl::IsAlreadyExists(status)) {
       ++i;
     } else if (std::chrono::steady_clock::now() < deadline) {
@@ -138,16 +141,18 @@ std::jthread AnnounceLoading(const ServerOptions& options, const ServerInfo& inf
 }
 
 ServerInfo NewIncarnation(const ServerOptions& options) {
-  return {.id = options.witness ? options.witness->server() : ServerId{DrawIncarnation()},
-          .name = options.identity.name,
-          .host = options.identity.host,
-          .zone = options.zone,
-          .port = options.identity.port,
-          .shards = options.threads,
-          .memory_budget = options.memory_bytes,
-          .version = std::string(ProgramVersion()),
-          .announced = options.identity.announced,
-          .has_tls = options.identity.credentials.tls.enabled()};
+  ServerInfo info{.id = options.witness ? options.witness->server() : ServerId{DrawIncarnation()},
+                  .name = options.identity.name,
+                  .host = options.identity.host,
+                  .zone = options.zone,
+                  .port = options.identity.port,
+                  .shards = options.threads,
+                  .memory_budget = options.memory_bytes,
+                  .version = std::string(ProgramVersion()),
+                  .announced = options.identity.announced,
+                  .has_tls = options.identity.credentials.tls.enabled()};
+  info.gateway = options.gateway.AddressForClients(info);
+  return info;
 }
 
 }  // namespace
@@ -161,6 +166,7 @@ std::vector<Endpoint> ServerOptions::CoordinatorsPeerPorts() const {
 absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& options) {
   absl::Status valid = options.identity.Check(ServerPortCount(options.threads));
   valid.Update(CheckCpus(options));
+  valid.Update(options.gateway.Check(options.identity, ServerPortCount(options.threads)));
   valid.Update(CheckNameInCertificate(options.identity));
   if (!valid.ok()) return valid;
   KeyedHash::SetSecret({DrawIncarnation(), DrawIncarnation()});
@@ -179,11 +185,15 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   // without the coordinator taking it for a restart.
   std::vector<ShardThread::Setup> setups;
   const auto group = std::make_shared<ShardGroup>(info.shards);
+  group->node_state()->peer_secret = options.identity.credentials.peer_secret;
   const auto spread = std::make_shared<ClientSpread>(info.shards);
   for (uint16_t index = 0; index < info.shards; ++index) {
     auto setup = PrepareShard(options, info, index);
     if (!setup.ok()) return setup.status();
     setup->shard.group = group;
+    if (options.gateway.port != 0) {
+      setup->shard.client_memory_shares = ServerGateway::MemorySharesOfShards(info.shards);
+    }
     setup->listeners.spread = spread;
     // Shards that polled on every core would leave none for the threads that fault memory in.
     const bool must_sleep = options.busy_poll == BusyPoll::kAuto && spare == SpareCore::kNone;
@@ -203,6 +213,14 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
       info, *std::move(bulk), options.identity.credentials.ForPeers(), spare, spare_cores);
   if (absl::Status opened = server->OpenDisks(options.data_dir, setups); !opened.ok()) {
     return opened;
+  }
+  if (options.gateway.port != 0) {
+    auto bound = Socket::Bind(options.identity.Bound(options.gateway.port));
+    if (!bound.ok()) return bound.status();
+    server->gateway_ = std::make_unique<ServerGateway>(
+        options.gateway, *std::move(bound), info, options.identity.credentials,
+        *group->node_state(), server->pool_, server->handshaker_);
+    setups.front().on_map = std::bind_front(&ServerGateway::FollowMap, server->gateway_.get());
   }
   server->credentials_ = options.identity.credentials;
   server->host_ = info.AddressForClients().host;
@@ -284,6 +302,10 @@ absl::StatusOr<Checkup> Server::CheckUp(const std::string& name) const {
   }
   Checkup checkup = CheckUpServer(name, pool_, vitals);
   handshaker_.AddMetrics(checkup.metrics);
+  if (std::optional<std::string> trouble; gateway_ != nullptr) {
+    const absl::Status added = gateway_->port().AddMetrics("gateway", checkup.metrics, trouble);
+    if (!added.ok()) return added;
+  }
   return checkup;
 }
 
@@ -293,7 +315,8 @@ absl::Status Server::ReloadCredentials() {
   }
   if (absl::Status reloaded = credentials_.Reload(); !reloaded.ok()) return reloaded;
   for (const auto& shard : shards_) shard->SetUsers(credentials_.users.value_or(Users()));
-  // A shard runs what is posted to it in order, so an answer shows that it has the users.
+  if (gateway_ != nullptr) gateway_->port().SetUsers(credentials_.users.value_or(Users()));
+  // A thread runs what is posted to it in order, so an answer shows that it has the users.
   CheckUp("").IgnoreError();
   return absl::OkStatus();
 }
@@ -310,12 +333,15 @@ bool Server::HasLeft() {
   if (!stopped_ && std::ranges::all_of(shards_, &ShardThread::MayStop)) {
     stopped_ = true;
     for (const auto& shard : shards_) shard->StopToLeave();
+    if (gateway_ != nullptr) gateway_->port().Leave();
   }
-  return std::ranges::all_of(shards_, &ShardThread::MayExit);
+  return std::ranges::all_of(shards_, &ShardThread::MayExit) &&
+         (gateway_ == nullptr || gateway_->port().HasLeft());
 }
 
 Server::~Server() {
   http_.reset();
+  if (gateway_ != nullptr) gateway_->port().Stop();
   relay_.StopThread();
   for (const auto& shard : shards_) shard->Stop();
   bool saved = loaded_;

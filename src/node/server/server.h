@@ -15,6 +15,7 @@
 #include "node/server/bulk_relay.h"
 #include "node/server/cpus.h"
 #include "node/server/data_dir.h"
+#include "node/server/server_gateway.h"
 #include "node/server/shard_thread.h"
 #include "store/memory/memory_pool.h"
 
@@ -28,6 +29,7 @@ struct ServerOptions {
   std::string zone;
   std::vector<Endpoint> coordinators;
   uint16_t threads = 1;
+  GatewayFlags gateway;
   uint64_t memory_bytes = uint64_t{4} << 30;
   // One for each shard; if empty, the kernel places them.
   std::vector<int> cpus;
@@ -78,7 +80,9 @@ class Server {
   Resolver resolver_{[](const std::string& why) { spdlog::warn("{}", why); }};
   BulkRelay relay_;
   std::vector<std::unique_ptr<ShardThread>> shards_;
-  // It calls the shards, so it must end before they are destroyed.
+  // Null without --gateway-port.
+  std::unique_ptr<ServerGateway> gateway_;
+  // It calls the shards and the gateway, so it must end before they are destroyed.
   Handshaker handshaker_;
   // From then on the HTTP threads may look at `shards_`.
   std::atomic<bool> loaded_ = false;

@@ -78,6 +78,7 @@ ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, Bulk
       clients_(loop_, std::move(setup.listeners), handshaker, shard_,
                std::bind_front(&Mesh::Adopt, &mesh_)),
       map_log_({setup.shard.server.id, setup.shard.index}),
+      on_map_(std::move(setup.on_map)),
       thread_(&ShardThread::Run, this, setup.shard.index, setup.witness) {}
 
 ShardThread::~ShardThread() { AwaitEnd(); }
@@ -224,6 +225,7 @@ void ShardThread::FollowMap() {
   map_version_ = map.version();
   for (const auto& [id, server] : map.servers()) resolver_.Prefetch({server.host, server.port});
   map_log_.Update(map);
+  if (on_map_) on_map_(map);
 }
 
 std::optional<Address> ShardThread::Locate(NodeId peer) {

@@ -39,6 +39,8 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
     // Is told how a step of this shard's start ended, and waits to say whether it went well for
     // every shard. If not, the shard never runs.
     std::function<bool(const absl::Status&)> await_all;
+    // May be null. It is called on the shard's thread, with each new map.
+    std::function<void(const ClusterMap&)> on_map;
   };
 
   // Returns when the folder is loaded. The shard runs on the calling thread's CPUs.
@@ -95,6 +97,7 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
   const bool runs_;
   ClientPort clients_;
   MapLog map_log_;
+  const std::function<void(const ClusterMap&)> on_map_;
   MapVersion map_version_ = 0;
   std::optional<Departure::Stage> stage_logged_;
   bool warned_of_contention_ = false;

@@ -67,6 +67,9 @@ struct Options {
   // others' latency. It is off because it slows the client; turn it on for loads and exports. See
   // journal/leaving-sockets-unread.md.
   bool is_batch = false;
+  // Servers refuse its commands that would take longer, as for a user with max-cost-ms. Zero is no
+  // limit.
+  uint8_t cost_max_ms = 0;
   // Where servers have host names, it asks for the map every second, and looks a new server's name
   // up before that server has slots. A lost name server then stops no write for 5 s in a move. Only
   // with Gimbal's policy. It is off because fork() waits for look-ups; turn it on in a program that

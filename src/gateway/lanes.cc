@@ -1,0 +1,44 @@
+#include "gateway/lanes.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace gimbal::gateway {
+
+void Lanes::SetPassesLoginsOn(bool passes) {
+  generation_ += std::exchange(passes_logins_on_, passes) != passes;
+}
+
+std::shared_ptr<Lane> Lanes::For(const ClientState& client) {
+  if (client.rights == Rights::kNone) return nullptr;
+  Lane::Key key{client.IsBatch(), client.CostMaxMs()};
+  if (passes_logins_on_ && client.user != nullptr) {
+    key.user = client.user->name;
+    key.password = client.user->password;
+  }
+  return With(key);
+}
+
+std::shared_ptr<Lane> Lanes::With(const Lane::Key& key) {
+  Open& open = lanes_[key];
+  if (open.lane == nullptr) open = {open_(key), time_missed_};
+  open.was_unused = false;
+  return open.lane;
+}
+
+void Lanes::CloseUnused() {
+  const std::shared_ptr<Lane> kept = passes_logins_on_ ? nullptr : With({});
+  for (auto one = lanes_.begin(); one != lanes_.end();) {
+    Open& open = one->second;
+    const bool is_unused = open.lane.use_count() == 1;
+    one = std::exchange(open.was_unused, is_unused) && is_unused ? lanes_.erase(one) : ++one;
+  }
+}
+
+void Lanes::NoteTimeMissed() {
+  for (const auto& [key, open] : lanes_) {
+    time_missed_ = std::max(time_missed_, open.missed_before + open.lane->cluster.time_missed());
+  }
+}
+
+}  // namespace gimbal::gateway

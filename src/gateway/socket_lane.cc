@@ -1,0 +1,86 @@
+#include "gateway/socket_lane.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "gateway/proving_stream.h"
+
+namespace gimbal::gateway {
+namespace {
+
+// The map names the addresses that clients are told, which a server may be unable to reach.
+class PeerStream final : public client::Stream {
+ public:
+  PeerStream(std::unique_ptr<Stream> socket, const Peers& peers)
+      : socket_(std::move(socket)), peers_(peers) {}
+
+  void Open(Target target) override {
+    ClientAddress real = peers_.RealAddressOf({target.host, target.port});
+    target.certified_host = std::exchange(target.host, std::move(real.host));
+    target.port = real.port;
+    socket_->Open(std::move(target));
+  }
+  bool Send(std::string& bytes) override { return socket_->Send(bytes); }
+  void Close() override { socket_->Close(); }
+  size_t unsent() const override { return socket_->unsent(); }
+  bool has_sent() const override { return socket_->has_sent(); }
+  std::string error() const override { return socket_->error(); }
+
+ private:
+  const std::unique_ptr<Stream> socket_;
+  const Peers& peers_;
+};
+
+}  // namespace
+
+Network::Network(const Inside* inside, bool proves_the_secret)
+    : inside_(inside), proves_the_secret_(proves_the_secret) {
+  if (inside_ != nullptr) UseTls(kServersOwnTls, inside_->tls);
+}
+
+std::unique_ptr<client::Stream> Network::NewStream(client::Stream::Listener& listener) {
+  if (inside_ == nullptr) return Reactor::NewStream(listener);
+  const auto to_a_peer = [this](client::Stream::Listener& of_bytes) {
+    return std::make_unique<PeerStream>(Reactor::NewStream(of_bytes), inside_->peers);
+  };
+  if (!proves_the_secret_) return to_a_peer(listener);
+  return std::make_unique<ProvingStream>(to_a_peer, inside_->peer_secret, listener);
+}
+
+// The only seed is the own server.
+size_t Network::CountAddresses(const std::string& host) {
+  return inside_ == nullptr ? Reactor::CountAddresses(host) : 1;
+}
+
+bool Network::LookUpAhead(const std::string& host) {
+  if (inside_ == nullptr) return Reactor::LookUpAhead(host);
+  bool is_an_alias = false;
+  bool is_a_name = false;
+  for (const Peers::Alias& alias : inside_->peers.aliases) {
+    if (alias.announced.host != host) continue;
+    is_an_alias = true;
+    is_a_name |= Reactor::LookUpAhead(alias.real.host);
+  }
+  return is_an_alias ? is_a_name : Reactor::LookUpAhead(host);
+}
+
+SocketLane::SocketLane(EventLoop& loop, client::Options options, const Inside* inside,
+                       bool proves_the_secret)
+    : loop_(loop),
+      network_(inside, proves_the_secret),
+      cluster_(std::move(options), static_cast<client::Environment&>(network_)) {
+  loop_.Watch(network_.descriptor(), *this, {.read = true});
+}
+
+void SocketLane::Poll() {
+  if (NextTimeout() > Duration{} && cluster_.unfinished() == 0) return;
+  has_news_ = false;
+  const uint64_t cluster_changes = cluster_.counters().cluster_changes;
+  cluster_.Poll();
+  if (cluster_.counters().cluster_changes != cluster_changes) {
+    spdlog::warn("the cluster does not answer, and --servers leads to another; going on with that");
+  }
+}
+
+}  // namespace gimbal::gateway
