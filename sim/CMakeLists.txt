@@ -13,6 +13,8 @@ endif()
 # sim_test(NAME flags...)
 function(sim_test name)
   add_test(NAME sim.${name} COMMAND gimbal-sim ${ARGN})
+  # It keeps JOBS CPUs busy.
+  set_tests_properties(sim.${name} PROPERTIES LABELS pooled)
 endfunction()
 
 if(GIMBAL_PLANTED_BUGS)
@@ -29,9 +31,10 @@ if(GIMBAL_PLANTED_BUGS)
 elseif(GIMBAL_SANITIZE)
   sim_test(campaign --cases story/,swarm:160,swarm-compound:160)
 else()
-  # Each with its number of seeds. They all share one pool of jobs.
   sim_test(campaign --marks-in ${PROJECT_SOURCE_DIR}/src --cases story/ aimed/ pair/ large crowd/
-           swarm:3000
+           swarm:3000)
+  # The other swarms, each with its number of seeds. Their marks do not count.
+  foreach(swarm
            swarm-clocks:840
            swarm-collections:840
            swarm-collections-memory:840
@@ -68,6 +71,9 @@ else()
            swarm-waves-sigterm-memory:200
            swarm-waves-with-disks:100
            swarm-with-disks:840)
+    string(REGEX REPLACE ":.*" "" name ${swarm})
+    sim_test(${name} --cases ${swarm})
+  endforeach()
   # Only in some seeds do the two servers have peers in common.
   sim_test(drain_beside_maintenance --cases pair/maintenance-then-drain:12)
   # These show open bugs. Each passes here if it fails with its own message.
@@ -105,6 +111,7 @@ else()
   endforeach()
   add_test(NAME sim.determinism
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/determinism_test.sh $<TARGET_FILE:gimbal-sim>)
+  set_tests_properties(sim.determinism PROPERTIES PROCESSORS 2)
 
   set(check_model ${CMAKE_CURRENT_SOURCE_DIR}/model/check.sh)
   set(four_epochs -DEPOCHS=4 -DNO_READS)

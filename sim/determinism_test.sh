@@ -8,7 +8,7 @@ fingerprint() { "$sim" "$@" | grep '^fingerprint'; }
 differ() { echo "$1" >&2 && exit 1; }
 
 many=(--cases story/,swarm --seeds 40)
-[[ $(fingerprint "${many[@]}" --jobs 1) == $(fingerprint "${many[@]}" --jobs 2) ]] ||
+cmp <(fingerprint "${many[@]}" --jobs 1) <(fingerprint "${many[@]}" --jobs 2) ||
   differ "the same seeds gave different runs"
 cmp <("$sim" --seed 7 --trace 3) <("$sim" --seed 7 --trace 3)
 [[ $(fingerprint --seed 7) == $(fingerprint --seed 7 --trace 3) ]] || differ "tracing changed the run"

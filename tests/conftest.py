@@ -1,51 +1,38 @@
 import contextlib
+import json
 import os
 import shutil
+from pathlib import Path
 
 import pytest
-from xdist.scheduler import LoadScopeScheduling
 
 from harness import Cluster, Connection, NetworkedCluster, PortBlock, Process, wait_until
 from harness.known import BrokenPromise
 from harness.network import why_unavailable
-
-# These have the longest tests. They go first, so that no worker is left alone at the end.
-SLOW = ("known/", "faults/test_soak", "test_hostile_clients", "test_interrupted_recoveries",
-        "test_many_tablets", "test_proxy.py", "test_transfer", "test_upgrades")
 
 # All the tests' etcds share one disk with servers that write gigabytes, and a sync that takes 0.3 s
 # costs an election. No test loses the page cache, so nothing else changes.
 os.environ.setdefault("ETCD_UNSAFE_NO_FSYNC", "true")
 
 
-class OneAtATime(LoadScopeScheduling):
-    """The default deals runs of neighbours, so that one worker can get all of a slow file."""
-
-    def _split_scope(self, nodeid):
-        return nodeid
-
-
-def pytest_xdist_make_scheduler(config, log):
-    return OneAtATime(config, log)
+def pytest_addoption(parser):
+    parser.addoption("--list-into", help="write each test's id, marks and CPUs to this file, for tools/ci")
+    # On the command line, pytest would misread an id with "::" in its parameters.
+    parser.addoption("--only", help="run only the test with exactly this id")
 
 
-def pytest_collection_modifyitems(items):
+def pytest_collection_modifyitems(config, items):
     for item in items:
         for mark in item.iter_markers("xfail"):
             if mark.kwargs.get("raises") is not BrokenPromise:
                 raise pytest.UsageError(f"{item.nodeid} has a bare xfail: use known_issue")
-    items.sort(key=lambda item: not item.nodeid.startswith(SLOW))
-
-
-def pytest_addoption(parser):
-    parser.addoption("--own-cpus", action="store_true", help="divide the CPUs among the workers of -n")
-
-
-def pytest_configure(config):
-    if config.getoption("own_cpus", False) and (worker := getattr(config, "workerinput", None)):
-        cpus, count = sorted(os.sched_getaffinity(0)), worker["workercount"]
-        index = int(worker["workerid"].removeprefix("gw")) % count
-        os.sched_setaffinity(0, cpus[index * len(cpus) // count:(index + 1) * len(cpus) // count])
+    if only := config.getoption("only", None):
+        items[:] = [item for item in items if item.nodeid == only]
+    if path := config.getoption("list_into", None):
+        Path(path).write_text(json.dumps([
+            {"id": item.nodeid, "marks": [mark.name for mark in item.iter_markers()],
+             "cpus": max((mark.args[0] for mark in item.iter_markers("cpus")), default=1)}
+            for item in items]))
 
 
 def remove_data(folder):

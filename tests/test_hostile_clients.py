@@ -1,5 +1,7 @@
 """No legal request, sent in any manner, takes a server down, exhausts its memory or shuts other clients out."""
 
+import pytest
+
 from harness import Connection, hostile, key_in
 
 MIB = 2**20
@@ -15,6 +17,7 @@ def test_the_attacks_cover_every_command(new_cluster):
     assert attacked == set(cluster.connect("s1").call("COMMAND", "LIST"))
 
 
+@pytest.mark.cpus(5)
 def test_every_command_at_its_largest_harms_nobody_else(new_cluster):
     memory = 512 * MIB
     cluster = new_cluster(servers=3, memory=str(memory))

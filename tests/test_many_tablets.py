@@ -7,6 +7,8 @@ import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from harness import SLOTS, Client, key_in, wait_until
 
 TABLETS_MAX = 6144
@@ -29,6 +31,7 @@ def split_until_the_map_is_full(cluster):
     assert len(cluster.wait_settled()["tablets"]) > TABLETS_MAX - 2
 
 
+@pytest.mark.cpus(8)
 def test_two_crashes_in_the_largest_map_are_survived_within_2_s(new_cluster):
     cluster = new_cluster(disks=False)
     split_until_the_map_is_full(cluster)

@@ -59,6 +59,7 @@ def test_a_shard_whose_thread_stands_still_holds_up_only_its_own_writes(new_clus
 
 @pytest.mark.sanitized
 @pytest.mark.parametrize("client", ["gimbal", "stock"])
+@pytest.mark.cpus(4)
 def test_reads_from_other_threads_are_right_through_writes_and_moves(new_cluster, tmp_path, client):
     cluster = new_cluster(servers=4, threads=3)
     tablet = cluster.tablet(0)

@@ -91,6 +91,7 @@ def test_scripts_without_keys_take_turns_with_other_clients(cluster):
         assert "too long" in connection.read() and connection.read() == "PONG"
 
 
+@pytest.mark.cpus(5)
 def test_a_script_that_is_loaded_once_runs_on_every_connection(cluster):
     process = cluster.add_proxy("--threads", 4)
     first, *others = (cluster.connect(process.name) for _ in range(17))
@@ -322,6 +323,7 @@ def test_no_two_clients_have_one_id_though_they_are_on_different_threads(cluster
     assert len({client.call("CLIENT", "ID") for client in clients}) == len(clients)
 
 
+@pytest.mark.cpus(5)
 def test_every_command_at_its_largest_harms_nobody_else(new_cluster):
     cluster = new_cluster(servers=3, memory="1G", disks=False)
     process = cluster.add_proxy("--memory", "256M")

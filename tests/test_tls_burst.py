@@ -9,6 +9,8 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from harness import SecureCluster, encode, key_in
 from harness.process import PATIENCE
 
@@ -67,6 +69,7 @@ def as_they_are_answered(crowd):
                 yield key.data
 
 
+@pytest.mark.cpus(6)
 def test_a_burst_of_handshakes_is_served_and_delays_nobody_for_2_s(new_cluster):
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))

@@ -228,6 +228,7 @@ def test_every_transfer_keeps_to_its_rate_and_shows_progress(new_cluster, tmp_pa
         assert re.search(r"\[#*\.+\] +\d\d?%", result.stderr), args
 
 
+@pytest.mark.cpus(7)
 def test_a_backup_outlasts_a_server_of_many_shards_that_goes_silent(new_cluster, tmp_path):
     cluster = new_cluster(servers=4, threads=6)
     count = fill(cluster.client().pipeline)

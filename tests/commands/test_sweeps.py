@@ -216,6 +216,7 @@ def test_clusterscan_goes_on_after_a_failover_and_keeps_to_a_slot(cluster):
     assert isinstance(client.call("CLUSTERSCAN", "7"), Error)
 
 
+@pytest.mark.cpus(4)
 def test_a_scan_of_other_threads_slots_lists_each_key_once(new_cluster):
     cluster = new_cluster(servers=3, threads=3, disks=False)
     keys = [f"sparse{i}" for i in range(3000)]

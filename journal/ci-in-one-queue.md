@@ -1,0 +1,51 @@
+# CI in one queue
+
+## The problem
+
+At 0.3.0 `./dev test` took 37 to 47 minutes on 32 cores. A run from a fresh clone, stopped at 50 minutes, ended its builds at 644 s, the
+simulators at 1,826, the unit tests at 2,148 and `cluster` at 2,642. The simulator took 18,700 CPU-seconds and the linters 7,600.
+Each part waited for the slowest job of the one before: ASan's unit tests held up everything for 321 s, on two cores. Nothing was cached,
+and a failure's logs were lost. [The earlier entry](quick-ci.md) has the batches, and why idle priority does not protect a test.
+
+All figures here are from a machine with a load of 60 to 110, so most are CPU-seconds. Those that are compared ran at the same time.
+
+## The simulator
+
+The sample has 193 runs, a 140th of each swarm. Every variant gave the same fingerprint.
+
+| allocator | user + system CPU-seconds |
+|---|---|
+| glibc | 90.5 + 1.5 |
+| mimalloc | 73.0 + 4.0 |
+| jemalloc | 71.7 + 2.6 |
+| mimalloc, huge pages | 62.2 + 2.8 |
+| **jemalloc, huge pages** | 61.0 + 7.3 |
+
+An earlier trial of jemalloc had shown nothing, on 64 short runs. Its gain is larger than the 15% that `malloc` had in the profile:
+the loops over slots got quicker too. mimalloc is within the noise of it, and would be one more dependency. Larger thread caches, one arena and
+no threshold for large blocks gained nothing. `large` gains nothing either, since it mostly clears new pages.
+
+What is left is flat. Encoding varints is 4.6%, mostly of load reports, and no other function has 2.5%. Link-time and
+profile-guided optimisation were not tried: ccache does not keep a link, so they would add to every build.
+
+## The queue
+
+| option | verdict |
+|---|---|
+| Keep the stages, and overlap them at idle priority | It had already failed. |
+| One pool of CPUs for all process tests, with more workers | The most throughput, but a test's protection would depend on its neighbours. |
+| One CPU for tests that assert no time | A server with no core beyond its shards has no bulk thread and no pager, so those tests would stop covering them. |
+| **CPUs of its own for each job, three for a cluster** | Chosen. Ten workers on 32 cores had 3.2 each before, and shared them. |
+
+Each pytest test is a process of its own. That costs 0.3 s a test, and gives each its own log, CPU time and command to repeat.
+Tests that use more than three cores, or run more than two shards in a server, ask for more by a mark.
+
+Timed tests could run beside the simulator from the start. They go after it, which costs nothing while every CPU has work,
+because a CPU of a virtual machine may be half of a core. They wait for the builds in any case, since linking fills the disk's queue.
+
+The times are a file in the repository and not a cache, so that a fresh machine gets the same order.
+
+## The caches
+
+clang-tidy's key covers the whole text of every included file. The preprocessed text would have been simpler, but it lacks
+`NOLINT` comments and unused macros. Five files of `src/wire` took 43 CPU-seconds, and 1 from the cache.
