@@ -177,7 +177,8 @@ def test_an_imports_outcomes_take_only_a_share_of_the_free_memory(tmp_path):
     (["-UNCERTAIN", "-OOM"], ["1", "1", "1", None], None),
 ])
 def test_an_import_that_is_short_of_memory_drops_its_names_and_then_repeats_nothing(tmp_path, replies, names, error):
-    used, result = import_with_replies(tmp_path, "SET k 1\nSET k 2\n", replies)
+    # A SET with GET is not sure to succeed, so the next one has a request of its own.
+    used, result = import_with_replies(tmp_path, "SET k 1 GET\nSET k 2\n", replies)
     assert sequences(used) == names and len(set(used)) == len(set(names))
     assert result.returncode == (1 if error else 0) and (error or "") in result.stderr
 

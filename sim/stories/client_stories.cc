@@ -58,26 +58,37 @@ class Caller {
 };
 
 // Such as `gimbal import`, with its connections open.
-class Tool {
+class Tool final : transfer::Errand {
  public:
   explicit Tool(Story& s)
-      : process_(s.world, s.world.network.AddHost(), DialerOf(s.cluster)),
+      : Errand(Access::kWrites),
+        process_(s.world, s.world.network.AddHost(), DialerOf(s.cluster)),
         courier_(
-            {.seeds = {*Endpoint::Parse(SeedsOf(s.cluster).front())}, .environment = &process_},
-            [](Slot, const RespValue&) { return absl::OkStatus(); }) {
+            {.seeds = {*Endpoint::Parse(SeedsOf(s.cluster).front())}, .environment = &process_}) {
     Expect(Run("SET other 1", client::Repeats::kByName).ok(), "the tool does not work");
   }
 
   Host host() const { return process_.host(); }
 
   absl::Status Run(std::string_view line, client::Repeats repeats) {
-    transfer::Courier::Job job{.repeats = repeats};
-    AppendWords(Story::Parse(line), job.command);
-    courier_.Add(Story::kSlot, std::move(job));
-    return courier_.Deliver();
+    unsent_ = Story::Parse(line);
+    repeats_ = repeats;
+    return courier_.Deliver(std::array{Story::kSlot}, *this);
   }
 
  private:
+  absl::StatusOr<bool> MakeJob(Slot /*slot*/, size_t /*cost*/, transfer::Job& job) override {
+    job.words.assign(unsent_.begin(), unsent_.end());
+    job.repeats = repeats_;
+    return !unsent_.empty();
+  }
+  absl::Status OnReply(Slot /*slot*/, const RespValue& /*reply*/) override {
+    unsent_.clear();
+    return absl::OkStatus();
+  }
+
+  std::vector<std::string> unsent_;
+  client::Repeats repeats_{};
   ClientProcess process_;
   transfer::Courier courier_;
 };

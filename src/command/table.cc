@@ -193,7 +193,9 @@ constexpr Command kTransactions[] = {
              Read("transact key watches word...", -4, kOneKey, h::Transact,
                   "Does what WATCH, MULTI and EXEC do, in one request that may be sent on any "
                   "connection. The key selects the slot. The words are `watches` pairs of a key "
-                  "and its stamp, and then the commands, each after the number of its own words.",
+                  "and its stamp, and then the commands, each after the number of its own words. "
+                  "With UNTILERROR for `watches` it runs no command after one that fails, and "
+                  "returns OK, or how many succeeded and the error.",
                   kOwn)),
 };
 

@@ -1,6 +1,5 @@
 #include "transfer/backup_file.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 
@@ -13,7 +12,7 @@
 #include "command/collection/parts.h"
 #include "disk/checked_frame.h"
 #include "io/file/disk_folder.h"
-#include "store/record/page_key.h"
+#include "transfer/snapshots.h"
 #include "wire/codec.h"
 
 namespace gimbal::transfer {
@@ -48,15 +47,13 @@ CheckedFrame ReadFrame(std::istream& in, std::string& bytes) {
 }
 
 absl::StatusOr<Tally> FillAndSync(int descriptor, const std::filesystem::path& file,
-                                  absl::FunctionRef<absl::Status(BackupWriter&)> fill) {
+                                  absl::FunctionRef<absl::StatusOr<Tally>(std::ostream&)> fill) {
   // It closes the descriptor.
   __gnu_cxx::stdio_filebuf<char> buffer(descriptor, std::ios::out | std::ios::binary);
   std::ostream out(&buffer);
-  BackupWriter writer(out, file);
-  if (absl::Status filled = fill(writer); !filled.ok()) return filled;
-  writer.Finish();
-  if (!out.flush() || fsync(descriptor) != 0) return FileFailure(file);
-  return writer.tally();
+  absl::StatusOr<Tally> tally = fill(out);
+  if (tally.ok() && (!out.flush() || fsync(descriptor) != 0)) return FileFailure(file);
+  return tally;
 }
 
 }  // namespace
@@ -81,46 +78,27 @@ void BackupWriter::AddLabel(const SalvageLabel& label) {
 
 // A tag shares the frame of the part before it. 0.2.0 may read the frame after a last part before
 // that part, and would take a tag there for a new beginning of the load.
-void BackupWriter::Add(const Record& record) {
+void BackupWriter::Append(const Record& record) {
   const auto end_a_full_frame = [this] {
     if (records_.size() >= kFrameRecordBytes) WriteFrame(/*last=*/false);
   };
   const bool is_tag = collection::TagIn(record).has_value();
   if (!is_tag) end_a_full_frame();
   AppendRecord(record, records_);
-  tally_.Count(record);
   if (is_tag) end_a_full_frame();
 }
 
-absl::Status BackupWriter::AddSlot(std::span<const std::string_view> runs) {
-  const auto add = [&](const Record& record) { Add(record); };
-  std::vector<Record> heads;
-  // By key, the run from that page on.
-  absl::flat_hash_map<std::string_view, std::string_view> pages;
-  for (const std::string_view run : runs) {
-    for (std::string_view rest = run, at = run; const auto record = TakeRecord(rest); at = rest) {
-      if (record->key.space == KeySpace::kPage) {
-        if (!record->IsTombstone()) pages.emplace(record->key.bytes, at);
-      } else if (IdInHead(*record)) {
-        heads.push_back(*record);
-      } else {
-        add(*record);
-      }
-    }
-  }
-  const auto find_page = [&](const Key& key) {
-    const auto found = pages.find(key.bytes);
-    std::string_view run = found == pages.end() ? "" : found->second;
-    return TakeRecord(run);
-  };
-  for (const Record& head : heads) {
-    if (collection::CutIntoParts(head, find_page, add)) {
-      collection::WriteTag(head, Version{}, add);
-    } else {
-      tally_.LeaveOut(head.key.bytes, "a collection that has lost some of its pages");
-    }
-  }
-  return out_ ? absl::OkStatus() : FileFailure(name_);
+void BackupWriter::Add(const Record& record) {
+  Append(record);
+  tally_.Count(record);
+}
+
+absl::StatusOr<Tally> BackupWriter::AddSlot(std::span<const std::string_view> runs) {
+  const std::scoped_lock lock(mutex_);
+  const Tally saved = VisitKeysOfSlot(runs, [this](const Record& record) { Append(record); });
+  tally_.Add(saved);
+  if (!out_) return FileFailure(name_);
+  return saved;
 }
 
 void BackupWriter::Finish() {
@@ -129,14 +107,24 @@ void BackupWriter::Finish() {
 }
 
 void BackupWriter::WriteFrame(bool last) {
-  std::string payload;
-  Encode(FramePayload{frames_++, last, records_}, payload);
-  out_ << FrameHead(FileKind::kBackup, payload) << payload;
+  payload_.clear();
+  Encode(FramePayload{frames_++, last, records_}, payload_);
+  out_ << FrameHead(FileKind::kBackup, payload_) << payload_;
   records_.clear();
 }
 
 absl::StatusOr<Tally> WriteBackup(const std::filesystem::path& file,
                                   absl::FunctionRef<absl::Status(BackupWriter&)> fill) {
+  return WriteWholeFile(file, [&](std::ostream& out) -> absl::StatusOr<Tally> {
+    BackupWriter writer(out, file);
+    if (absl::Status filled = fill(writer); !filled.ok()) return filled;
+    writer.Finish();
+    return writer.tally();
+  });
+}
+
+absl::StatusOr<Tally> WriteWholeFile(const std::filesystem::path& file,
+                                     absl::FunctionRef<absl::StatusOr<Tally>(std::ostream&)> fill) {
   namespace fs = std::filesystem;
   std::error_code error;
   // The rename would put a file in the place of a device or a pipe.

@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <istream>
+#include <mutex>
 #include <optional>
 #include <ostream>
 #include <span>
@@ -45,9 +46,8 @@ class BackupWriter {
  public:
   BackupWriter(std::ostream& out, std::filesystem::path name) : out_(out), name_(std::move(name)) {}
 
-  // Takes valid runs with the records and pages of one slot, each once and in any order. A large
-  // collection that lacks a page is left out, and the tally names it.
-  absl::Status AddSlot(std::span<const std::string_view> runs);
+  // As a UseSlot of snapshots.h. Only this may be called from several threads.
+  absl::StatusOr<Tally> AddSlot(std::span<const std::string_view> runs);
   // Without regard to pages. A failure to write shows when the file is finished.
   void Add(const Record& record);
   void AddLabel(const SalvageLabel& label);
@@ -56,16 +56,21 @@ class BackupWriter {
   const Tally& tally() const { return tally_; }
 
  private:
+  void Append(const Record& record);
   void WriteFrame(bool last);
 
+  std::mutex mutex_;
   std::ostream& out_;
   const std::filesystem::path name_;
   std::string records_;
+  std::string payload_;
   uint64_t frames_ = 0;
   Tally tally_;
 };
 
 // The file appears only if `fill` succeeds, and only once it is whole and synced.
+absl::StatusOr<Tally> WriteWholeFile(const std::filesystem::path& file,
+                                     absl::FunctionRef<absl::StatusOr<Tally>(std::ostream&)> fill);
 absl::StatusOr<Tally> WriteBackup(const std::filesystem::path& file,
                                   absl::FunctionRef<absl::Status(BackupWriter&)> fill);
 

@@ -2,116 +2,71 @@
 
 #include <algorithm>
 #include <deque>
-#include <fstream>
 #include <map>
 #include <vector>
 
 #include "command/collection/patchwork.h"
-#include "transfer/backup_file.h"
+#include "transfer/checked_backup.h"
 #include "transfer/cluster/record_sink.h"
+#include "transfer/progress.h"
 #include "transfer/transfer.h"
 
 namespace gimbal::transfer {
 namespace {
 
-// A slot's records follow each other in the file, and go to one shard. So the file is read at this
-// many places by turns, which gives every shard work in every round.
+// A salvage's slots are sent in this many stripes by turns, so that every shard has work.
 constexpr size_t kStripes = 256;
 
-struct Stripe {
-  BackupPosition at;
-  uint64_t end = 0;
-
-  bool IsRead() const { return at.offset >= end; }
-};
-
-class CheckedFile {
+class RecordsOfABackup final : public RecordSource {
  public:
-  explicit CheckedFile(std::filesystem::path name) : name_(std::move(name)) {}
-
-  // Reads the whole file. The rest may be called only if this has succeeded.
-  absl::Status Check() {
-    in_.open(name_, std::ios::binary);
-    if (!in_) return FileFailure(name_);
-    if (!in_.seekg(0, std::ios::end)) {
-      return absl::FailedPreconditionError(name_.string() +
-                                           " is read twice, so it cannot be a pipe");
+  RecordsOfABackup(const CheckedBackup& file, const RestoreOrder& order, Progress& progress)
+      : file_(file), progress_(progress) {
+    for (const Slot slot : kAllSlots.Each()) {
+      if (!order.slots[slot] || file.ExtentsOf(slot).empty()) continue;
+      slots_.push_back(slot);
+      for (const auto& extent : file.ExtentsOf(slot)) bytes_ += static_cast<double>(extent.bytes);
     }
-    bytes_ = static_cast<uint64_t>(in_.tellg());
-    std::string buffer;
-    bool may_cut = true;
-    for (BackupPosition at; !at.is_end; stripes_.back().end = at.offset) {
-      if (may_cut && at.offset > stripes_.size() * (bytes_ / kStripes)) stripes_.push_back({at});
-      const BackupPosition frame = at;
-      absl::StatusOr<std::string_view> run = ReadBackupFrame(in_, at, buffer);
-      if (!run.ok()) return Damage(run.status(), "nothing was restored");
-      while (const auto record = TakeRecord(*run)) {
-        if (const auto label = LabelIn(*record)) labels_.push_back(*label);
-        may_cut = collection::IsLastPartOrWhole(*record) || collection::TagIn(*record);
-        std::vector<BackupPosition>& frames = frames_[SlotOfKey(record->key.bytes)];
-        if (frames.empty() || frames.back().frame != frame.frame) frames.push_back(frame);
-      }
+  }
+
+  std::span<const Slot> slots() const { return slots_; }
+
+ private:
+  absl::Status NextRun(Slot slot, std::string& run) override {
+    constexpr size_t kRunBytes = 128 * 1024;
+    const std::span extents = file_.ExtentsOf(slot);
+    for (size_t& read = extents_read_[slot]; read < extents.size() && run.size() < kRunBytes;) {
+      if (absl::Status added = file_.Append(extents[read++], run); !added.ok()) return added;
     }
     return absl::OkStatus();
   }
-
-  uint64_t bytes() const { return bytes_; }
-  bool is_salvage() const { return !labels_.empty(); }
-  std::optional<SalvageLabel> LabelOf(Slot slot) const {
-    for (const SalvageLabel& label : labels_) {
-      if (label.slots.Contains(slot)) return label;
-    }
-    return std::nullopt;
-  }
-  // They are cut where no collection is under way.
-  std::vector<Stripe> stripes() const { return stripes_; }
-  const std::vector<BackupPosition>& FramesWith(Slot slot) const { return frames_[slot]; }
-
-  absl::StatusOr<std::string_view> ReadNext(BackupPosition& at, std::string& buffer) {
-    absl::StatusOr<std::string_view> run = ReadBackupFrame(in_, at, buffer);
-    return run.ok() ? run : Damage(run.status(), "it has changed since it was checked");
+  void OnStored(const Tally& stored, size_t run_bytes) override {
+    progress_.Add(static_cast<double>(run_bytes) / bytes_, stored.records, stored.bytes);
   }
 
- private:
-  absl::Status Damage(const absl::Status& status, std::string_view outcome) const {
-    return absl::DataLossError(
-        fmt::format("{} {}; {}", name_.string(), std::string(status.message()), outcome));
-  }
-
-  std::filesystem::path name_;
-  std::ifstream in_;
-  uint64_t bytes_ = 0;
-  std::vector<SalvageLabel> labels_;
-  std::vector<Stripe> stripes_ = std::vector<Stripe>(1);
-  std::vector<std::vector<BackupPosition>> frames_{kSlotCount};
+  const CheckedBackup& file_;
+  Progress& progress_;
+  std::vector<Slot> slots_;
+  double bytes_ = 0;
+  std::vector<size_t> extents_read_ = std::vector<size_t>(kSlotCount);
 };
 
-absl::Status SendBackup(CheckedFile& file, const RestoreOrder& order, const Options& options,
-                        RecordSink& sink) {
-  std::string buffer;
-  double done = 0;
-  for (std::vector<Stripe> stripes = file.stripes(); !stripes.empty();) {
-    for (Stripe& stripe : stripes) {
-      absl::StatusOr<std::string_view> run = file.ReadNext(stripe.at, buffer);
-      if (!run.ok()) return run.status();
-      while (const std::optional<Record> record = TakeRecord(*run)) {
-        if (!order.slots[SlotOfKey(record->key.bytes)]) continue;
-        if (absl::Status added = sink.Add(*record); !added.ok()) return added;
-      }
-      done += static_cast<double>(buffer.size());
-      options.on_progress(done / static_cast<double>(file.bytes()), sink.tally());
-    }
-    std::erase_if(stripes, [](const Stripe& stripe) { return stripe.IsRead(); });
-  }
-  return absl::OkStatus();
+absl::StatusOr<Tally> SendBackup(const CheckedBackup& file, const RestoreOrder& order,
+                                 const Options& options) {
+  Progress progress(options);
+  RecordsOfABackup records(file, order, progress);
+  RecordLoader loader(options);
+  absl::Status status = loader.Load(records.slots(), records);
+  if (status.ok()) status = loader.courier().CheckNoneWasUndone();
+  if (!status.ok()) return status;
+  return progress.tally();
 }
 
 // The version up to which the slot is known to have kept all writes, and so the deletions that a
 // backup would undo.
-absl::StatusOr<std::optional<Version>> FindCut(std::span<const CheckedFile> files, Slot slot,
+absl::StatusOr<std::optional<Version>> FindCut(std::span<const CheckedBackup> files, Slot slot,
                                                RecordSink& sink) {
   std::optional<SalvageLabel> all;
-  for (const CheckedFile& file : files) {
+  for (const CheckedBackup& file : files) {
     const std::optional<SalvageLabel> own = file.LabelOf(slot);
     if (!own) continue;
     if (!all) all = own;
@@ -135,15 +90,14 @@ size_t FileWithTheNewest(const Saved& saved) {
 }
 
 // It holds what all the files have of the slot in memory.
-absl::Status SendNewestOfSlot(std::span<CheckedFile> files, Slot slot, RecordSink& sink) {
+absl::Status SendNewestOfSlot(std::span<CheckedBackup> files, Slot slot, RecordSink& sink) {
   std::deque<std::string> buffers;
   std::map<std::string_view, Saved> keys;
   for (size_t i = 0; i < files.size(); ++i) {
-    for (BackupPosition frame : files[i].FramesWith(slot)) {
-      absl::StatusOr<std::string_view> run = files[i].ReadNext(frame, buffers.emplace_back());
-      if (!run.ok()) return run.status();
-      while (const std::optional<Record> record = TakeRecord(*run)) {
-        if (LabelIn(*record) || SlotOfKey(record->key.bytes) != slot) continue;
+    for (const CheckedBackup::Extent& extent : files[i].ExtentsOf(slot)) {
+      if (absl::Status read = files[i].Append(extent, buffers.emplace_back()); !read.ok())
+        return read;
+      for (std::string_view run = buffers.back(); const auto record = TakeRecord(run);) {
         keys.try_emplace(record->key.bytes, files.size()).first->second[i].push_back(*record);
       }
     }
@@ -180,7 +134,7 @@ absl::Status SendNewestOfSlot(std::span<CheckedFile> files, Slot slot, RecordSin
   return status;
 }
 
-absl::Status SendNewest(std::span<CheckedFile> files, const RestoreOrder& order,
+absl::Status SendNewest(std::span<CheckedBackup> files, const RestoreOrder& order,
                         const Options& options, RecordSink& sink) {
   const auto slots = static_cast<double>(order.slots.count());
   double done = 0;
@@ -196,20 +150,19 @@ absl::Status SendNewest(std::span<CheckedFile> files, const RestoreOrder& order,
 }  // namespace
 
 absl::StatusOr<Tally> Restore(const Options& options, const RestoreOrder& order) {
-  std::vector<CheckedFile> files(order.files.begin(), order.files.end());
-  for (CheckedFile& file : files) {
-    if (absl::Status checked = file.Check(); !checked.ok()) return checked;
+  std::vector<CheckedBackup> files(order.files.begin(), order.files.end());
+  for (CheckedBackup& file : files) {
+    if (absl::Status checked = file.Check(options.cluster.threads); !checked.ok()) return checked;
   }
-  if (std::ranges::all_of(files, &CheckedFile::is_salvage) && !order.has_no_backup) {
+  if (std::ranges::all_of(files, &CheckedBackup::is_salvage) && !order.has_no_backup) {
     return absl::FailedPreconditionError(
         "nothing was restored. A salvage may have old values and pieces of collections, which "
         "would keep a backup's out. Name the latest backup in the same command, or give "
         "--no-backup");
   }
+  if (files.size() == 1 && !files[0].is_salvage()) return SendBackup(files[0], order, options);
   RecordSink sink(options);
-  absl::Status status = files.size() == 1 && !files.front().is_salvage()
-                            ? SendBackup(files.front(), order, options, sink)
-                            : SendNewest(files, order, options, sink);
+  absl::Status status = SendNewest(files, order, options, sink);
   if (status.ok()) status = sink.Flush();
   if (!status.ok()) return status;
   return sink.tally();

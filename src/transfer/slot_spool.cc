@@ -5,11 +5,14 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <utility>
 
 #include "transfer/backup_file.h"
 
 namespace gimbal::transfer {
 namespace {
+
+constexpr size_t kSpoolMemoryMax = size_t{32} << 20;
 
 // Each run has whole pages, so that it can be mapped and freed by itself.
 size_t InWholePages(size_t bytes) {
@@ -19,55 +22,64 @@ size_t InWholePages(size_t bytes) {
 
 }  // namespace
 
-absl::StatusOr<SlotSpool> SlotSpool::Create(const std::filesystem::path& beside) {
+absl::Status SlotSpool::Create(const std::filesystem::path& beside) {
   std::string name = beside.string() + ".partial-XXXXXX";
-  const int descriptor = mkostemp(name.data(), O_CLOEXEC);
-  if (descriptor < 0) return FileFailure(beside);
+  file_ = Descriptor(mkostemp(name.data(), O_CLOEXEC));
+  if (!file_.valid()) return FileFailure(beside);
   unlink(name.c_str());
-  return SlotSpool(Descriptor(descriptor), beside);
+  name_ = beside;
+  return absl::OkStatus();
 }
 
 absl::Status SlotSpool::Add(Slot slot, std::string_view run) {
   if (run.empty()) return absl::OkStatus();
+  if (bytes_in_memory_ + run.size() <= kSpoolMemoryMax) {
+    bytes_in_memory_ += slots_[slot].in_memory.emplace_back(run).size();
+    return absl::OkStatus();
+  }
+  std::unique_lock lock(mutex_);
+  const size_t offset = std::exchange(end_, end_ + InWholePages(run.size()));
+  ++extents_;
+  lock.unlock();
+  slots_[slot].in_the_file.push_back({offset, run.size()});
   for (size_t done = 0; done < run.size();) {
-    const ssize_t written =
-        pwrite(file_.get(), run.data() + done, run.size() - done, static_cast<off_t>(end_ + done));
+    const ssize_t written = pwrite(file_.get(), run.data() + done, run.size() - done,
+                                   static_cast<off_t>(offset + done));
     if (written <= 0) return FileFailure(name_);
     done += written;
   }
-  extents_[slot].push_back({end_, run.size()});
-  end_ += InWholePages(run.size());
   return absl::OkStatus();
 }
 
 // If the file system cannot make holes, the room comes back when the backup ends.
 void SlotSpool::Discard(Slot slot) {
-  const auto discarded = extents_.extract(slot);
-  if (!discarded) return;
-  for (const Extent& extent : discarded.mapped()) {
+  const Runs discarded = std::exchange(slots_[slot], {});
+  for (const std::string& run : discarded.in_memory) bytes_in_memory_ -= run.size();
+  for (const Extent& extent : discarded.in_the_file) {
     fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
               static_cast<off_t>(extent.offset), static_cast<off_t>(InWholePages(extent.bytes)));
   }
-  if (extents_.empty()) end_ = 0;
+  const std::scoped_lock lock(mutex_);
+  extents_ -= discarded.in_the_file.size();
+  if (extents_ == 0) end_ = 0;
 }
 
 absl::Status SlotSpool::Take(Slot slot, std::string_view last_run, Use use) {
-  const auto found = extents_.find(slot);
-  if (found == extents_.end()) return use({&last_run, 1});
-  const std::vector<Extent>& extents = found->second;
-  const size_t first = extents.front().offset;
-  const size_t bytes = extents.back().offset + extents.back().bytes - first;
-  void* mapped =
-      mmap(nullptr, bytes, PROT_READ, MAP_SHARED, file_.get(), static_cast<off_t>(first));
-  if (mapped == MAP_FAILED) return FileFailure(name_);
-  std::vector<std::string_view> runs;
-  runs.reserve(extents.size() + 1);
+  std::vector<std::string_view> runs(slots_[slot].in_memory.begin(), slots_[slot].in_memory.end());
+  runs.push_back(last_run);
+  const std::vector<Extent>& extents = slots_[slot].in_the_file;
+  const size_t first = extents.empty() ? 0 : extents.front().offset;
+  const size_t bytes = extents.empty() ? 0 : extents.back().offset + extents.back().bytes - first;
+  void* mapped = nullptr;
+  if (bytes > 0) {
+    mapped = mmap(nullptr, bytes, PROT_READ, MAP_SHARED, file_.get(), static_cast<off_t>(first));
+    if (mapped == MAP_FAILED) return FileFailure(name_);
+  }
   for (const Extent& extent : extents) {
     runs.emplace_back(static_cast<const char*>(mapped) + extent.offset - first, extent.bytes);
   }
-  runs.push_back(last_run);
   absl::Status used = use(runs);
-  munmap(mapped, bytes);
+  if (bytes > 0) munmap(mapped, bytes);
   Discard(slot);
   return used;
 }

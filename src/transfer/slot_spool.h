@@ -3,9 +3,11 @@
 #include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
+#include <atomic>
 #include <filesystem>
-#include <map>
+#include <mutex>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -15,16 +17,16 @@
 namespace gimbal::transfer {
 
 // Keeps what has been read of the slots that a backup has not finished, since any of them may have
-// to begin again. A slot can be larger than the tool's memory, so this is a file, which has no
-// name. Most of it is freed again before the kernel has written it out.
+// to begin again. A slot can be larger than the tool's memory, so beyond some MiB this is a file,
+// which has no name. Several threads may use it at once, for different slots.
 class SlotSpool {
  public:
   // The file is made beside that one.
-  static absl::StatusOr<SlotSpool> Create(const std::filesystem::path& beside);
+  absl::Status Create(const std::filesystem::path& beside);
 
   absl::Status Add(Slot slot, std::string_view run);
   void Discard(Slot slot);
-  // Shows `use` all the slot's runs and then `last_run`, and discards them.
+  // Shows `use` `last_run` and the slot's other runs, in no order, and discards them.
   using Use = absl::FunctionRef<absl::Status(std::span<const std::string_view>)>;
   absl::Status Take(Slot slot, std::string_view last_run, Use use);
 
@@ -34,14 +36,21 @@ class SlotSpool {
     size_t bytes = 0;
   };
 
-  SlotSpool(Descriptor file, std::filesystem::path name)
-      : file_(std::move(file)), name_(std::move(name)) {}
+  struct Runs {
+    std::vector<std::string> in_memory;
+    // In the order of their offsets.
+    std::vector<Extent> in_the_file;
+  };
 
   Descriptor file_;
   std::filesystem::path name_;
+  std::vector<Runs> slots_{kSlotCount};
+  std::atomic<size_t> bytes_in_memory_ = 0;
+
+  // Guards the two below.
+  std::mutex mutex_;
   size_t end_ = 0;
-  // In the order of their offsets.
-  std::map<Slot, std::vector<Extent>> extents_;
+  size_t extents_ = 0;
 };
 
 }  // namespace gimbal::transfer

@@ -23,6 +23,7 @@ struct Tally {
 
   // The parts of a collection count as one record.
   void Count(const Record& record);
+  void Add(const Tally& later);
   // `what` finishes "the key is ...".
   void LeaveOut(std::string_view key, std::string_view what);
 };

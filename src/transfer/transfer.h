@@ -24,7 +24,7 @@ enum class Keep : uint8_t {
 struct Options {
   CourierOptions cluster;
   Keep keep = Keep::kNone;
-  // Called often, with a share from 0 to 1.
+  // Called often, by one thread at a time, with a share from 0 to 1.
   std::function<void(double done, const Tally&)> on_progress;
 };
 
@@ -50,8 +50,5 @@ absl::StatusOr<Tally> Flush(const Options& options);
 // It fails unless it can tell that it has seen every key.
 absl::StatusOr<Tally> ImportRedis(const Options& options, const Endpoint& source,
                                   const client::Login& login);
-
-// A file of commands, as for `redis-cli --pipe`. Those of one slot keep their order.
-absl::StatusOr<Tally> ImportCommands(const Options& options, const std::filesystem::path& file);
 
 }  // namespace gimbal::transfer

@@ -1,6 +1,7 @@
 #include "cli/credential_flags.h"
 #include "cli/flags.h"
 #include "cli/subcommand.h"
+#include "cli/transfer/file_flags.h"
 #include "cli/transfer/transfer_command.h"
 
 namespace gimbal::import_command {
@@ -9,14 +10,14 @@ namespace {
 struct Flags : TransferFlags {
   std::vector<Endpoint> redis;
   client::Login redis_login;
-  std::string file;
+  transfer::FileOrder order;
 };
 
 absl::StatusOr<transfer::Tally> Import(const Flags& flags, const transfer::Options& options) {
-  if (flags.redis.size() + (flags.file.empty() ? 0 : 1) != 1) {
+  if (flags.redis.size() + (flags.order.file.empty() ? 0 : 1) != 1) {
     return absl::InvalidArgumentError("give either --file, or --redis with one address");
   }
-  return flags.redis.empty() ? ImportCommands(options, flags.file)
+  return flags.redis.empty() ? ImportFile(options, flags.order)
                              : ImportRedis(options, flags.redis.front(), flags.redis_login);
 }
 
@@ -25,16 +26,16 @@ Action Define(CLI::App& app) {
   AddEndpointsFlag(app, "--redis", flags->redis, "A running Redis, or any node of a Redis Cluster");
   AddLoginFlags(app, flags->redis_login, "redis");
   flags->AddKeepExisting(app);
-  app.add_option("--file", flags->file, "Commands, one a line or as for redis-cli --pipe")
-      ->excludes("--keep-existing");
+  AddFileFlags(app, flags->order);
   flags->AddTo(app);
   flags->AddMaxRate(app);
   app.footer(
       "From Redis it copies database 0 but for its streams and the types of modules, with the\n"
       "expiry of keys and fields. It exits with 1 if it leaves anything out. It scans once, and\n"
-      "exits with 1 if the source is written to meanwhile, unless you give --keep-existing.\n"
-      "For an RDB file, start a redis-server on it first.\n\n"
-      "Example:\n  gimbal import --redis 127.0.0.1:6379 --servers 127.0.0.1:7000");
+      "exits with 1 if the source is written to meanwhile, unless you give --keep-existing.\n\n"
+      "A file is checked whole first. A bad one names its line, and loads nothing.\n\n"
+      "Examples:\n  gimbal import --file users.csv --servers 127.0.0.1:7000\n"
+      "  gimbal import --redis 127.0.0.1:6379 --servers 127.0.0.1:7000");
   return [flags] {
     return flags->Run("Imported", [&](const auto& options) { return Import(*flags, options); });
   };

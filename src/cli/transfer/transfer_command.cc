@@ -1,6 +1,7 @@
 #include "cli/transfer/transfer_command.h"
 
 #include <fmt/format.h>
+#include <sched.h>
 
 #include "cli/credential_flags.h"
 #include "cli/display.h"
@@ -9,6 +10,12 @@
 
 namespace gimbal {
 namespace {
+
+size_t DefaultThreads() {
+  cpu_set_t allowed;
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  return std::clamp(CPU_COUNT(&allowed), 1, 8);
+}
 
 std::string Show(const transfer::Tally& tally) {
   return fmt::format("{} records, {}", ShowCount(static_cast<double>(tally.records)),
@@ -38,6 +45,10 @@ void TransferFlags::AddTo(CLI::App& app) {
   transfer::CourierOptions& cluster = options.cluster;
   AddEndpointsFlag(app, "--servers", cluster.seeds, "Any servers of the cluster [127.0.0.1:7000]");
   AddLoginFlags(app, cluster.login);
+  cluster.threads = DefaultThreads();
+  app.add_option("--threads", cluster.threads,
+                 "How many it may keep busy [one for each CPU, up to 8]")
+      ->check(CLI::Range(1, 256));
   // It gains output that a program can read. It is off because people read text more easily; turn
   // it on in scripts. No gain was measured, and the journal has no entry for it.
   app.add_flag("--json", json, "Print the result as JSON; progress goes to standard error");

@@ -1,6 +1,6 @@
 #pragma once
 
-// What `gimbal backup`, `restore`, `import` and `flush` share.
+// What `gimbal backup`, `restore`, `import`, `export` and `flush` share.
 
 #include <CLI/CLI.hpp>
 #include <functional>

@@ -54,6 +54,19 @@ bool RunInTransaction(Args request, Transaction& transaction, Reply& reply) {
   return false;
 }
 
+void RunUntilError(std::span<const Args> requests, Transaction& transaction, Reply& reply) {
+  for (size_t i = 0; i < requests.size(); ++i) {
+    if (!RunInTransaction(requests[i], transaction, reply)) return;
+    const std::string error(reply.Written().starts_with('-') ? reply.Written() : "");
+    reply.Discard();
+    if (error.empty()) continue;
+    reply.Array(2);
+    reply.Integer(static_cast<int64_t>(i));
+    return reply.Raw(error);
+  }
+  reply.Ok();
+}
+
 }  // namespace
 
 void ForEachQueued(std::string_view queued, absl::FunctionRef<bool(Args)> run) {
@@ -70,9 +83,10 @@ ExecArguments ExecArguments::Of(Args exec) {
 
 std::optional<TransactArguments> TransactArguments::Of(Args transact) {
   Args rest = transact.subspan(3);
-  const std::optional<size_t> watches = ParseInteger<size_t>(transact[2]);
+  const bool stops = IsWord(transact[2], kUntilError);
+  const std::optional<size_t> watches = stops ? 0 : ParseInteger<size_t>(transact[2]);
   if (!watches || *watches > rest.size() / 2) return std::nullopt;
-  TransactArguments parts{.watched = rest.first(2 * *watches)};
+  TransactArguments parts{.watched = rest.first(2 * *watches), .stops_at_an_error = stops};
   for (rest = rest.subspan(2 * *watches); !rest.empty();) {
     const size_t words = ParseInteger<size_t>(rest[0]).value_or(0);
     if (words == 0 || words >= rest.size()) return std::nullopt;
@@ -155,6 +169,7 @@ void Exec(Args args, Transaction& transaction, Reply& reply) {
 
 void Transact(Args args, Transaction& transaction, Reply& reply) {
   const TransactArguments transact = *TransactArguments::Of(args);
+  if (transact.stops_at_an_error) return RunUntilError(transact.requests, transaction, reply);
   if (!IsUnchanged(transact.watched, transaction)) return reply.NilArray();
   reply.Array(transact.requests.size());
   for (const Args request : transact.requests) {

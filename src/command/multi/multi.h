@@ -39,12 +39,16 @@ struct ExecArguments {
 // Calls `run` with each queued request, until it returns false.
 void ForEachQueued(std::string_view queued, absl::FunctionRef<bool(Args)> run);
 
+// In the place of TRANSACT's number of watches. See its summary.
+inline constexpr std::string_view kUntilError = "UNTILERROR";
+
 struct TransactArguments {
   // Nothing if the counts do not fit the words.
   static std::optional<TransactArguments> Of(Args transact);
 
   Args watched;
   std::vector<Args> requests;
+  bool stops_at_an_error = false;
 };
 
 namespace handlers {

@@ -1,20 +1,13 @@
 #pragma once
 
-#include <absl/status/status.h>
+#include <absl/status/statusor.h>
 
 #include <deque>
-#include <functional>
-#include <map>
-#include <optional>
-#include <string>
+#include <span>
 #include <vector>
 
-#include "base/time.h"
-#include "client/net/reactor.h"
-#include "client/routing/router.h"
+#include "transfer/cluster/carrier.h"
 #include "transfer/cluster/link.h"
-#include "transfer/cluster/outcome_budget.h"
-#include "transfer/cluster/recovery_watch.h"
 
 namespace gimbal::transfer {
 
@@ -23,15 +16,18 @@ struct CourierOptions {
   client::Login login;
   // Bytes a second, both ways together; 0 for no limit but the pacing.
   uint64_t rate_max = 0;
-  // In place of real sockets and time.
+  // The most that the tool keeps busy.
+  size_t threads = 1;
+  // In place of real sockets and time, for one thread.
   client::Environment* environment = nullptr;
 };
 
-// Paces bulk commands, and keeps them in order within a slot. The client library takes them to
+// Paces a tool's requests, and keeps them in order within a slot. The client library takes them to
 // their owners, through moves and failovers, and sees that no late attempt undoes anything.
 //
-// It goes in rounds: each shard gets a small batch, and then as long a rest as the round took. So a
-// request waits behind one batch at most, and the busier the cluster the slower this goes.
+// Every shard has a lane of its own, and none waits for another. While the cluster has clients, a
+// lane sends small jobs at intervals, which the shard reads when no short request waits. While it
+// has none, a lane keeps its shard busy. The lanes are dealt out among the threads.
 //
 // A write that sets values goes under ONCE, since a repeat with no name would undo what clients
 // have written since the first attempt. The outcomes take memory. So while their budget is spent,
@@ -39,77 +35,32 @@ struct CourierOptions {
 // the outcomes have expired.
 class Courier {
  public:
-  struct Job {
-    std::string command;
-    // With what is expected back.
-    size_t cost = 0;
-    // The same for all the jobs of a courier.
-    bool writes = true;
-    client::Repeats repeats = client::Repeats::kHarmlessly;
-    // If it is refused, or its outcome is unknown, the jobs with lower numbers are still done,
-    // even in a later delivery.
-    uint64_t number = 0;
-  };
-  // Gets each reply that is no error, and may add jobs.
-  using OnReply = std::function<absl::Status(Slot slot, const RespValue& reply)>;
+  explicit Courier(CourierOptions options);
 
-  Courier(CourierOptions options, OnReply on_reply);
-
-  void Add(Slot slot, Job job);
-  // Until none is left, one fails, or the cluster has been no use for long.
-  absl::Status Deliver();
+  // Until the slots, which must differ, have no more jobs; the errand fails; or the cluster has
+  // been no use for long.
+  absl::Status Deliver(std::span<const Slot> slots, Errand& errand);
   // After the last Deliver(): fails if a recovery may have undone any of the writes.
   absl::Status CheckNoneWasUndone() const { return recoveries_.Check(); }
-  // The lowest number of a job that has failed.
-  std::optional<uint64_t> failed_job() const { return failed_job_; }
 
-  absl::StatusOr<RecoveryWatch::Answer> AskForLastRecovery(SlotRange slots);
+  absl::StatusOr<RecoveryWatch::Answer> AskForLastRecovery(SlotRange slots) {
+    return carriers_.front().AskForLastRecovery(slots);
+  }
 
  private:
-  // The work for one owner.
-  struct Lane {
-    // The slots that have jobs, and none in flight.
-    std::deque<Slot> waiting;
-    size_t in_flight = 0;
-  };
-
-  uint32_t OwnerOf(Slot slot) const;
-  absl::Status AwaitMap();
-  void FollowMap();
-  void RunRound();
-  void AskForMemory(uint32_t owner, Lane& lane);
-  void SendBatch(Lane& lane);
-  void Send(Slot slot, Lane& lane);
-  void OnResult(Slot slot, client::Repeats repeats, const client::Result& result);
-  void Fail(Slot slot, const client::Result& result);
-  // Whether a job that has failed so may be sent afresh.
-  bool Outlasts(const client::Result& result, client::Repeats repeats);
-  void PollUntil(Instant end, const std::function<bool()>& is_done);
+  // The slots for each carrier. All those of one owner go to the same.
+  std::vector<std::vector<Slot>> Deal(std::span<const Slot> slots);
+  void AddCarrier(std::vector<std::string> seeds);
+  // Whether it has a map of the cluster that the first began with.
+  absl::Status Join(Carrier& carrier);
 
   const CourierOptions options_;
-  const OnReply on_reply_;
-  std::optional<client::Reactor> reactor_;
-  client::Environment& environment_;
-  client::Router router_;
-
+  Allowance allowance_;
+  std::deque<Carrier> carriers_;
+  int64_t cluster_tag_ = 0;
   RecoveryWatch recoveries_{[this](SlotRange slots) { return AskForLastRecovery(slots); }};
-
-  bool met_oom_ = false;
-  OutcomeBudget outcomes_;
-  Instant outcomes_gone_at_ = Instant::min();
-
-  std::map<Slot, std::deque<Job>> jobs_;
-  // By OwnerOf(), as of that version of the map.
-  std::map<uint32_t, Lane> lanes_;
-  int64_t lanes_version_ = 0;
-
-  // Why it is giving up.
-  absl::Status failure_;
-  std::optional<uint64_t> failed_job_;
-  absl::Status failure_of_job_;
-  Instant progressed_at_;
-  // Of this round.
-  size_t done_bytes_ = 0;
 };
+
+std::vector<Slot> SlotsIn(SlotRange range);
 
 }  // namespace gimbal::transfer

@@ -15,10 +15,6 @@ namespace gimbal::transfer {
 // slot, so together they get a small share of what the fullest server has free.
 class OutcomeBudget {
  public:
-  bool WantsMemoryOf(uint32_t server, Instant now) const {
-    const auto found = servers_.find(server);
-    return found == servers_.end() || now - found->second.asked_at >= kStep;
-  }
   // A server that does not tell has a `limit` of 0, and sets no bound.
   void NoteMemory(uint32_t server, uint64_t used, uint64_t limit, Instant now) {
     // What it uses includes garbage, so it is taken to have a little room in any case.

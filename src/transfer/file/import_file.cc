@@ -1,0 +1,116 @@
+#include "transfer/file/import_file.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "transfer/cluster/record_loader.h"
+#include "transfer/commands/command_file.h"
+#include "transfer/commands/command_sender.h"
+#include "transfer/file/input.h"
+
+namespace gimbal::transfer {
+namespace {
+
+absl::StatusOr<ImportFormat> FormatOf(const std::filesystem::path& file, std::string_view bytes) {
+  const std::string whole_name = absl::AsciiStrToLower(file.filename().string());
+  const std::string name(absl::StripSuffix(whole_name, ".gz"));
+  const auto ends_in = [&](std::initializer_list<std::string_view> endings) {
+    return std::ranges::any_of(endings, [&](auto ending) { return name.ends_with(ending); });
+  };
+  if (ends_in({".bz2", ".xz", ".zst", ".zip"})) {
+    return absl::AbortedError(
+        "only gzip is unpacked; unpack it into `--file -`, and give --format");
+  }
+  if (ends_in({".xls", ".xlsx", ".ods"})) return absl::AbortedError("save the sheet as CSV first");
+  if (bytes.starts_with("GMBK")) return absl::AbortedError("a backup is for `gimbal restore`");
+  return ImportFormat::kCommands;
+}
+
+absl::Status CheckOptionsFit(ImportFormat format, Keep keep) {
+  if (format == ImportFormat::kCommands && keep != Keep::kNone) {
+    return absl::InvalidArgumentError("a file of commands excludes --keep-existing");
+  }
+  return absl::OkStatus();
+}
+
+OpenedReader OpenReader(ImportFormat /*format*/, std::string_view bytes) {
+  // As a failed export leaves it.
+  if (bytes.empty()) return absl::AbortedError("it is empty");
+  if (bytes.starts_with("\xFF\xFE") || bytes.starts_with("\xFE\xFF")) {
+    return absl::AbortedError("it is UTF-16; save it as UTF-8");
+  }
+  return OpenCommands(bytes);
+}
+
+class RecordsOfAWindow final : public RecordSource {
+ public:
+  RecordsOfAWindow(std::span<const Piece> window, double share, Progress& progress)
+      : window_(window), progress_(progress) {
+    double bytes = 0;
+    for (const Piece& piece : window) bytes += static_cast<double>(piece.items.size());
+    share_of_a_byte_ = share / std::max(bytes, 1.0);
+  }
+
+ private:
+  absl::Status NextRun(Slot slot, std::string& run) override {
+    constexpr size_t kRunBytes = 256 * 1024;
+    while (run.size() < kRunBytes) {
+      const std::string_view records = slots_[slot].Peek(window_, slot);
+      if (records.empty()) break;
+      run += records;
+      slots_[slot].Skip(records.size());
+    }
+    return absl::OkStatus();
+  }
+  void OnStored(const Tally& stored, size_t run_bytes) override {
+    progress_.Add(share_of_a_byte_ * static_cast<double>(run_bytes), stored.records, stored.bytes);
+  }
+
+  const std::span<const Piece> window_;
+  Progress& progress_;
+  double share_of_a_byte_ = 0;
+  std::vector<SlotItems> slots_{kSlotCount};
+};
+
+absl::StatusOr<Tally> StoreRecords(const Options& options, Windows& windows, Progress& progress) {
+  RecordLoader loader(options);
+  Tally tally;
+  absl::Status status = windows.StoreEach([&](std::span<Piece> window, double share) {
+    for (const Piece& piece : window) tally.Add(piece.tally);
+    RecordsOfAWindow records(window, share, progress);
+    return loader.Load(SlotsIn(window), records);
+  });
+  if (status.ok()) status = loader.courier().CheckNoneWasUndone();
+  if (status.ok()) return tally;
+  if (progress.tally().bytes == 0) return status;
+  return absl::Status(
+      status.code(), fmt::format("{}. The file is partly imported", std::string(status.message())));
+}
+
+}  // namespace
+
+absl::StatusOr<Tally> ImportFile(const Options& options, const FileOrder& order) {
+  const auto refusal = [&](const absl::Status& cause) {
+    return absl::AbortedError(fmt::format(
+        "{}: {}. Nothing was imported", order.file == "-" ? "standard input" : order.file.string(),
+        std::string(cause.message())));
+  };
+  Input input;
+  if (absl::Status opened = input.Open(order.file); !opened.ok()) return refusal(opened);
+  const auto format = order.format ? *order.format : FormatOf(order.file, input.bytes());
+  if (!format.ok()) return refusal(format.status());
+  if (absl::Status fit = CheckOptionsFit(*format, options.keep); !fit.ok()) return fit;
+  const OpenedReader reader = OpenReader(*format, input.bytes());
+  if (!reader.ok()) return refusal(reader.status());
+
+  Progress progress(options);
+  Windows windows(**reader, input.bytes().size(), options.cluster.threads, progress);
+  if (absl::Status checked = windows.Check(); !checked.ok()) return refusal(checked);
+  return *format == ImportFormat::kCommands ? SendCommands(options.cluster, windows, progress)
+                                            : StoreRecords(options, windows, progress);
+}
+
+}  // namespace gimbal::transfer
