@@ -76,10 +76,10 @@ def cluster(new_cluster):
 def new_redis(tmp_path):
     """new_redis(*flags) starts a real Redis, and returns its address and a connection to it."""
     with contextlib.ExitStack() as stack:
-        def start(*flags):
+        def start(*flags, program="redis-server"):
             ports = PortBlock()
             stack.callback(ports.release)
-            command = ["redis-server", "--bind", "127.0.0.1", "--port", ports.first, "--cluster-port", ports.first + 1,
+            command = [program, "--bind", "127.0.0.1", "--port", ports.first, "--cluster-port", ports.first + 1,
                        "--save", "", "--dir", tmp_path, *flags]
             server = Process(f"redis-{ports.first}", ports.first, command, tmp_path).start()
             stack.callback(server.kill)

@@ -301,6 +301,8 @@ def test_import_reads_a_file_as_editors_save_it_or_says_why_not(new_cluster, tmp
         ("SET a 1\n".encode("utf-16"), "UTF-16"),
         (b"SET a 1\rSET b 2\r", "CR alone"),
         (b"", "is empty"),
+        (b"REDIS0014\xfa\x09redis-ver", "an RDB file"),
+        (b"VALKEY080\xfa\x0avalkey-ver", "an RDB file"),
         (b"EVAL 'return 1' 0\n", "no write"),
         (b"HSET a f v\n", "WRONGTYPE"),
     ):

@@ -1,7 +1,7 @@
 """Keys that make Redis use each of its encodings.
 
-The RDB files in src/transfer/corpus/rdb hold them. To add one from an empty server, run in tests/:
-python3 -m stored.redis_sample PORT, and copy the file that it saves.
+The RDB files in src/transfer/corpus/import_file hold them. To add one from an empty server, run in
+tests/: python3 -m stored.redis_sample PORT, and copy the file that it saves.
 """
 
 import random

@@ -40,6 +40,18 @@ void VisitChunksOf(std::string_view string, ElementVisitor visit) {
   }
 }
 
+std::string JoinChunks(std::span<const Element> chunks) {
+  const auto found = std::ranges::find(chunks, kSizeName, &Element::name);
+  std::string_view size = found == chunks.end() ? "" : found->value;
+  std::string string(std::min<size_t>(TakeFixed<uint32_t>(size), kValueBytesMax), 0);
+  for (Element chunk : chunks) {
+    if (chunk.name.size() != sizeof(uint16_t)) continue;
+    const size_t at = TakeFixed<uint16_t>(chunk.name) * kChunkBytes;
+    CopyOverlap(chunk.value.substr(0, kChunkBytes), at, string, 0);
+  }
+  return string;
+}
+
 Bitmap::Bitmap(const Key& key, const std::optional<Record>& record, Transaction& transaction)
     : key_(key), transaction_(transaction), existed_(record.has_value()) {
   if (!record) return;

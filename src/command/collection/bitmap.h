@@ -53,6 +53,9 @@ class Bitmap {
 // The elements that a plain string has as a Kind::kChunks. The chunks are views of the string.
 void VisitChunksOf(std::string_view string, ElementVisitor visit);
 
+// The reverse.
+std::string JoinChunks(std::span<const Element> chunks);
+
 // Opens the key for UseAndSave().
 inline void WithBitmap(std::string_view key, Transaction& transaction, Reply& reply,
                        absl::FunctionRef<void(Bitmap&)> command) {

@@ -60,7 +60,7 @@ std::string_view Input::Decompress() {
   const std::string_view packed = Bytes(packed_size);
   Require(size > 0 && size <= packed.size() * kGrowthMax, kDamaged);
   Require(size <= UINT32_MAX && packed_size <= UINT32_MAX, kDamaged);
-  if (!ok()) return {};
+  if (!ok() || skims()) return {};
   char* plain = scratch_.Allocate(size);
   Require(lzf_decompress(packed.data(), packed.size(), plain, size) == size, kDamaged);
   return {plain, ok() ? size : 0};

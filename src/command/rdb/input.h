@@ -30,8 +30,13 @@ class Scratch {
 // is and gives zeros and empty strings, so only loops need to ask whether it is ok().
 class Input {
  public:
-  Input(std::string_view bytes, Scratch& scratch) : rest_(bytes), scratch_(scratch) {}
+  // One that skims takes the same bytes, but unpacks nothing. Its strings mean nothing.
+  enum class Depth : uint8_t { kReads, kSkims };
 
+  Input(std::string_view bytes, Scratch& scratch, Depth depth = Depth::kReads)
+      : rest_(bytes), scratch_(scratch), depth_(depth) {}
+
+  bool skims() const { return depth_ == Depth::kSkims; }
   bool ok() const { return error_.empty(); }
   std::string_view error() const { return error_; }
   // `why` must be a literal.
@@ -74,6 +79,7 @@ class Input {
   std::string_view rest_;
   std::string_view error_;
   Scratch& scratch_;
+  Depth depth_;
 };
 
 }  // namespace gimbal::rdb

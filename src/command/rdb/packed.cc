@@ -83,6 +83,7 @@ void UnpackEntries(Packing packing, Input& in, EntryVisitor visit) {
 
 void Unpack(Packing packing, Input& in, EntryVisitor visit) {
   Input packed(in.String(), in.scratch());
+  if (in.skims()) return;
   if (packing == Packing::kZipmap) {
     UnpackZipmap(packed, visit);
   } else if (packing == Packing::kIntset) {

@@ -51,6 +51,7 @@ class ValueReader {
 };
 
 void ValueReader::Add(const Element& element) {
+  if (in_.skims()) return;
   in_.scratch().meter().Charge(100ns);
   if (!collection::FitsInAPage(element)) {
     value_.obstacle =

@@ -10,6 +10,7 @@
 #include "transfer/commands/command_file.h"
 #include "transfer/commands/command_sender.h"
 #include "transfer/file/input.h"
+#include "transfer/redis/rdb_file.h"
 
 namespace gimbal::transfer {
 namespace {
@@ -20,6 +21,7 @@ absl::StatusOr<ImportFormat> FormatOf(const std::filesystem::path& file, std::st
   const auto ends_in = [&](std::initializer_list<std::string_view> endings) {
     return std::ranges::any_of(endings, [&](auto ending) { return name.ends_with(ending); });
   };
+  if (IsRdb(bytes) || ends_in({".rdb"})) return ImportFormat::kRdb;
   if (ends_in({".bz2", ".xz", ".zst", ".zip"})) {
     return absl::AbortedError(
         "only gzip is unpacked; unpack it into `--file -`, and give --format");
@@ -36,9 +38,10 @@ absl::Status CheckOptionsFit(ImportFormat format, Keep keep) {
   return absl::OkStatus();
 }
 
-OpenedReader OpenReader(ImportFormat /*format*/, std::string_view bytes) {
+OpenedReader OpenReader(ImportFormat format, std::string_view bytes) {
   // As a failed export leaves it.
   if (bytes.empty()) return absl::AbortedError("it is empty");
+  if (format == ImportFormat::kRdb) return OpenRdb(bytes);
   if (bytes.starts_with("\xFF\xFE") || bytes.starts_with("\xFE\xFF")) {
     return absl::AbortedError("it is UTF-16; save it as UTF-8");
   }
