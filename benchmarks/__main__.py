@@ -14,7 +14,7 @@ from pathlib import Path
 
 from . import (auctions, broken_move, bulk, comeback, connections, disk, failover, handover, hostile, hot_key,
                libraries, loader, memory, move, overload, priority_pulls, saturation, share, silence, steady,
-               tls, writes, zone_loss)
+               tls, transfer, writes, zone_loss)
 from . import commands, reconnect
 from .bad_day import one_machine as bad_day
 from .rig import table
@@ -24,6 +24,7 @@ BENCHMARKS = {
     "move": move,
     "bad-day": bad_day,
     "bulk": bulk,
+    "transfer": transfer,
     "steady": steady,
     "saturation": saturation,
     "connections": connections,

@@ -10,6 +10,7 @@
 #include "transfer/commands/command_file.h"
 #include "transfer/commands/command_sender.h"
 #include "transfer/file/input.h"
+#include "transfer/file/rows.h"
 #include "transfer/redis/rdb_file.h"
 
 namespace gimbal::transfer {
@@ -22,6 +23,8 @@ absl::StatusOr<ImportFormat> FormatOf(const std::filesystem::path& file, std::st
     return std::ranges::any_of(endings, [&](auto ending) { return name.ends_with(ending); });
   };
   if (IsRdb(bytes) || ends_in({".rdb"})) return ImportFormat::kRdb;
+  if (ends_in({".csv", ".tsv"})) return ImportFormat::kCsv;
+  if (ends_in({".jsonl", ".ndjson", ".json"})) return ImportFormat::kJsonLines;
   if (ends_in({".bz2", ".xz", ".zst", ".zip"})) {
     return absl::AbortedError(
         "only gzip is unpacked; unpack it into `--file -`, and give --format");
@@ -31,21 +34,29 @@ absl::StatusOr<ImportFormat> FormatOf(const std::filesystem::path& file, std::st
   return ImportFormat::kCommands;
 }
 
-absl::Status CheckOptionsFit(ImportFormat format, Keep keep) {
+absl::Status CheckOptionsFit(ImportFormat format, const RowLayout& rows, Keep keep) {
+  if (format != ImportFormat::kCsv && (!rows.columns.empty() || rows.delimiter)) {
+    return absl::InvalidArgumentError("--columns and --delimiter are for CSV; see --format");
+  }
+  if (format > ImportFormat::kJsonLines && rows != RowLayout{}) {
+    return absl::InvalidArgumentError(
+        "--key, --key-prefix and --value are for CSV and JSON Lines; see --format");
+  }
   if (format == ImportFormat::kCommands && keep != Keep::kNone) {
     return absl::InvalidArgumentError("a file of commands excludes --keep-existing");
   }
   return absl::OkStatus();
 }
 
-OpenedReader OpenReader(ImportFormat format, std::string_view bytes) {
+OpenedReader OpenReader(ImportFormat format, std::string_view bytes, const RowLayout& rows) {
   // As a failed export leaves it.
   if (bytes.empty()) return absl::AbortedError("it is empty");
   if (format == ImportFormat::kRdb) return OpenRdb(bytes);
   if (bytes.starts_with("\xFF\xFE") || bytes.starts_with("\xFE\xFF")) {
     return absl::AbortedError("it is UTF-16; save it as UTF-8");
   }
-  return OpenCommands(bytes);
+  if (format == ImportFormat::kCommands) return OpenCommands(bytes);
+  return format == ImportFormat::kCsv ? OpenCsv(bytes, rows) : OpenJsonLines(bytes, rows);
 }
 
 class RecordsOfAWindow final : public RecordSource {
@@ -105,8 +116,8 @@ absl::StatusOr<Tally> ImportFile(const Options& options, const FileOrder& order)
   if (absl::Status opened = input.Open(order.file); !opened.ok()) return refusal(opened);
   const auto format = order.format ? *order.format : FormatOf(order.file, input.bytes());
   if (!format.ok()) return refusal(format.status());
-  if (absl::Status fit = CheckOptionsFit(*format, options.keep); !fit.ok()) return fit;
-  const OpenedReader reader = OpenReader(*format, input.bytes());
+  if (absl::Status fit = CheckOptionsFit(*format, order.rows, options.keep); !fit.ok()) return fit;
+  const OpenedReader reader = OpenReader(*format, input.bytes(), order.rows);
   if (!reader.ok()) return refusal(reader.status());
 
   Progress progress(options);
