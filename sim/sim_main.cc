@@ -73,6 +73,7 @@ std::vector<Case> AllCases() {
                           {.memory = true, .sigterms = true, .proxies = true}));
   all.push_back({"swarm-of-full-clusters", RunFullSwarm});
   all.push_back({"swarm-of-full-machines", RunFullMachinesSwarm});
+  all.push_back({"swarm-of-stopped-machines", RunMachineSwarm});
   all.push_back({"swarm-of-sweeps", RunSweepSwarm});
   all.push_back({"swarm-of-restarts", RunRestartSwarm});
   all.push_back({"swarm-of-waits", RunWaitAofSwarm});

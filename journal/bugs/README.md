@@ -34,7 +34,6 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A digest of much data takes over 2 s](bug-a-digest-of-much-data-takes-over-2-s.md) | open | none |
 |  | [A disk that was given up came back, and tore a slot without a name](bug-a-disk-that-was-given-up-tore-a-slot.md) | partly fixed | after a recovery that was cut short, more slots are named that may be whole. A second recovery pulls again what the first had not finished. Each copy takes 8 more bytes. No field or note is added. None of this was measured. |
 |  | [A failed WATCH aborts a later transaction on its connection](bug-a-failed-watch-aborts-a-later-transaction.md) | partly fixed | a `WATCH` no longer says that its slot is in trouble; the next read does |
-|  | [A third machine behind a firewall gets no copies back](bug-a-firewalled-third-machine-got-no-copies-back.md) | open | none |
 |  | [`FLUSHALL` through the proxy takes minutes beside busy writers of one slot](bug-a-flush-crawls-beside-writers-of-one-slot.md) | open | none, since nothing was changed |
 |  | [A full server refuses HEXPIRE](bug-a-full-server-refused-hexpire.md) | partly fixed | none measured |
 |  | [A full server refuses some writes that add nothing](bug-a-full-server-refuses-writes-that-add-nothing.md) | open | none yet |
@@ -54,7 +53,6 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A proxy whose seeds are all gone does not find a cluster whose map was rebuilt](bug-a-proxy-without-a-seed-misses-a-rebuilt-map.md) | open | none |
 |  | [A rebalance under load outlasted a minute](bug-a-rebalance-under-load-outlasted-a-minute.md) | open | none |
 |  | [A repair that cannot fit makes no third copies at all](bug-a-repair-that-cannot-fit-makes-no-copies.md) | open | none |
-|  | [A restart of the third machine left new writes on two](bug-a-restart-of-the-third-machine-left-writes-on-two.md) | partly fixed | on three machines, `gimbal restart` no longer takes a whole machine; nothing on the request path |
 |  | [A restore after a loss cannot know what was lost](bug-a-restore-after-a-loss-cannot-know-what-was-lost.md) | open | none |
 |  | [`restore --keep-newer` undoes a write that agreed with the stale copy](bug-a-restore-undoes-a-write-that-changed-nothing.md) | open | none, since nothing was changed |
 |  | [A salvage leaves out some elements that a copy has](bug-a-salvage-leaves-out-some-elements.md) | partly fixed | a member that only the tree by order has takes two notes in the salvage file, each with its name. Not measured |
@@ -263,6 +261,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A fill that never heard its size took the room to serve](bug-a-fill-never-heard-its-size.md) | fixed | none |
 |  | [CLUSTER SHARDS called a filling replica online](bug-a-filling-replica-was-called-online.md) | fixed | a client that heeds `health` does not read from that replica until it has its copies |
 |  | [A firewall in front of one server hung a rolling restart](bug-a-firewall-hung-a-rolling-restart.md) | fixed | none |
+|  | [A third machine behind a firewall gets no copies back](bug-a-firewalled-third-machine-got-no-copies-back.md) | fixed | such a server's copies are all begun at once, as in a repair; not measured |
 |  | [`FLUSHALL` said `OK` and left keys, if only some servers confined the proxy's login](bug-a-flush-missed-keys-that-one-server-hid.md) | fixed | at a server of 0.2.0, each step of a flush's scan takes two round trips; not measured |
 |  | [A FLUSHALL through the proxy never ended, and outlived its client](bug-a-flush-through-the-proxy-never-ended.md) | fixed | a client that closes its sending half gets `UNCERTAIN` if the flush takes over one more timeout |
 |  | [After `SCRIPT FLUSH` at the proxy, `EVALSHA` still ran inside `MULTI`](bug-a-flushed-script-ran-in-a-transaction.md) | fixed | one more lock for an `EVALSHA` of an unknown script; not measured |
@@ -334,6 +333,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A replaced owner that was full answered `OOM` to the repeat of an applied write](bug-a-replaced-owner-refused-a-repeat.md) | fixed | a full owner that cannot reach a backup holds writes and says `TRYAGAIN`, where it said `OOM` at once |
 |  | [A replica relayed a pipeline's reads singly](bug-a-replica-relayed-a-pipeline-singly.md) | fixed | a relayed read and its reply have one more field; not measured |
 |  | [After a reset, a pipeline's later writes were applied without the earlier ones](bug-a-reset-dropped-the-start-of-a-pipeline.md) | fixed | none |
+|  | [A restart of the third machine left new writes on two](bug-a-restart-of-the-third-machine-left-writes-on-two.md) | fixed | on three machines, `gimbal restart` no longer takes a whole machine; nothing on the request path |
 |  | [A restart seated stand-ins on two machines](bug-a-restart-seated-stand-ins-on-two-machines.md) | fixed | The neighbour of a server that is away holds all of the new writes to its tablets. |
 |  | [A rolling restart waited for an unrelated capped move](bug-a-restart-waited-for-a-capped-move.md) | fixed | none |
 |  | [A new server with a wrong address kept its copies if it was restarted](bug-a-restarted-newcomer-kept-its-copies.md) | fixed | none |

@@ -1,7 +1,7 @@
 # A restart of the third machine left new writes on two
 
 - Row: 1, 99
-- State: partly fixed
+- State: fixed
 - Found by: an independent model tester of the operator's tools
 - Cost: on three machines, `gimbal restart` no longer takes a whole machine; nothing on the request path
 
@@ -18,7 +18,7 @@ An independent model tester of the first version found two faults in it:
 - It refused only the step from three machines to two. After a machine's crash, a restart could leave one, whose crash lost 257 to 943 writes. That is refused too, and so is the same beside a SIGTERM, which a second tester found.
 - SIGUSR2 was refused as well, and so acted as SIGTERM. The third machine came back empty, and the loss of the other two a second later took 123 to 136 of 200 old keys. That is worse than the bug, so SIGUSR2 is granted as before.
 
-**What is left.** A signal cannot be refused, so SIGUSR2 to a third machine's last server still leaves new writes on two. If that machine is down, SIGUSR2 or SIGTERM to the second one's last server leaves them on one: the second tester lost 439 and 270 writes so, in one run each. Only refusing every write until it is back would keep the promise; we did not build that.
-`sigusr2_to_a_third_machine_and_two_crashes_lose_writes.py` shows it.
+**Signals.** A signal cannot be refused, so SIGUSR2 to a third machine's last server still left new writes on two. If that machine was down, SIGUSR2 or SIGTERM to the second one's last server left them on one: the second tester lost 439 and 270 writes so, in one run each.
+Such a server now [keeps its seats for as long as it runs](../keeping-the-third-machine.md). From its exit it counts as one of the two crashes, since the only other way is to refuse every write until it is back.
 
-**Test.** `Absences.*` in `src/coordinator/tests/absence_test.cc`. The five tests of refusals failed before the fix.
+**Test.** `Absences.*` in `src/coordinator/tests/absence_test.cc`. The five tests of refusals failed before the fix. For signals, `tests/faults/test_stopped_machines.py`.

@@ -55,6 +55,9 @@ Tally RunFullSwarm(World& world);
 // The same with two servers to a machine. The copies must also return to three machines.
 Tally RunFullMachinesSwarm(World& world);
 
+// Signals, restarts and cut links on three or four machines, and then the loss of two for good.
+Tally RunMachineSwarm(World& world);
+
 // How much may wait for a disk: so little that recoveries overrun it, or as much as in a server.
 enum class DiskBacklog { kSmall, kReal };
 

@@ -343,13 +343,15 @@ class Swarm {
     }
   }
 
-  // Every server that got SIGTERM must exit by itself, unless the others may lack the room.
+  // Every server that got SIGTERM must exit by itself, unless the others may lack the room, or its
+  // memory has all that a third machine holds.
   void AwaitLeavers() {
     Faults& faults = scenario_.faults;
     for (ServerProcess& server : scenario_.cluster.servers()) {
       if (!server.HasBeenTerminated()) continue;
       const auto has_exited = [&] { return !server.alive(); };
-      if (ballast_ && !scenario_.RunUntil(has_exited, 2s)) faults.Crash(server);
+      const bool may_stay = ballast_ || faults.MustKeepAMachine(server);
+      if (may_stay && !scenario_.RunUntil(has_exited, 2s)) faults.Crash(server);
       scenario_.Await("a server that got SIGTERM to exit", has_exited);
       faults.EndAll();
       AwaitHealing();

@@ -24,6 +24,10 @@ class CoordinatorProcess : public Process, public Loop {
   void HangUp(NodeId node) {
     Post([this, node] { coordinator_->OnHangUp(node); });
   }
+  // The simulator dials no server by itself.
+  void NoteDial(ServerId id, bool reached) {
+    Post([=, this] { coordinator_->OnDialled(id, reached); });
+  }
 
  private:
   void OnMessage(NodeId from, const Message& message) override;

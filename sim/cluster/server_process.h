@@ -63,6 +63,7 @@ class ServerProcess : public Process {
   bool MayStop();
   void StopToLeave();
   // It stopped because nobody could take its tablets, so the cluster may need its disk back.
+  bool HasStoppedWithItsTablets() const { return left_with_tablets_; }
   bool HasLeftWithItsTablets() const { return left_with_tablets_ && !alive(); }
   // As /readyz says.
   bool IsReady();

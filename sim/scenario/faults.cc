@@ -1,6 +1,7 @@
 #include "sim/scenario/faults.h"
 
 #include <algorithm>
+#include <set>
 
 #include "sim/world/describe.h"
 #include "sim/world/failure.h"
@@ -67,6 +68,15 @@ bool Faults::AnyLeaving() {
   return std::ranges::any_of(cluster_.servers(), [](const ServerProcess& server) {
     return server.alive() && server.HasBeenTerminated();
   });
+}
+
+bool Faults::MustKeepAMachine(const ServerProcess& leaver) {
+  std::set<std::string_view> staying;
+  for (const ServerProcess& server : cluster_.servers()) {
+    if (!server.HasBeenTerminated()) staying.insert(server.info().host);
+  }
+  return !cluster_.shape().disks && staying.size() < kCopies &&
+         !staying.contains(leaver.info().host);
 }
 
 void Faults::StopWhenItMay(ServerProcess& server) {

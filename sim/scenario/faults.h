@@ -26,6 +26,8 @@ class Faults {
   void Restart(ServerProcess& server);
   // Some server that got SIGTERM has not exited yet.
   bool AnyLeaving();
+  // It has no disk, and the servers that have got no signal are on two other machines at most.
+  bool MustKeepAMachine(const ServerProcess& leaver);
   void CrashEveryServer();
   void CrashEveryCoordinator();
   void Pause(Process& process);

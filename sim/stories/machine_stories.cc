@@ -79,7 +79,9 @@ void AWriteDuringAStopOnAFullThirdOutlivesTwoMachines(Story& s) {
   Ballast ballast = FillTheThirdMachineTo(s, 0.55);
   ServerProcess& leaver = s.cluster.server(9);
   s.faults.Terminate(leaver);
-  s.Await("the server to exit", [&] { return !leaver.alive(); });
+  // Its neighbour has no room for all its copies, so it stays until it gets a second signal.
+  s.AwaitMark("coordinator.leaver_has_no_heir");
+  s.faults.Crash(leaver);
   s.RunFor(5s);
   const std::span<const Tablet> tablets = s.cluster.map().tablets();
   const auto sharing = std::ranges::find_if(tablets, [&](const Tablet& tablet) {

@@ -39,6 +39,7 @@ std::vector<Script> SilenceStories();
 std::vector<Script> SnapshotStories();
 std::vector<Script> PlannedAbsenceStories();
 std::vector<Script> StandInStories();
+std::vector<Script> StoppedMachineStories();
 std::vector<Script> SweepStories();
 std::vector<Script> ThreadStories();
 std::vector<Script> CatchUpStories();
@@ -64,8 +65,8 @@ std::vector<Case> Stories() {
         MachineStories()}) {
     for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
   }
-  for (const auto& scripts :
-       {StandInStories(), PlannedAbsenceStories(), RefusalStories(), InheritanceStories()}) {
+  for (const auto& scripts : {StandInStories(), PlannedAbsenceStories(), RefusalStories(),
+                              InheritanceStories(), StoppedMachineStories()}) {
     for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
   }
   for (const Script& script : ClaimStories()) cases.push_back(CaseOf("story", script));

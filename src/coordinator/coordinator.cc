@@ -46,7 +46,10 @@ class Coordinator::Parts {
 
     if (report.map_version <= map().version()) term->CatchUp(from, report.map_version);
     // An empty update tells a server that is waiting to exit that its handover is being seen to.
-    if (report.leaving && term->ledger().Confirmed()) {
+    // One of format 7 cannot read that it has no heir, but saves and exits for lack of an answer.
+    const ServerInfo* server = map().FindServer(from.server);
+    if (report.leaving && term->ledger().Confirmed() &&
+        (server == nullptr || !server->has_no_heir)) {
       outbox.Send(from, MapUpdate{map().cluster(), report.map_version, report.map_version});
     }
     const bool news = !report.replicas.empty() || !report.silent.empty() || report.leaving ||

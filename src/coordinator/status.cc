@@ -263,6 +263,12 @@ std::vector<std::string> DescribeObstacles(const Context& context) {
                     exposed));
   }
   for (const auto& [id, server] : map.servers()) {
+    if (server.has_no_heir) {
+      obstacles.push_back(
+          server.name +
+          " has been told to stop, but no server on a third machine can take its "
+          "copies; add one, or stop it by a second signal, which counts as a crash");
+    }
     if (server.state == ServerState::kDown || !context.reports.LatelyGotNoData(id)) continue;
     obstacles.push_back(
         server.name +

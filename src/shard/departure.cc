@@ -57,6 +57,10 @@ Departure::Stage Departure::FindServingStage(Instant now, bool has_clients) {
   const bool saves =
       (disk_ != nullptr && disk_->IsWorking()) || Planted("departure.exits_without_a_disk");
   if (LacksServers()) return saves ? Stage::kSavesForLackOfServers : Stage::kLacksServers;
+  if (HasNoHeir()) {
+    if (IsHandingOver()) return Stage::kHandingOver;
+    return saves ? Stage::kSavesForLackOfHeir : Stage::kLacksHeir;
+  }
   if (now - heard_at_ >= (answered_ ? kAnswerTimeout : kFirstAnswerTimeout)) {
     return saves ? Stage::kSavesForLackOfCoordinator : Stage::kLacksCoordinator;
   }
@@ -116,6 +120,19 @@ bool Departure::LacksServers() const {
   return staying < kCopies;
 }
 
+bool Departure::HasNoHeir() const {
+  const ServerInfo* self = map_.FindServer(self_);
+  return self != nullptr && self->has_no_heir;
+}
+
+bool Departure::IsHandingOver() const {
+  return std::ranges::any_of(map_.tablets(), [this](const Tablet& tablet) {
+    return std::ranges::count(tablet.donors, self_, &NodeId::server) > 0 &&
+           std::ranges::count(tablet.members, self_, &NodeId::server) == 0 &&
+           !IsExcusedFrom(tablet);
+  });
+}
+
 std::string_view Describe(Departure::Stage stage) {
   switch (stage) {
     case Departure::Stage::kHandingOver:
@@ -123,6 +140,9 @@ std::string_view Describe(Departure::Stage stage) {
     case Departure::Stage::kLacksServers:
       return "it stays, because fewer than three other servers are up and no disk would keep its "
              "copies; a second signal stops it at once";
+    case Departure::Stage::kLacksHeir:
+      return "it stays, because no server on a third machine can take its copies and no disk would "
+             "keep them; a second signal stops it at once, which counts as a crash";
     case Departure::Stage::kLacksCoordinator:
       return "it stays, because no coordinator answers and no disk would keep its copies; a second "
              "signal stops it at once";
@@ -132,6 +152,10 @@ std::string_view Describe(Departure::Stage stage) {
       return "its tablets are handed over";
     case Departure::Stage::kSavesForLackOfServers:
       return "too few other servers are up to take its tablets, so it saves them to its disk";
+    case Departure::Stage::kSavesForLackOfHeir:
+      return "no server on a third machine can take its copies, so it saves them to its disk; "
+             "until "
+             "it is back, that counts as one of the two crashes";
     case Departure::Stage::kSavesForLackOfCoordinator:
       return "no coordinator answers, so it saves its tablets to its disk";
     case Departure::Stage::kSaving:

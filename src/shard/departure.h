@@ -16,19 +16,22 @@ namespace gimbal {
 //
 // A copy is needed for as long as a tablet names the server as a member or a donor, even if the map
 // has the server down. No timeout ever gives up a needed copy. The server exits with one only if
-// nothing can take it, as when the whole cluster is stopped, or if a stand-in keeps its seat for a
-// restart; and only once its disk has saved it. In maintenance a stand-in is enough.
+// nothing can take it, as when the whole cluster or a third machine is stopped, or if a stand-in
+// keeps its seat for a restart; and only once its disk has saved it. In maintenance a stand-in is
+// enough.
 class Departure {
  public:
   enum class Stage : uint8_t {
     // It goes on serving.
     kHandingOver,
     kLacksServers,
+    kLacksHeir,
     kLacksCoordinator,
     kRedirecting,
     // It may stop serving.
     kHandedOver,
     kSavesForLackOfServers,
+    kSavesForLackOfHeir,
     kSavesForLackOfCoordinator,
     // It has stopped serving, for good: its disk may already say that it took nothing more.
     kSaving,
@@ -69,6 +72,9 @@ class Departure {
   bool IsExcusedFrom(const Tablet& tablet) const;
   bool HoldsACopy() const;
   bool LacksServers() const;
+  bool HasNoHeir() const;
+  // Another server is still copying a tablet that this one has left.
+  bool IsHandingOver() const;
 
   const ServerId self_;
   const ClusterMap& map_;

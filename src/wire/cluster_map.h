@@ -68,9 +68,12 @@ struct ServerInfo {
   bool is_unproven = false;
   // As clients are told it. The port is zero if it has none.
   ClientAddress gateway;
+  // It has been told to stop, and stays a member because any heir would share a machine with
+  // another copy. Waiting will not change that, so it may as well save its copies and exit.
+  bool has_no_heir = false;
   GIMBAL_FIELDS(id, name, host, zone, port, shards, memory_budget, state, may_free_loaded, version,
                 has_died, announced, has_tls, absence, expected_by, drains_but_stays, has_saved,
-                is_unproven, gateway)
+                is_unproven, gateway, has_no_heir)
 
   bool Valid() const {
     return id != ServerId{} && shards > 0 && absence <= PlannedAbsence::kMaintenance;
@@ -191,6 +194,9 @@ struct Tablet {
   // Only in the coordinator's draft, and never sent (see coordinator/ledger/log_members.h): at most
   // one shard, which takes the log to a third machine while the copies are on two.
   Nodes log_members;
+  // Only in the draft too: donors that were dropped before they had the older data. The next
+  // coordinator takes them for complete, which at worst gives them one more try.
+  Nodes partial_donors;
 
   GIMBAL_FIELDS(slots, epoch, members, started, history, settled, filling, donors, absentees,
                 operation, next_members, rate_max, voids, recovery, frozen, third_machine_is_full,

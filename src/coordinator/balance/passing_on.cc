@@ -71,12 +71,6 @@ Nodes TakersByRoom(const Plan& plan) {
   return takers;
 }
 
-bool SharesAMachineWith(const Context& context, NodeId node, const Nodes& others) {
-  return std::ranges::any_of(others, [&](NodeId other) {
-    return context.Server(other.server).host == context.Server(node.server).host;
-  });
-}
-
 std::optional<Parting> WhatFitsOn(const Plan& plan, const Plan::Stock& stock, ServerId taker,
                                   double level) {
   const MemoryAccount& memory = plan.census().memory();

@@ -40,7 +40,6 @@ std::optional<Nodes> Replace(const Plan& plan, const Tablet& tablet, SlotRange s
 
 // A server that limps is among them: slow writes are better than lost ones.
 Nodes TakersByRoom(const Plan& plan);
-bool SharesAMachineWith(const Context& context, NodeId node, const Nodes& others);
 std::optional<Parting> WhatFitsOn(const Plan& plan, const Plan::Stock& stock, ServerId taker,
                                   double level);
 

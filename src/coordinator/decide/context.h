@@ -16,6 +16,7 @@ namespace gimbal::coordination {
 
 class CommitNotes;
 class Operations;
+class Roster;
 class Survey;
 
 // What every decision is made from, and where it goes.
@@ -32,6 +33,7 @@ struct Context {
   const CommitNotes* commit_notes = nullptr;
   // Every change of tablets goes through it.
   Operations* operations = nullptr;
+  const Roster* roster = nullptr;
   // Decisions are made on the draft; only the status is told from what is recorded.
   const ClusterMap* viewed = &draft.map();
 

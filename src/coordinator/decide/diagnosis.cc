@@ -5,6 +5,7 @@
 
 #include "base/marks.h"
 #include "coordinator/decide/holders.h"
+#include "coordinator/decide/machine_rule.h"
 #include "coordinator/decide/proposal.h"
 
 namespace gimbal::coordination {
@@ -42,6 +43,9 @@ std::string Diagnose(const Context& context, const Tablet& tablet) {
   if (is_cut_off(tablet.Owner()) && !std::ranges::all_of(live, is_cut_off)) {
     Mark("coordinator.owner_cut_off_from_the_past");
     return context.Server(tablet.Owner().server).name + " cannot reach the earlier members";
+  }
+  if (const std::optional<NodeId> donor = FindStrandedDonor(context, tablet)) {
+    return context.Server(donor->server).name + " has its machine's only copy";
   }
   return IsOverdue(context, tablet) ? "the change of membership has stalled" : "";
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "coordinator/decide/machine_rule.h"
 #include "coordinator/decide/proposal.h"
 
 namespace gimbal::coordination {
@@ -35,6 +36,12 @@ void CheckLineage(const Context& context, const Tablet& old, const Tablet& next)
         Planted("coordinator.forgets_lineage"));
 }
 
+// No epoch takes the tablet off a machine that it must keep, and no copy there is freed.
+void CheckMachines(const Context& context, const Tablet& old, const Tablet& next) {
+  CHECK(next.epoch == old.epoch || !FindStrandedDonor(context, next));
+  CHECK(next.settled <= old.settled || !FindStrandedDonor(context, old));
+}
+
 }  // namespace
 
 bool MayChange(const Context& context, const Tablet& tablet, Urgency urgency) {
@@ -47,6 +54,7 @@ void CheckSuccessor(const Context& context, const Change& change, const Tablet& 
                     const Tablet& next) {
   CheckFields(next);
   CheckPriority(change.cause, old, next);
+  CheckMachines(context, old, next);
   const auto bars_copies = [&](const Void& one) { return one.slots.Overlaps(next.slots); };
   CHECK(!next.voids.empty() || std::ranges::none_of(old.voids, bars_copies) ||
         Planted("loss.voids_end_with_the_recovery"));

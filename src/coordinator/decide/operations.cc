@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/marks.h"
+#include "coordinator/decide/machine_rule.h"
 #include "coordinator/ledger/migration.h"
 
 namespace gimbal::coordination {
@@ -69,11 +70,16 @@ Operations::Operations(const Context& context, const Notes& notes) : context_(co
 void Operations::Write(Change change) {
   if (change.tablets.empty()) return;
   std::ranges::sort(change.tablets, {}, &Tablet::slots);
+  const Change overruled{{}, change.urgency, Cause::kRepair, "a machine would have lost its copy"};
   for (Tablet& next : change.tablets) {
     for (const Tablet& old : context_.map().Overlapping(next.slots)) {
-      Enlist(change, old, next);
-      CheckSuccessor(context_, change, old, next);
-      Account(change, old, next);
+      // A move is planned long before its last step, and the machines may have changed since.
+      const bool strays = next.epoch != old.epoch && FindStrandedDonor(context_, next);
+      if (strays) next = KeepingMachines(context_, old, std::move(next));
+      const Change& step = strays ? overruled : change;
+      Enlist(step, old, next);
+      CheckSuccessor(context_, step, old, next);
+      Account(step, old, next);
     }
     if (next.cause == Cause::kNone) continue;
     const Operation& operation = operations_.at(next.operation);

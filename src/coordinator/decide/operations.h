@@ -22,6 +22,7 @@ class Operations {
 
   // Checks the change against guards.h, puts it in the draft, and tells the operations that it
   // concerns. New epochs for a repair, a departure or a recovery join that cause's operation.
+  // A proposal that would break machine_rule.h becomes the repair that keeps it.
   void Write(Change change);
 
   // It has the next id, and exists once it is added.

@@ -6,6 +6,7 @@
 #include <set>
 #include <string_view>
 
+#include "base/marks.h"
 #include "coordinator/decide/holders.h"
 #include "coordinator/decide/proposal.h"
 
@@ -68,6 +69,12 @@ int Crowding(const Context& context, const Nodes& nodes) {
 bool IsOnFewerMachines(const Context& context, const Nodes& members, const Nodes& than) {
   const ClusterMap& map = context.map();
   return map.CountMachines(members) < std::min(kCopies, map.CountMachines(than));
+}
+
+bool SharesAMachineWith(const Context& context, NodeId node, const Nodes& others) {
+  return std::ranges::any_of(others, [&](NodeId other) {
+    return context.Server(other.server).host == context.Server(node.server).host;
+  });
 }
 
 int LeastCrowding(const Context& context) {
@@ -168,20 +175,24 @@ std::optional<Placement::Rank> Placement::RankOf(ServerId id, const Vacancy& sea
     return used < machines_ && (draining || context_.map().CountMachines(joined) == used ||
                                 (overflow > 0 && seat.need != Need::kStandIn && !would_accept()));
   };
-  Rank rank{.unheard = !context_.reports.Hears(id) || context_.detector.IsAccused(id) ||
-                       context_.detector.IsUnreachable(id),
-            .shaky = context_.detector.IsShaky(id),
-            .adds_no_machine = machines_ < live_.size() && adds_no_machine(),
-            .overflow = overflow / std::max<double>(1, server.memory_budget),
-            .draining = draining,
-            .got_no_data = context_.reports.LatelyGotNoData(id),
-            .limping = context_.detector.IsLimping(id),
-            .crowding = Crowding(context_, joined),
-            .lacks_most = need == Need::kRelief && lacking > size / 2,
-            .among_neighbours = AreNeighbours(joined),
-            .strains_peers = StrainsPeers(joined),
-            .begins_a_range = !ContinuesARange(slots, joined, weight),
-            .burden = BurdenWith(id, weight)};
+  const bool shaky = context_.detector.IsShaky(id);
+  Rank rank{
+      .unheard = !context_.reports.Hears(id) || context_.detector.IsAccused(id) ||
+                 context_.detector.IsUnreachable(id),
+      .is_cut_off = shaky && ((need == Need::kVital && context_.detector.CountBroken(id) > 0) ||
+                              Planted("machines.mended_link_outweighs_a_machine")),
+      .adds_no_machine = machines_ < live_.size() && adds_no_machine(),
+      .shaky = shaky,
+      .overflow = overflow / std::max<double>(1, server.memory_budget),
+      .draining = draining,
+      .got_no_data = context_.reports.LatelyGotNoData(id),
+      .limping = context_.detector.IsLimping(id),
+      .crowding = Crowding(context_, joined),
+      .lacks_most = need == Need::kRelief && lacking > size / 2,
+      .among_neighbours = AreNeighbours(joined),
+      .strains_peers = StrainsPeers(joined),
+      .begins_a_range = !ContinuesARange(slots, joined, weight),
+      .burden = BurdenWith(id, weight)};
   rank.fit = !rank.unheard && !draining && (need == Need::kRelief ? would_accept() : overflow == 0);
   return rank.fit || need >= Need::kVital ? std::optional(rank) : std::nullopt;
 }

@@ -20,8 +20,9 @@ void SortByAddress(Servers& servers);
 
 // How badly some copies would fail together: pairs in one zone, and, worse, pairs on one host.
 int Crowding(const Context& context, const Nodes& nodes);
-// Only a failure, a server that is told to stop, or an operator's force may bring this about.
+// Only a failure, or an operator's force or maintenance, may bring this about.
 bool IsOnFewerMachines(const Context& context, const Nodes& members, const Nodes& than);
+bool SharesAMachineWith(const Context& context, NodeId node, const Nodes& others);
 // No kCopies of the willing servers are less crowded than this.
 int LeastCrowding(const Context& context);
 
@@ -91,9 +92,12 @@ class Placement {
   // Lower is better, and earlier fields matter more.
   struct Rank {
     bool unheard = false;
-    bool shaky = false;
+    // The tablet does not serve, and this one has a broken link. So it may well have others, and
+    // each that is tried prolongs the outage.
+    bool is_cut_off = false;
     // Some server might put the copy on another machine, and this one would not, or has no room.
     bool adds_no_machine = false;
+    bool shaky = false;
     // The share of its budget by which the copy would cut into its room to serve.
     double overflow = 0;
     bool draining = false;

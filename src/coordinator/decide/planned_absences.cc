@@ -125,7 +125,8 @@ absl::Status CheckMayBeAbsent(const Context& context, const std::vector<ServerIn
     return Refusal("writes need three servers, and only {} would be left", left.size());
   }
   // Maintenance is one of the two crashes, so it may take a machine. A restart is none of them.
-  // But a server that got SIGUSR2 stops in any case, and a refusal would also empty its disk.
+  // But a server that got SIGUSR2 stops in any case. It keeps its seats until it has exited, and
+  // the plan then spares the others a copy of its data.
   const auto stops_anyway = [&](ServerId id) { return AnnouncesARestart(context, id); };
   if (kind == PlannedAbsence::kRestart && !std::ranges::all_of(absent, stops_anyway) &&
       TakesOneOfThreeMachines(context.map(), servers, left)) {

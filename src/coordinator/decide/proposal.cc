@@ -46,6 +46,27 @@ Nodes BestThree(const ClusterMap& map, const Nodes& members) {
   return best;
 }
 
+Nodes WithASharersSeat(const ClusterMap& map, Nodes members, const Tablet& tablet, NodeId node) {
+  std::optional<NodeId> sharer;
+  for (const NodeId backup : Without(members, members.front())) {
+    if (map.CountMachines(Without(members, backup)) < map.CountMachines(members)) continue;
+    if (!sharer || Includes(tablet.filling, backup) || !Includes(tablet.filling, *sharer)) {
+      sharer = backup;
+    }
+  }
+  CHECK(sharer.has_value());
+  members = Without(members, *sharer);
+  members.push_back(node);
+  return members;
+}
+
+void AddDonor(Tablet& tablet, NodeId node, bool is_partial) {
+  if (!is_partial) tablet.partial_donors = Without(tablet.partial_donors, node);
+  if (Includes(tablet.donors, node)) return;
+  tablet.donors.push_back(node);
+  if (is_partial) tablet.partial_donors.push_back(node);
+}
+
 SlotRange PartOf(SlotRange slots, size_t index, size_t count) {
   return {static_cast<Slot>(slots.first + slots.Size() * index / count),
           static_cast<Slot>(slots.first + slots.Size() * (index + 1) / count - 1)};
@@ -84,12 +105,16 @@ Tablet Propose(const Tablet& old, SlotRange slots, const Nodes& members) {
       old.saved_twice && !old.frozen && std::ranges::all_of(old.members, stays_if_complete);
 
   if (!Planted("coordinator.forgets_lineage")) next.donors = old.donors;
-  for (const NodeId member : old.members) {
-    if (!Includes(members, member) && !Includes(next.donors, member)) next.donors.push_back(member);
+  next.partial_donors = old.partial_donors;
+  for (const NodeId member : NotIn(members, old.members)) {
+    AddDonor(next, member, Includes(old.filling, member));
   }
   for (const NodeId node : NotIn(members, old.log_members)) {
-    Nodes& role = NodeOn(members, node.server) ? next.donors : next.log_members;
-    if (!Includes(role, node)) role.push_back(node);
+    if (NodeOn(members, node.server)) {
+      AddDonor(next, node, /*is_partial=*/true);
+    } else {
+      next.log_members.push_back(node);
+    }
   }
   for (const NodeId absentee : old.absentees) {
     (Includes(members, absentee) ? next.returned : next.absentees).push_back(absentee);

@@ -25,6 +25,9 @@ Nodes OwnedBy(NodeId owner, const Nodes& nodes);
 // Without the extra members of a move that takes two steps: the first, and the earliest two that
 // put them on the most machines. A move lists its complete members first.
 Nodes BestThree(const ClusterMap& map, const Nodes& members);
+// `members`, which share a machine, with `node` in place of a backup that adds none: for preference
+// one that `tablet` has as filling.
+Nodes WithASharersSeat(const ClusterMap& map, Nodes members, const Tablet& tablet, NodeId node);
 // Once a move has taken its last step.
 inline const Nodes& FinalMembers(const Tablet& tablet) {
   return tablet.next_members.empty() ? tablet.members : tablet.next_members;
@@ -49,6 +52,9 @@ inline constexpr uint32_t kEpochsForRepairs = 4096;
 inline bool HasEpochsToSpare(const Tablet& tablet) {
   return static_cast<uint32_t>(tablet.epoch) < static_cast<uint32_t>(kEpochMax) - kEpochsForRepairs;
 }
+
+// A donor that has had the older data does not lose it by filling again.
+void AddDonor(Tablet& tablet, NodeId node, bool is_partial);
 
 // The next epoch of some or all of `old`'s slots. It belongs to no operation.
 Tablet Propose(const Tablet& old, SlotRange slots, const Nodes& members);

@@ -11,6 +11,7 @@
 #include "base/marks.h"
 #include "coordinator/decide/cut.h"
 #include "coordinator/decide/diagnosis.h"
+#include "coordinator/decide/machine_rule.h"
 #include "coordinator/decide/planned_absences.h"
 #include "coordinator/decide/proposal.h"
 #include "coordinator/decide/refusal.h"
@@ -42,7 +43,13 @@ std::optional<Tablet> ProposeWithout(const Context& context, const Placement& pl
   const Nodes apart = KeptApart(context, placement, tablet, *members);
   const Nodes& chosen = Includes(apart, member) ? *members : apart;
   if (IsOnFewerMachines(context, chosen, than)) return std::nullopt;
-  return Propose(tablet, slots, chosen);
+  Tablet next = Propose(tablet, slots, chosen);
+  // Whatever it had before, it has failed to complete its copy, and is not to be seated again.
+  if (Includes(tablet.filling, member) && !Includes(next.partial_donors, member)) {
+    next.partial_donors.push_back(member);
+  }
+  const bool must_stay = FindStrandedDonor(context, next) == member;
+  return must_stay ? std::nullopt : std::optional(std::move(next));
 }
 
 // The copies whose machines must not be lost when a filler lacks memory. After a fault there are
@@ -176,6 +183,21 @@ std::vector<Tablet> RelieveOfMemory(const Context& context, Placement& placement
   return {Propose(tablet, tablet.slots, BestThree(context.map(), OwnedBy(heir, tablet.members)))};
 }
 
+// Its peers do reach it, or the epoch would not have started. So a firewall is in the way.
+bool HasAnUndialledLogMember(const Context& context, const Tablet& tablet) {
+  return !tablet.log_members.empty() && context.IsSound(tablet) &&
+         context.detector.IsUnreachable(tablet.log_members.front().server) &&
+         !Planted("machines.firewall_keeps_copies_away");
+}
+
+// As a backup, if it has the room: clients need to reach only the owner.
+std::optional<Nodes> ApartOnItsLogMember(const Context& context, const Placement& placement,
+                                         const Tablet& tablet) {
+  const NodeId taker = tablet.log_members.front();
+  if (placement.census().memory().RoomAfter(taker.server, tablet.slots) < 0) return std::nullopt;
+  return WithASharersSeat(context.map(), tablet.members, tablet, taker);
+}
+
 // Both ways, between the members of epochs that have started.
 absl::flat_hash_set<std::pair<ServerId, ServerId>> LinksInUse(const ClusterMap& map) {
   absl::flat_hash_set<std::pair<ServerId, ServerId>> links;
@@ -227,7 +249,8 @@ void Repair::Review() {
     if (replaced_in_round_ == kRepairsPerRoundMax) return;
     const std::optional<Nodes> members = ChooseMembers(context_, placement, tablet);
     if (!members) continue;
-    if (*members == tablet.members && context_.detector.AnyBroken(*members) && !tablet.IsMoving()) {
+    if (*members == tablet.members && context_.detector.AnyBroken(*members) && !tablet.IsMoving() &&
+        !FindStrandedDonor(context_, tablet)) {
       Mark("coordinator.left_a_tablet_to_its_hub");
       left_to_hubs_.insert({tablet.slots, tablet.epoch});
       continue;
@@ -242,8 +265,9 @@ void Repair::ReconsiderHubs() {
   left_to_hubs_.clear();
   std::vector<Tablet> cases;
   for (const Tablet& tablet : context_.map().tablets()) {
-    if (context_.detector.AnyBroken(AllInTheLog(tablet)) && tablet.IsSettled() &&
-        context_.map().CountMachines(tablet.members) < kCopies &&
+    if ((context_.detector.AnyBroken(AllInTheLog(tablet)) ||
+         HasAnUndialledLogMember(context_, tablet)) &&
+        tablet.IsSettled() && context_.map().CountMachines(tablet.members) < kCopies &&
         MayChange(context_, tablet, Urgency::kOptional)) {
       cases.push_back(tablet);
     }
@@ -251,7 +275,9 @@ void Repair::ReconsiderHubs() {
   if (cases.empty()) return;
   Placement placement(context_);
   for (const Tablet& tablet : cases) {
-    const std::optional<Nodes> members = ApartAroundAHub(context_, placement, tablet);
+    const std::optional<Nodes> members = context_.detector.AnyBroken(AllInTheLog(tablet))
+                                             ? ApartAroundAHub(context_, placement, tablet)
+                                             : ApartOnItsLogMember(context_, placement, tablet);
     if (!members) continue;
     Replace(placement, tablet, {Propose(tablet, tablet.slots, *members)}, "copies share a host",
             Urgency::kOptional);
@@ -293,57 +319,39 @@ void Repair::ReplaceStragglers(const std::set<ServerId>& forced) {
 }
 
 void Repair::ReplaceLeavers() {
-  const auto is_leaving = [&](ServerId id) {
-    return context_.Server(id).state == ServerState::kDraining && context_.IsLeaving(id);
-  };
-  if (std::ranges::none_of(context_.map().servers() | std::views::keys, is_leaving)) return;
-  // A tablet changes once in a round, so it loses one leaver at a time.
-  std::vector<std::pair<Tablet, NodeId>> cases;
-  for (const Tablet& tablet : context_.map().tablets()) {
-    const auto leaver = std::ranges::find_if(tablet.members, is_leaving, &NodeId::server);
-    if (leaver != tablet.members.end() && MayChange(context_, tablet, Urgency::kPrompt)) {
-      cases.emplace_back(tablet, *leaver);
+  const auto is_leaver = [&](ServerId id) { return IsALeaver(context_, id); };
+  std::vector<Tablet> cases;
+  if (std::ranges::any_of(context_.map().servers() | std::views::keys, is_leaver)) {
+    for (const Tablet& tablet : context_.map().tablets()) {
+      if (std::ranges::any_of(tablet.members, is_leaver, &NodeId::server)) cases.push_back(tablet);
     }
   }
-  if (cases.empty()) return;
-  Placement placement(context_);
-  Nodes unsteady;
-  Nodes accused;
-  size_t up = 0;
-  for (const auto& [id, server] : context_.map().servers()) {
-    if (server.state == ServerState::kUp) ++up;
-    if (!context_.IsWilling(id) || server.absence != PlannedAbsence::kNone)
-      unsteady.push_back({id});
-    // A broken link explains an accusation.
-    if (context_.detector.IsAccused(id) && context_.detector.CountBroken(id) == 0)
-      accused.push_back({id});
+  if (!cases.empty()) {
+    Placement placement(context_);
+    const HeirSearch search(context_, placement);
+    for (const Tablet& tablet : cases) ReplaceALeaver(placement, search, tablet);
   }
-  const bool could_be_repaired = placement.census().memory().AllCopiesFitWithSlack();
-  for (const auto& [tablet, leaver] : cases) {
+  heirless_.EndRound();
+}
+
+void Repair::ReplaceALeaver(Placement& placement, const HeirSearch& search, const Tablet& tablet) {
+  bool may_change = MayChange(context_, tablet, Urgency::kPrompt);
+  // Review() has looked for an heir already, and has left the leaver in its seat.
+  const bool has_a_hub = AroundAHub(context_, tablet) == tablet.members;
+  for (const NodeId leaver : tablet.members) {
+    if (!IsALeaver(context_, leaver.server)) continue;
+    if (!may_change) {
+      heirless_.NoteSeat(tablet, leaver, has_a_hub);
+      continue;
+    }
     const bool returns = IsExcused(context_, leaver.server) && !Includes(tablet.filling, leaver);
-    const Nodes kept = KeptWithout(context_, placement.census(), tablet, leaver);
-    std::optional<Nodes> members =
-        returns
-            ? placement.Complete(tablet, tablet.slots, kept, Placement::Need::kStandIn, unsteady)
-            : placement.Complete(tablet, tablet.slots, kept, Placement::Need::kOptional,
-                                 tablet.members);
-    // Its crash would be repaired, so its copy goes the same way: ReplaceStragglers() splits it, or
-    // the balancer makes room for it.
-    if (!members && could_be_repaired) {
-      Nodes unfit = unsteady;
-      unfit.insert(unfit.end(), accused.begin(), accused.end());
-      members = placement.Complete(tablet, tablet.slots, kept, Placement::Need::kVital, unfit);
-    }
-    // It waits for the servers that an operator is draining, if they make up three.
-    if (!members && up < kCopies) {
-      members = placement.Complete(tablet, tablet.slots, kept, Placement::Need::kVital,
-                                   placement.leavers());
-    }
+    const auto [members, lacks_an_heir] = search.Find(tablet, leaver, returns);
+    heirless_.NoteSeat(tablet, leaver, lacks_an_heir && !members);
     if (!members) continue;
-    const Nodes apart = KeptApart(context_, placement, tablet, *members);
+    may_change = false;
     Replace(placement, tablet,
-            {returns ? absentees_.ProposeAfterFault(tablet, apart)
-                     : Propose(tablet, tablet.slots, apart)},
+            {returns || lacks_an_heir ? absentees_.ProposeAfterFault(tablet, *members)
+                                      : Propose(tablet, tablet.slots, *members)},
             context_.Server(leaver.server).name + " is leaving", Urgency::kPrompt,
             Cause::kDeparture);
   }
@@ -449,8 +457,9 @@ void Repair::EndRound() {
                       replaced - kEventsPerRoundMax);
 }
 
-void Repair::Replace(Placement& placement, const Tablet& old, const std::vector<Tablet>& parts,
+void Repair::Replace(Placement& placement, const Tablet& old, std::vector<Tablet> parts,
                      std::string_view why, Urgency urgency, Cause cause) {
+  for (Tablet& part : parts) part = KeepingMachines(context_, old, std::move(part));
   placement.census().Remove(old);
   std::vector<Tablet> pieces = WithRemainders(old, parts);
   for (const Tablet& piece : pieces) placement.census().Add(piece);

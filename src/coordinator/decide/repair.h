@@ -9,6 +9,7 @@
 
 #include "coordinator/decide/absentees.h"
 #include "coordinator/decide/context.h"
+#include "coordinator/decide/leavers.h"
 #include "coordinator/decide/operations.h"
 #include "coordinator/decide/placement.h"
 #include "coordinator/decide/stragglers.h"
@@ -25,13 +26,15 @@ class Repair {
   Repair(const Context& context, Absentees& absentees) : context_(context), absentees_(absentees) {}
 
   void Review();
-  // The next review looks for better members for the tablets that have a hub, too. Those that reach
-  // their third machine only through a hub get a copy there, since the balancer leaves them alone.
+  // The next review looks for better members for the tablets that have a hub, too. The balancer
+  // parts no copies through a hub, nor onto a server that the coordinator cannot dial, so this
+  // does.
   void ReconsiderHubs();
   // Only with a server that will do better, since their tablets serve as they are. `forced` are
   // being drained even if copies must then share a machine.
   void ReplaceStragglers(const std::set<ServerId>& forced);
-  // Does now what their stopping would force later, while they can still answer a seal.
+  // Does now what their stopping would force later, while they can still answer a seal. One that
+  // has no heir on a third machine only gives up its ownership.
   void ReplaceLeavers();
   // Also newcomers that turn out to be unreachable. Where no other server can take its place, such
   // a member stays, but not as the owner.
@@ -45,13 +48,16 @@ class Repair {
   absl::Status GoOnFrom(std::span<const Cut> cuts);
 
  private:
+  // Changes the tablet at most once, so it loses one leaver at a time.
+  void ReplaceALeaver(Placement& placement, const HeirSearch& search, const Tablet& tablet);
   // `parts` are the next epochs of some or all of the slots of `old`, in order.
-  void Replace(Placement& placement, const Tablet& old, const std::vector<Tablet>& parts,
+  void Replace(Placement& placement, const Tablet& old, std::vector<Tablet> parts,
                std::string_view why, Urgency urgency, Cause cause = Cause::kRepair);
 
   const Context& context_;
   Absentees& absentees_;
   Stragglers stragglers_{context_};
+  Heirless heirless_{context_};
   size_t replaced_in_round_ = 0;
   // They may stay so for long, and the search is too costly for every round.
   std::set<TabletRef> left_to_hubs_;

@@ -149,6 +149,7 @@ void SeatHeirs(const Context& context) {
     Substitute(heirs, seated.filling);
     Substitute(heirs, seated.absentees);
     Substitute(heirs, seated.returned);
+    Substitute(heirs, seated.partial_donors, Twins::kAllowed);
     const bool has_new_donor = Substitute(heirs, seated.donors, Twins::kAllowed);
     if (needs_epoch && HasEpochsLeft(tablet)) {
       Mark("coordinator.seated_an_heir");

@@ -4,6 +4,7 @@
 
 #include "base/marks.h"
 #include "coordinator/decide/cut.h"
+#include "coordinator/decide/machine_rule.h"
 #include "coordinator/decide/operations.h"
 #include "coordinator/decide/proposal.h"
 
@@ -78,6 +79,7 @@ bool AwaitsADisk(const Context& context, const Tablet& tablet) {
 
 // Donors free their copies on the strength of this, so a member that may be dead does not count.
 bool MaySettle(const Context& context, const Tablet& tablet) {
+  if (FindStrandedDonor(context, tablet)) return false;
   if (Planted("coordinator.settles_before_complete")) return true;
   if (AwaitsADisk(context, tablet) || AwaitsARecoverysDisk(context, tablet)) return false;
   return std::ranges::all_of(tablet.members, [&](NodeId member) {

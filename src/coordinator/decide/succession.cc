@@ -9,6 +9,7 @@
 
 #include "coordinator/decide/diagnosis.h"
 #include "coordinator/decide/holders.h"
+#include "coordinator/decide/machine_rule.h"
 #include "coordinator/decide/proposal.h"
 
 namespace gimbal::coordination {
@@ -134,9 +135,8 @@ std::optional<Nodes> RecruitAroundAHub(
     Servers candidates = context.Willing();
     std::erase_if(candidates, [&](const ServerInfo* server) {
       const ServerId id = server->id;
-      // A broken link explains an accusation.
       return NodeOn(tablet.members, id) || context.IsLeaving(id) ||
-             (context.detector.IsAccused(id) && context.detector.CountBroken(id) == 0) ||
+             context.detector.IsAccusedWithoutCause(id) ||
              !find_hub({members[0], members[1], {id}});
     });
     const std::optional<ServerId> recruit = placement.BestOf(candidates, tablet, members);
@@ -196,9 +196,9 @@ size_t CountComplete(const Tablet& tablet, const Nodes& nodes) {
 std::optional<Nodes> AroundAHub(const Context& context, const Tablet& tablet) {
   if (!context.detector.IsAnyBroken()) return std::nullopt;
   const Nodes three = BestThree(context.map(), context.Live(tablet.members));
-  const auto stays = [&](NodeId node) { return Stays(context, node); };
+  const auto runs = [&](NodeId node) { return context.IsRunning(node.server); };
   if (three.size() < kCopies || !context.detector.AnyBroken(three) ||
-      !std::ranges::all_of(three, stays) || IsOverdue(context, tablet)) {
+      !std::ranges::all_of(three, runs) || IsOverdue(context, tablet)) {
     return std::nullopt;
   }
   const std::optional<NodeId> hub = FindHub(context, tablet, three);
@@ -235,14 +235,19 @@ std::optional<Nodes> ChooseMembers(const Context& context, const Placement& plac
                                    const Tablet& tablet) {
   const std::optional<Nodes> linked = ChooseLinkedMembers(context, placement, tablet);
   const std::optional<Nodes> around = AroundAHub(context, tablet);
+  const auto stays = [&](NodeId node) { return Stays(context, node); };
+  const bool all_stay = around && std::ranges::all_of(*around, stays);
   std::optional<Nodes> best =
-      around && (!linked || IsOnFewerMachines(context, *linked, *around)) ? around : linked;
+      all_stay && (!linked || IsOnFewerMachines(context, *linked, *around)) ? around : linked;
   if (!context.detector.IsAnyBroken()) return best;
   // After a stall no hub is tried while there is another way.
   if (best && (context.map().CountMachines(*best) >= kCopies || IsOverdue(context, tablet))) {
     return best;
   }
   if (auto apart = ApartAroundAHub(context, placement, tablet)) return apart;
+  // A leaver that has no heir keeps its seat, and its machine, beside a broken link too.
+  const auto is_missed = [&](NodeId node) { return LackTheMachineOf(context, *best, node.server); };
+  if (best && around && std::ranges::any_of(*around, is_missed)) return around;
   if (best) return best;
   return RecruitAroundAHub(context, placement, tablet,
                            [&](const Nodes& three) { return FindHub(context, tablet, three); });

@@ -58,7 +58,7 @@ Tablet ProposeLogMembers(const Tablet& old, const Nodes& members, const Nodes& w
                     ? Propose(old, old.slots, members)
                     : CarryOn(old, old.slots);
   next.log_members = wanted;
-  next.donors.insert(next.donors.end(), dropped.begin(), dropped.end());
+  for (const NodeId node : dropped) AddDonor(next, node, /*is_partial=*/true);
   return next;
 }
 
@@ -196,7 +196,7 @@ class ThirdMachines {
   bool MayBeGone(ServerId id) const {
     const FailureDetector& detector = context_.detector;
     if (detector.addresses().IsUnreachableNewcomer(id)) return true;
-    if (context_.reports.Hears(id)) return detector.IsAccused(id) && detector.CountBroken(id) == 0;
+    if (context_.reports.Hears(id)) return detector.IsAccusedWithoutCause(id);
     return detector.IsAccused(id) || detector.VerdictOn(id) != ServerVerdict::kUp ||
            context_.reports.Unheard(id) <= kUnwitnessedTimeout;
   }

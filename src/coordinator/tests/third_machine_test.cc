@@ -60,7 +60,8 @@ TEST_F(Machines, APlannedStopOnAFullThirdPutsNoWriteOnTwo) {
   FormOn("aabbcc", 2);
   server("s6").leaving = true;
   EXPECT_FALSE(WritesOnTwoOfThreeWithin(5s));
-  EXPECT_EQ(StatusOf("s6").copies, 0);
+  EXPECT_EQ(SlotsSharing(), 0);
+  EXPECT_TRUE(StatusOf("s6").info.has_no_heir);
   Kill("s6");
   Active()->running = false;
   EXPECT_FALSE(WritesOnTwoOfThreeWithin(15s));

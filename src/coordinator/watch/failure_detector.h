@@ -37,6 +37,8 @@ class FailureDetector {
   ServerVerdict VerdictOn(ServerId id) const;
   // A shard has lately called it silent.
   bool IsAccused(ServerId id) const { return accused_.contains(id); }
+  // No broken link explains that, so it may be dead.
+  bool IsAccusedWithoutCause(ServerId id) const { return IsAccused(id) && CountBroken(id) == 0; }
   // It is up, but has been much slower than the others, and is not yet known to be well again.
   bool IsLimping(ServerId id) const { return limping_.contains(id); }
   bool IsAnyLimping() const { return !limping_.empty(); }

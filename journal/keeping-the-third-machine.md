@@ -1,0 +1,50 @@
+# Keeping the third machine
+
+## The problem
+
+Independent model testers lost data in four ways, with default settings, on three machines of two servers each.
+
+| what was done | what two machines' crash then lost |
+|---|---|
+| SIGTERM to both servers of one machine | 20,000 of 20,000 keys |
+| SIGTERM to one server within 10 s of a broken link | 9,997 of 20,000 |
+| SIGUSR2 to a machine's last server | the writes since |
+| a restart behind a firewall that keeps the coordinator out | the older keys |
+
+Each planner had its own idea of when copies may share a machine. The one for leavers had none: it took the best server, and a server on a third machine was only preferred.
+
+## The rule
+
+While servers on three machines run, no step takes a tablet's data or its new writes off the third.
+
+Every step leaves the holders that it drops as donors. So the rule can be read off one tablet, with no need to compare it with its past: its members may not share a machine while a fit donor is on a machine that has none.
+Such a donor is *stranded*. That one test serves in three places:
+
+- `CheckSuccessor` lets no new epoch have one, and no tablet that has one settle.
+- `Operations::Write` gives it a sharer's seat back, whichever planner dropped it.
+- `Diagnose` finds those that arise with no step: a link is mended, or a server is back.
+
+## Options
+
+| option | why not |
+|---|---|
+| Compare the machines of the old and the new members | It misses a leaver whose heir crashes: the repair's step is from two live machines to two, and the leaver then frees the third's only copy. |
+| Guard only the settling | New writes would leave the third machine at once, and nothing would give the seat back. |
+| Abort on a proposal that breaks the rule | A move's last step is planned long before it is taken, and a donor may have come back since. An abort there would take every coordinator in turn. |
+| Refuse writes while the third machine is away | A reboot would stop the cluster's writes for minutes, where a crash stops them for under a second. |
+| Let the server work out that it has no heir | It cannot see that its neighbour lacks the room, or is cut off. |
+
+So the coordinator tells it, by `has_no_heir`, after the search has failed for a second. A server of 0.3.0 cannot read that, but it saves and exits when no coordinator has answered it for 15 s, so the coordinator stops answering.
+
+A donor that never had the older data must not get a seat back, or a copy that lacks memory would return for ever to the server that has none. The draft lists those. The list is not recorded, since one more try after a takeover does no harm.
+
+In placement, a link that *was* broken now counts for less than a machine. One that *is* broken still counts for more in a repair, since each such server that is tried prolongs the outage.
+
+## Numbers
+
+`swarm-of-stopped-machines` fails 52 of its first 100 seeds on aa31933d: in 32 the tablets did not come back, and in 20 writes were only taken on two machines. With the rule it fails none of them.
+
+## What is left
+
+- A server that exits without an heir is a crash to its clients, and one of the two that are survived. The other two machines' crash then loses the writes since its exit. The older keys are on its disk, for `gimbal accept-loss`.
+- Its tablets are repaired onto the other two machines, as after a crash. SIGUSR2 and `gimbal maintenance` spare that copy.

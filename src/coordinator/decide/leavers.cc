@@ -1,0 +1,112 @@
+#include "coordinator/decide/leavers.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/marks.h"
+#include "coordinator/decide/machine_rule.h"
+#include "coordinator/decide/proposal.h"
+#include "coordinator/decide/succession.h"
+
+namespace gimbal::coordination {
+namespace {
+
+// An exit without a handover counts as a crash, so it is worth a wait. In this time a new
+// coordinator hears every server, an accusation is withdrawn or upheld, the balancer begins to
+// drain in pieces what fits nowhere whole, and clients follow the ownership that has been passed
+// on.
+constexpr Duration kHeirAwaitedFor = 1s;
+
+}  // namespace
+
+bool IsALeaver(const Context& context, ServerId id) {
+  return context.Server(id).state == ServerState::kDraining && context.IsLeaving(id);
+}
+
+HeirSearch::HeirSearch(const Context& context, const Placement& placement)
+    : context_(context),
+      placement_(placement),
+      could_be_repaired_(placement.census().memory().AllCopiesFitWithSlack()) {
+  for (const auto& [id, server] : context.map().servers()) {
+    if (server.state == ServerState::kUp) up_.push_back({id});
+    const bool is_unsteady = !context.IsWilling(id) || server.absence != PlannedAbsence::kNone;
+    if (is_unsteady) unsteady_.push_back({id});
+    if (is_unsteady || context.detector.IsAccusedWithoutCause(id)) unfit_.push_back({id});
+  }
+}
+
+HeirSearch::Result HeirSearch::Find(const Tablet& tablet, NodeId leaver, bool returns) const {
+  const Nodes kept = KeptWithout(context_, placement_.census(), tablet, leaver);
+  const std::optional<Nodes> members = Recruit(tablet, kept, returns);
+  if (members && !LackTheMachineOf(context_, *members, leaver.server)) return {members};
+  // The others have no room for now. If they get some, the rule is no obstacle.
+  if (!members &&
+      (!LackTheMachineOf(context_, kept, leaver.server) || IsAnyServerApartFrom(kept))) {
+    return {};
+  }
+  const NodeId heir = kept.front();
+  if (leaver != tablet.Owner() || Includes(tablet.filling, heir) ||
+      context_.IsLeaving(heir.server) || context_.detector.IsUnreachable(heir.server)) {
+    return {.lacks_an_heir = true};
+  }
+  return {BestThree(context_.map(), OwnedBy(heir, tablet.members)), /*lacks_an_heir=*/true};
+}
+
+std::optional<Nodes> HeirSearch::Recruit(const Tablet& tablet, const Nodes& kept,
+                                         bool returns) const {
+  const auto complete = [&](Placement::Need need, const Nodes& avoid) {
+    return placement_.Complete(tablet, tablet.slots, kept, need, avoid);
+  };
+  std::optional<Nodes> members = returns ? complete(Placement::Need::kStandIn, unsteady_)
+                                         : complete(Placement::Need::kOptional, tablet.members);
+  // Its crash would be repaired, so its copy goes the same way: a straggler's copy is split, or the
+  // balancer makes room for it.
+  const auto keeps_machines = [&] {
+    return members && !IsOnFewerMachines(context_, *members, tablet.members);
+  };
+  if (!keeps_machines() && could_be_repaired_) {
+    if (auto fuller = complete(Placement::Need::kVital, unfit_)) members = std::move(fuller);
+  }
+  // It waits for the servers that an operator is draining, if they make up three.
+  if (!members && up_.size() < kCopies) {
+    members = complete(Placement::Need::kVital, placement_.leavers());
+  }
+  if (!members) return std::nullopt;
+  return KeptApart(context_, placement_, tablet, *members);
+}
+
+bool HeirSearch::IsAnyServerApartFrom(const Nodes& members) const {
+  return std::ranges::any_of(
+      up_, [&](NodeId server) { return !SharesAMachineWith(context_, server, members); });
+}
+
+void Heirless::NoteSeat(const Tablet& tablet, NodeId leaver, bool is_final) {
+  const bool is_copying = Includes(NotIn(tablet.stand_ins, tablet.filling), leaver) &&
+                          !context_.reports.LacksMemory(leaver, tablet);
+  seats_.try_emplace(leaver.server, true).first->second &=
+      is_final && tablet.started && !is_copying;
+}
+
+void Heirless::EndRound() {
+  const Instant now = context_.clock.Now();
+  const auto before = std::exchange(final_since_, {});
+  for (const auto& [id, are_final] : std::exchange(seats_, {})) {
+    if (are_final) final_since_[id] = before.contains(id) ? before.at(id) : now;
+  }
+  std::vector<ServerInfo> changed;
+  for (const auto& [id, server] : context_.map().servers()) {
+    const auto since = final_since_.find(id);
+    const bool has_no_heir = since != final_since_.end() &&
+                             (server.has_no_heir || now - since->second >= kHeirAwaitedFor);
+    if (has_no_heir != server.has_no_heir) changed.emplace_back(server).has_no_heir = has_no_heir;
+  }
+  for (const ServerInfo& server : changed) {
+    context_.draft.PutServer(server);
+    if (!server.has_no_heir) continue;
+    Mark("coordinator.leaver_has_no_heir");
+    context_.events.Add("server", "{} keeps its copies: no server on a third machine can take them",
+                        server.name);
+  }
+}
+
+}  // namespace gimbal::coordination
