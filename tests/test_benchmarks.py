@@ -107,3 +107,12 @@ def test_a_series_shows_every_move_between_its_shams(cluster, tmp_path):
     assert sum(row["moves: within / over / void"]) == 2
     assert row["sham [move] sham"].count("[") == 2
     assert row["wrong answers / failed requests"] == [0, 0]
+
+
+def test_the_bad_days_plain_clients_outlive_their_gateways(namespaces, tmp_path):
+    crashes, _, checks = benchmark(
+        tmp_path, "bad-day", "--servers", 6, "--records", "20K", "--rate", 4000, "--bidders", 12,
+        "--kinds", "plain", "--unit", 2, "--events", "crashes")
+    assert crashes["down"] >= 2 and "NOT PLAYED" not in crashes["notes"]
+    assert crashes["late %"][0] < 100
+    assert checks["wrong answers"] == 0 and checks["written keys read back"] > 100

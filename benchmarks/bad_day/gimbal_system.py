@@ -37,6 +37,7 @@ class Gimbal(System):
             "--threads", plan.threads,
             "--memory", plan.memory or budget_for(held * ROOM_FOR_A_ZONE),
             *([] if plan.no_disk else ["--data-dir", self.machine.scratch / "data"]),
+            *(["--gateway-port", plan.gateway_port] if plan.gateway_port else []),
             *shlex.split(plan.server_flags))
 
     def form(self) -> None:

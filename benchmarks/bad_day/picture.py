@@ -10,7 +10,7 @@ from .events import Interval
 WIDTH, LEFT, RIGHT = 1000, 70, 985
 TOP, PANEL_HEIGHT, GAP = 70, 150, 36
 BOTTOM = TOP + 2 * PANEL_HEIGHT + GAP
-COLOURS = {"stock": "#d95f02", "gimbal": "#1b6ca8"}
+COLOURS = {"stock": "#d95f02", "gimbal": "#1b6ca8", "plain": "#1b9e77"}
 
 
 @dataclasses.dataclass

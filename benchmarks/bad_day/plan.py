@@ -49,7 +49,7 @@ class Plan:
     port: int = _setting(7000, "the first of 900 that it may use")
     records: int = _setting(30_000_000, "of 222 bytes")
     bidders: int = _setting(400, "independent clients, in all")
-    kinds: str = _setting("stock,gimbal", "of client; the clients' machines take them in turn")
+    kinds: str = _setting("stock,gimbal", "of client, or plain; their machines take them in turn")
     rate: int = _setting(0, "keys a second in all")
     zipf: float = _setting(0.99, "the skew of the keys")
     move_mb: int = _setting(0, f"of the move, if not {MOVED_SHARES} servers' shares")
@@ -107,6 +107,15 @@ class Plan:
     @property
     def seeds(self) -> str:
         return ",".join(f"{server.host}:{self.server_port}" for server in self.members)
+
+    @property
+    def gateway_port(self) -> int | None:
+        """Servers have gateways only where some clients use them."""
+        return self.server_port + SERVER_PORTS - 1 if "plain" in self.kinds.split(",") else None
+
+    @property
+    def gateways(self) -> str:
+        return ",".join(f"{server.host}:{self.gateway_port}" for server in self.members)
 
     @property
     def moved_slots(self) -> tuple[int, int]:

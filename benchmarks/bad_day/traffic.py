@@ -18,6 +18,8 @@ from .plan import Plan
 # The least time that a generator is given to load the map for each of its clients.
 CONNECT_SECONDS = 2
 READ_BACK_SECONDS_MAX = 120
+# A plain client turns to another gateway after two auctions' budgets, as the example bidders do.
+GATEWAY_PATIENCE_SECONDS = 0.02
 # The share of a process's descriptors that its clients' connections may take.
 DESCRIPTOR_SHARE = 0.8
 # The written keys that one machine's generators remember, at 16 bytes each.
@@ -37,14 +39,17 @@ class Traffic:
         self._kind = kinds[(machine.index - 1) % len(kinds)]
         bidders = math.ceil(plan.bidders / plan.clients)
         descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[0] * DESCRIPTOR_SHARE
-        count = math.ceil(bidders * len(plan.servers) * plan.threads / descriptors)
+        is_plain = self._kind == "plain"
+        connections_each = 1 if is_plain else len(plan.servers) * plan.threads
+        count = math.ceil(bidders * connections_each / descriptors)
         self._rate = plan.rate / plan.clients / count
 
         # A machine that comes late joins in late.
         origin = max(self._day_start, time.time() + CONNECT_SECONDS)
         waking = (word for when in timetable for text in waking_ranges(plan, when, origin)
                   for word in ("--range", text))
-        flags = ["--servers", plan.seeds, "--client", self._kind, "--auction", 40, "--driven",
+        flags = ["--servers", plan.gateways if is_plain else plan.seeds, "--client", self._kind,
+                 "--patience", GATEWAY_PATIENCE_SECONDS, "--auction", 40, "--driven",
                  *plan.record_flags, *waking, *plan.skew_flags, "--rate", self._rate,
                  "--start-at", origin, "--window", window_seconds(plan),
                  "--remember", REMEMBERED_KEYS // count,
