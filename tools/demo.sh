@@ -1,11 +1,14 @@
 #!/usr/bin/env bash
-# Starts a cluster on this machine and shows what auction traffic sees while a hot tablet moves, and
-# then while a server dies in the middle of a move. Run it through ./dev demo.
+# Starts a cluster on this machine and shows what plain Redis clients' auctions see while a hot tablet
+# moves, and then while a server dies in the middle of a move. Run it through ./dev demo.
 set -euo pipefail
 
 PATH=$(dirname "$(realpath "$1")"):$PATH
 dir=$(mktemp -d -t gimbal-demo.XXXXXX)
 trap 'gimbal local down --force --dir "$dir" >/dev/null 2>&1; rm -rf "$dir"' EXIT
+
+# A shard, a gateway and a thread for bulk data in each of five servers, and the clients.
+CPUS_TO_JUDGE=16
 
 say() { printf '\n== %s\n' "$*"; }
 
@@ -15,9 +18,11 @@ first_tablet() { gimbal status | awk '/^0-/ { print $1, $4, $5, $6 }'; }
 # A server that holds no copy of the first tablet, so that its data really has to travel.
 outsider() { printf '%s\n' s1 s2 s3 s4 s5 | grep -vxF -f <(first_tablet | tr ' ' '\n') | sed -n 1p; }
 
+gateways() { gimbal status --json | grep -oP '"gateway": *"\K[^"]+' | paste -sd,; }
+
 # Two in five of the lookups go to the hot slots.
 traffic() {
-  gimbal bench --servers "127.0.0.1:$port" --client gimbal --cpus "$senders" \
+  gimbal bench --servers "$gateways" --client plain --connections 20 --cpus "$senders" \
     --range "$hot,keys=500000,share=2" --range "$((${hot#*-} + 1))-16383,keys=300000,share=3" \
     --auction 40 --writes 0.1 --rate $((sender_count * 15000)) "$@"
 }
@@ -64,6 +69,9 @@ start_cluster
 export GIMBAL_AT=127.0.0.1:$((port + 400))
 gimbal balancer off >/dev/null
 read -r hot owner _ < <(first_tablet)
+gateways=$(gateways)
+echo "Each server has a gateway, which takes any key from any Redis client: ${gateways//,/, }."
+echo "Twenty clients will each have one connection to one of them, and send an auction as one MGET."
 
 say "Loading 800,000 records, 500,000 of them into slots $hot on $owner"
 traffic --load --duration 0
@@ -78,6 +86,8 @@ traffic --moving "$hot" --before 0.3 --after 0.1 --repeat 5 \
 tr , '\n' <"$dir/moves" | awk -F: '/"bytes"/ { bytes += $2 } /"copy_seconds"/ { seconds += $2; moves++ }
   END { printf "Each move took %.0f MB, at %.0f MB/s.\n", bytes / moves / 1e6, bytes / seconds / 1e6 }'
 echo "A control follows each move and lasts as long, but nothing moves: its ratio is this machine's noise."
+((${#cpus[@]} >= CPUS_TO_JUDGE)) ||
+  echo "With ${#cpus[@]} CPUs the servers and their clients take turns, so these ratios cannot judge a move. That takes $CPUS_TO_JUDGE."
 
 victim=$owner
 say "Moving them to $target again, and killing their source, $victim, in the middle of the move"
@@ -92,7 +102,7 @@ EOF
 chmod +x "$dir/crash-mid-move"
 traffic --moving "$hot" --before 2 --after 2 --no-control --event "$dir/crash-mid-move" |
   p99s "before during after" "at rest,crash and repair,afterwards"
-echo "Writes to $victim's tablets waited for the failover; reads went to the other copies."
+echo "The clients of $victim's gateway turned to others. Writes to its tablets waited for the failover."
 
 say "Every answer was checked, and every tablet has three copies again"
 gimbal status | sed -n '1,/^$/p;$p'
