@@ -18,7 +18,7 @@ RUN groupadd --gid 7000 gimbal \
 
 USER 7000:7000
 VOLUME /var/lib/gimbal
-# A server's first port, and a coordinator's. Each process also uses some ports above its first.
-EXPOSE 7000 7400
+# A gateway's port, a server's first, and a coordinator's. The last two also use some above it.
+EXPOSE 6379 7000 7400
 ENTRYPOINT ["gimbal"]
 CMD ["--help"]

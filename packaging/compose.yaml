@@ -1,5 +1,5 @@
 # A small cluster for trying Gimbal on one machine. It has no credentials, and publishes only the
-# dashboard, on loopback. See docs/containers.md.
+# dashboard and one gateway, on loopback. See docs/containers.md.
 
 x-common: &common
   image: gimbal
@@ -32,28 +32,29 @@ services:
     <<: *server
     command: >-
       server --name s1 --host s1 --bind 0.0.0.0 --insecure --coordinators c1:7400
-      --threads 1 --memory 512M --busy-poll off --data-dir /var/lib/gimbal/data
+      --gateway-port 6379 --threads 1 --memory 512M --busy-poll off --data-dir /var/lib/gimbal/data
     volumes: ["s1:/var/lib/gimbal"]
+    ports: ["127.0.0.1:7430:6379"]
 
   s2:
     <<: *server
     command: >-
       server --name s2 --host s2 --bind 0.0.0.0 --insecure --coordinators c1:7400
-      --threads 1 --memory 512M --busy-poll off --data-dir /var/lib/gimbal/data
+      --gateway-port 6379 --threads 1 --memory 512M --busy-poll off --data-dir /var/lib/gimbal/data
     volumes: ["s2:/var/lib/gimbal"]
 
   s3:
     <<: *server
     command: >-
       server --name s3 --host s3 --bind 0.0.0.0 --insecure --coordinators c1:7400
-      --threads 1 --memory 512M --busy-poll off --data-dir /var/lib/gimbal/data
+      --gateway-port 6379 --threads 1 --memory 512M --busy-poll off --data-dir /var/lib/gimbal/data
     volumes: ["s3:/var/lib/gimbal"]
 
   s4:
     <<: *server
     command: >-
       server --name s4 --host s4 --bind 0.0.0.0 --insecure --coordinators c1:7400
-      --threads 1 --memory 512M --busy-poll off --data-dir /var/lib/gimbal/data
+      --gateway-port 6379 --threads 1 --memory 512M --busy-poll off --data-dir /var/lib/gimbal/data
     volumes: ["s4:/var/lib/gimbal"]
 
   # It changes nothing if the cluster has tablets already.

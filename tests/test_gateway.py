@@ -126,3 +126,25 @@ def test_bad_options_change_nothing(cluster):
         assert gateway.call("GIMBAL", "OPTIONS", "split-multi", "yes", *words).code == "ERR"
     assert gateway.call("GIMBAL", "OPTIONS") == ["read-deadline-ms", None, "split-multi", "no", "ordered", "no"]
     assert "--gateway-port" in cluster.connect("s1").call("GIMBAL", "OPTIONS", "ordered", "yes")
+
+
+def test_busy_connections_that_began_on_one_thread_are_spread_and_stay_who_they_were(new_cluster):
+    cluster = new_cluster(servers=3, disks=False, gateways=True, server_flags=["--gateway-threads", 2])
+    fill(cluster.connect_gateway("s2"))
+    busy = [cluster.connect_gateway() for _ in range(8)][::2]
+    ids = [client.call("HELLO", 3, "SETNAME", "busy")["id"] for client in busy]
+
+    def commands_by_thread():
+        return [metric(cluster, "s1", f'gimbal_gateway_commands_total{{.*thread="{i}"') for i in (0, 1)]
+
+    def both_threads_work():
+        before = commands_by_thread()
+        for client in busy * 10:
+            assert client.call("MGET", *KEYS) == KEYS
+        return all(now - then >= 10 for now, then in zip(commands_by_thread(), before))
+
+    assert 0 in commands_by_thread()
+    wait_until(both_threads_work, "both threads to have work")
+    assert [(client.call("HELLO")["id"], client.call("CLIENT", "GETNAME")) for client in busy] == [
+        (number, "busy") for number in ids]
+    assert "total_connections_received:8" in busy[0].call("INFO", "stats")

@@ -37,6 +37,20 @@ def test_every_command_at_its_largest_harms_nobody_else(new_cluster):
     assert max(server.peak_resident_bytes() for server in cluster.servers) <= 1.1 * memory
 
 
+def test_every_command_at_its_largest_harms_nobody_else_at_a_gateway(new_cluster):
+    memory = 512 * MIB
+    cluster = new_cluster(servers=3, memory=str(memory), disks=False, gateways=True)
+    entry = cluster[cluster.tablet(hostile.SLOT)["owner"]]
+    cluster.connect_gateway(entry.name)
+    with hostile.innocent_client(entry.gateway_port) as answers:
+        for _ in hostile.attack(entry.gateway_port):
+            pass
+
+    assert declared_down(cluster) == []
+    assert answers and [answer for answer in answers if answer[3] is not None or answer[1] > 2] == []
+    assert max(server.peak_resident_bytes() for server in cluster.servers) <= 1.1 * memory
+
+
 def test_many_clients_on_one_large_hash_eject_nobody(new_cluster):
     cluster = new_cluster(servers=3)
     port = cluster[cluster.tablet(hostile.SLOT)["owner"]].port

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import GIMBAL, Process, run_gimbal, wait_until
+from harness import GIMBAL, Connection, Process, run_gimbal, wait_until
 
 
 def run(*command, **options):
@@ -34,7 +34,8 @@ def test_the_package_has_units_and_settings_that_run_a_cluster_through_a_move(tm
     def start_unit(role, name, group, *overrides):
         unit = (root / f"usr/lib/systemd/system/gimbal-{role}.service").read_text()
         program, *words = re.search("ExecStart=(.*)", unit)[1].replace("/etc", f"{root}/etc").split()
-        port = cluster.ports.take(4)
+        port = cluster.ports.take(5)
+        overrides += ("--gateway-port", port + 4) if role == "server" else ()
         command = [root / "usr/bin" / program, *words, "--port", port, *overrides]
         group.append(Process(name, port, command, cluster.folder).start())
 
@@ -51,6 +52,9 @@ def test_the_package_has_units_and_settings_that_run_a_cluster_through_a_move(tm
     client.pipeline([("SET", key, key) for key in keys])
     run(root / "usr/bin/gimbal", "move", "0-16383", "--to", "s4", "--at", cluster.at)
     assert client.pipeline([("GET", key) for key in keys]) == keys
+    assert "\ngateway-port = " in (root / "etc/gimbal/server.conf").read_text()
+    with Connection(cluster["s1"].port + 4) as gateway:
+        assert gateway.call("MGET", *keys) == keys
     start_unit("proxy", "p1", cluster.proxies, "--servers", cluster["s1"].address)
     wait_until(lambda: "serving at" in cluster["p1"].log(), "the proxy")
 

@@ -1,6 +1,7 @@
 """The rolling upgrade from the last release, with that program itself."""
 
 import contextlib
+import itertools
 import json
 import os
 import shutil
@@ -11,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from harness import (GIMBAL, Cluster, Connection, SecureCluster, assert_holds, load, members,
-                     wait_until)
+                     repeating, wait_until)
 from harness.process import PATIENCE
 
 RELEASE = "0.3.0"
@@ -131,3 +132,37 @@ def test_the_released_proxy_works_with_new_servers(new_cluster, released):
         assert connection.pipeline([("INCR", f"n{i % 50}") for i in range(500)])[-1] == 20
         assert connection.call("MGET", "n0", "n1", "none") == ["20", "20", None]
         assert connection.call("DBSIZE") == 51
+
+
+def test_a_secured_gateway_serves_while_other_servers_are_upgraded(new_cluster, released, tmp_path):
+    installed = tmp_path / "gimbal"
+    install(released, installed)
+    cluster = new_cluster(servers=3, kind=SecureCluster, program=installed)
+    install(GIMBAL, installed)
+    restart_coordinators(cluster)
+    cluster.gateways = True
+    entry = cluster.add_server().name
+    writer, reader = cluster.connect_gateway(entry), cluster.connect_gateway(entry)
+    keys, rounds = [f"n{i}" for i in range(50)], itertools.count(1)
+    assert writer.call("MGET", *keys).code == "NOAUTH"
+    assert writer.call("AUTH", cluster.secrets.values["password"]) == "OK"
+    assert reader.call("AUTH", "reader", cluster.secrets.values["reader"]) == "OK"
+    assert reader.call("DEL", *keys).code == "NOPERM"
+
+    def count_up():
+        count = next(rounds)
+        assert writer.pipeline([("INCR", key) for key in keys]) == [count] * len(keys)
+        assert reader.call("MGET", *keys) == [str(count)] * len(keys)
+
+    def clients_of_s1():
+        with cluster.connect("s1") as direct:
+            return direct.pipeline([("AUTH", cluster.secrets.values["password"]),
+                                    ("CLIENT", "LIST")])[1]
+
+    count_up()
+    assert "user=reader" in clients_of_s1()
+    with repeating(count_up):
+        for name in ("s1", "s2", "s3"):
+            cluster.admin("restart", name)
+    count_up()
+    assert "name=gateway" in clients_of_s1()

@@ -25,7 +25,7 @@ certify() {
 # etcd trusts another authority than Gimbal does, so a server's key cannot read or write the map.
 authority ca
 authority etcd-ca
-certify server/host ca "DNS:*.server.$domain,DNS:server.$domain"
+certify server/host ca "DNS:*.server.$domain,DNS:server.$domain,DNS:gateway.$domain"
 certify coordinator/host ca "DNS:*.coordinator.$domain,DNS:coordinator.$domain"
 certify coordinator/etcd etcd-ca "DNS:coordinator.$domain"
 certify etcd/host etcd-ca "DNS:*.etcd.$domain,DNS:localhost"

@@ -1,4 +1,5 @@
-# The servers. Clients start at server.gimbal.svc.cluster.local:7000.
+# The servers. Plain clients use gateway.gimbal.svc.cluster.local:6379, and cluster clients start at
+# server.gimbal.svc.cluster.local:7000.
 # With --threads N, the probes' port is 7000 + 2 * N.
 apiVersion: v1
 kind: Service
@@ -11,6 +12,16 @@ spec:
   selector: {app: server}
   ports:
     - {name: redis, port: 7000}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: gateway
+spec:
+  selector: {app: server}
+  trafficDistribution: PreferClose
+  ports:
+    - {name: redis, port: 6379}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -83,6 +94,8 @@ spec:
             - --coordinators=coordinator.gimbal.svc.cluster.local:7400
             - --zone=$(ZONE)
             - --threads=2
+            - --gateway-port=6379
+            - --announce-gateway=gateway.gimbal.svc.cluster.local:6379
             - --data-dir=/var/lib/gimbal/data
             - --users-file=/etc/gimbal/secrets/users
             - --secret-file=/etc/gimbal/secrets/peer-secret

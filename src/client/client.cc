@@ -57,6 +57,8 @@ struct Client::Parts {
 struct Writes::Slots : WrittenSlots {};
 
 Writes::Writes() = default;
+Writes::Writes(Writes&& other) noexcept = default;
+Writes& Writes::operator=(Writes&& other) noexcept = default;
 Writes::~Writes() = default;
 
 void Writes::Add(const Result& result) {

@@ -60,6 +60,8 @@ struct ClientState {
   // It has sent CLIENT CAPA KEEPS-WATCH.
   bool keeps_watch = false;
   Opening opening = Opening::kNoneYet;
+  // It goes where a MOVING push sends it. See CLIENT MAINT_NOTIFICATIONS.
+  bool follows_moving = false;
   // It has sent CLIENT CAPA BATCH.
   bool is_batch = false;
   // From CLIENT CAPA MAX-COST-MS, or 0.

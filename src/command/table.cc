@@ -256,6 +256,10 @@ constexpr Command kConnection[] = {
          "KEEPS-WATCH: it sends EXEC on the connection of its WATCH. "
          "BATCH: its requests can wait for all others. "
          "MAX-COST-MS=n: they have that limit, unless its user has a lower one."),
+    Node("client|maint_notifications ON|OFF [MOVING-ENDPOINT-TYPE type]", -3,
+         h::ClientMaintNotifications,
+         "Has a gateway that stops name another, in a MOVING push of RESP3.",
+         "Only at a gateway, and only MOVING."),
     Node("client|info", 2, h::ClientInfo, "Describes the connection.", "Has fewer fields."),
     Reaching(Reach::kEverything,
              Node("client|list [TYPE NORMAL|ID id...]", -2, h::ListClients,

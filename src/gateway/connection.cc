@@ -13,10 +13,11 @@ namespace {
 
 // Several auctions. The rest of one large request may come in larger pieces.
 constexpr size_t kReadBytes = 16 * kKiB;
+constexpr size_t kDeepBytes = 8 * kKiB;
 // Enough to keep the output buffer of an auction for the next one.
 constexpr size_t kSpareBytes = 32 * kKiB;
 constexpr size_t kIdleBytesMax = 128 * kKiB;
-// A pipeline that was set aside may be too long to finish before the proxy exits. What is begun
+// A pipeline that was set aside may be too long to finish before the process exits. What is begun
 // within this time of a stop can still be answered, and the rest is not run.
 constexpr Duration kDrainAheadTime = 500ms;
 // A client that has sent nothing for this long is not in the middle of a pipeline.
@@ -33,14 +34,20 @@ uint64_t BytesRead(const Stream& stream) { return stream.BytesMoved() - stream.B
 
 }  // namespace
 
-Connection::Connection(Services& services, Newcomer newcomer)
+Connection::Connection(Services& services, Parcel parcel)
     : services_(services),
-      stream_(services.loop, std::move(newcomer.socket), std::move(newcomer.tls), *this,
-              Priority::kOrdinary, kSpareBytes),
+      stream_(services.loop, std::move(parcel.newcomer.socket), std::move(parcel.newcomer.tls),
+              *this, Priority::kOrdinary, kSpareBytes),
       session_(std::make_unique<Session>(services.sessions, static_cast<Link&>(*this))),
       account_(services.memory, *this),
-      stranger_(services.strangers.Add(*this, newcomer.accepted_at)) {
+      stranger_(services.strangers.Add(*this, parcel.newcomer.accepted_at)) {
+  if (parcel.belongings) session_->TakeOver(*std::move(parcel.belongings));
   AskForTurn();
+}
+
+Connection::~Connection() {
+  services_.unread.Remove(*this);
+  services_.strangers.Remove(stranger_);
 }
 
 bool Connection::TakesAReservedDescriptor(const Socket& socket) {
@@ -53,7 +60,7 @@ void Connection::OnReady(Readiness ready) {
     DiscardInput();
   } else if (ready.read && !broken_ && !services_.memory.IsExceeded()) {
     if (!HasInputWaiting()) {
-      Read();
+      AskToRead();
     } else if (ShouldReadAhead()) {
       input_ended_ = !stream_.ReadAhead();
     }
@@ -64,15 +71,49 @@ void Connection::OnReady(Readiness ready) {
   AskForTurn();
 }
 
+WorkClass Connection::ClassOfWork() const {
+  if (session_->IsBatch()) return WorkClass::kBatch;
+  return is_deep_ ? WorkClass::kPipelined : WorkClass::kShort;
+}
+
+// Short requests are never left unread: the more of them a turn has, the fuller its packets are.
+void Connection::AskToRead() {
+  if (IsQueued()) return;
+  const WorkClass work = ClassOfWork();
+  const Instant now = services_.loop.woke_at();
+  if (services_.unread.MustQueue(work, now) && !draining_since_) {
+    return services_.unread.Add(*this, work, {}, now);
+  }
+  services_.unread.NoteReadAtOnce(work, now, now);
+  Read();
+}
+
+void Connection::ReadInTurn(Duration /*waited*/, Instant /*now*/) {
+  if (!broken_ && !services_.memory.IsExceeded()) Read();
+  Recount();
+  AskForTurn();
+}
+
 void Connection::Read() {
-  session_->dates().Advance(BytesRead(stream_));
-  input_ended_ |= !stream_.Read([this](std::string_view input) { return session_->Receive(input); },
-                                std::max(kReadBytes, stream_.Unconsumed().size()));
+  const auto receive = [this](std::string_view input) { return Receive(input); };
+  if (session_->stalled()) {
+    stream_.Reoffer(receive);
+  } else if (session_->CanResume()) {
+    session_->Receive({});
+  } else if (!draining_since_ || HasInputWaiting()) {
+    session_->dates().Advance(BytesRead(stream_));
+    input_ended_ |= !stream_.Read(receive, std::max(kReadBytes, stream_.Unconsumed().size()));
+  }
+}
+
+size_t Connection::Receive(std::string_view input) {
+  is_deep_ = input.size() >= kDeepBytes || (is_deep_ && session_->stalled());
+  return session_->Receive(input);
 }
 
 void Connection::NoteBacklog() {
   Backlog& backlog = session_->backlog();
-  if (HasInputWaiting()) return backlog.NoteInputWaits();
+  if (HasInputWaiting() || IsQueued()) return backlog.NoteInputWaits();
   if (backlog.IsBehind() && stream_.Unconsumed().empty() && HasNoInput(stream_.socket())) {
     backlog.NoteEmpty(services_.sessions.FullTime(services_.sessions.clock.Now()));
   }
@@ -109,16 +150,6 @@ bool Connection::CanResume() const {
   return session_->CanResume() || (HasInputWaiting() && session_->Ready());
 }
 
-void Connection::Resume() {
-  if (session_->stalled()) {
-    stream_.Reoffer([this](std::string_view input) { return session_->Receive(input); });
-  } else if (session_->CanResume()) {
-    session_->Receive({});
-  } else {
-    Read();
-  }
-}
-
 bool Connection::ShouldReadAhead() {
   const Instant now = services_.loop.Now();
   if (session_->backlog().NeedsDates(services_.sessions.FullTime(now)) &&
@@ -135,6 +166,7 @@ void Connection::ReviewReadAhead() {
 }
 
 bool Connection::FinishTurn(Instant now) {
+  if (services_.handover && !broken_ && !draining_since_) HandOver(now);
   if (broken_ || !stream_.Flush() || !MayStay(now)) return false;
   session_->NoteFlushed();
   // Its transaction may have ended, and it must not begin another.
@@ -149,20 +181,20 @@ bool Connection::FinishTurn(Instant now) {
 
   woken_ = false;
   if (CanResume()) {
-    if (!services_.memory.IsExceeded()) Resume();
-    AskForTurn();
+    if (!services_.memory.IsExceeded()) AskToRead();
+    if (!IsQueued()) AskForTurn();
   } else if (answered && account_.buffered_bytes() > kIdleBytesMax) {
     ReleaseSpareMemory();
   }
   NoteBacklog();
   const bool reading =
-      !input_ended_ && (draining_since_ || !HasInputWaiting() || ShouldReadAhead());
+      !input_ended_ && (draining_since_ || (HasInputWaiting() ? ShouldReadAhead() : !IsQueued()));
   stream_.SetReading(reading);
   NoteDates(reading && !draining_since_);
   Recount();
   const bool busy = !answered || !stream_.Unconsumed().empty() || session_->HasOpenTransaction();
   account_.NoteTurn(busy || !account_.admitted(), stream_.BytesMoved(), now);
-  if (!session_->Idle() && !stream_.Blocked()) account_.NoteKeptWaiting(now);
+  if ((!session_->Idle() || IsQueued()) && !stream_.Blocked()) account_.NoteKeptWaiting(now);
   return true;
 }
 
@@ -221,6 +253,26 @@ void Connection::TurnAway() {
   session_->Close();
   std::string().swap(stream_.Output());
   AskForTurn();
+}
+
+void Connection::HandOver(Instant now) {
+  Handover& handover = *services_.handover;
+  if (is_moving_) return;
+  if (session_->FollowsMoving() && handover.HasSuccessors()) {
+    is_moving_ = session_->TellToMove(handover.NextSuccessor());
+    return;
+  }
+  const bool has_the_last_reply = !stream_.Output().empty() && session_->Idle() &&
+                                  stream_.Unconsumed().empty() && !HasInputWaiting();
+  if (!has_the_last_reply || session_->IsInATransaction() || !HasNoInput(stream_.socket())) return;
+  stream_.socket().HoldOutputForItsEnd();
+  Drain(now);
+}
+
+bool Connection::IsPortable() const {
+  return account_.admitted() && session_->IsPortable() && session_->Authenticated() &&
+         stream_.Unsent() == 0 && stream_.Unconsumed().empty() && stream_.BytesAhead() == 0 &&
+         !input_ended_ && !draining_since_ && !broken_ && !woken_;
 }
 
 void Connection::Drain(Instant now) {

@@ -3,20 +3,27 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
+#include "gateway/handover.h"
 #include "gateway/session.h"
 #include "io/net/newcomer.h"
 #include "io/net/read_ahead.h"
 #include "io/net/strangers.h"
 #include "io/net/stream.h"
+#include "scheduler/input_queue.h"
 #include "shard/client_memory.h"
 
 namespace gimbal::gateway {
 
 // A client's socket and its session. It is held to the same rules as a server's connection: one
-// that has not logged in has little room and little time, and all share a budget of memory.
-class Connection final : private Watcher, private Session::Link, private ClientMemory::Holder {
+// that has not logged in has little room and little time, all share a budget of memory, and deep
+// pipelines and batch jobs yield to short requests.
+class Connection final : private Watcher,
+                         private Session::Link,
+                         private InputQueue::Reader,
+                         private ClientMemory::Holder {
  public:
   // What the connections of one thread share.
   struct Services {
@@ -28,10 +35,19 @@ class Connection final : private Watcher, private Session::Link, private ClientM
     std::vector<Connection*> woken;
     // When each needs a call to ReviewReadAhead().
     Instant review_at = Instant::max();
+    InputQueue unread{loop.clock()};
+    std::optional<Handover> handover;
   };
 
-  Connection(Services& services, Newcomer newcomer);
-  ~Connection() override { services_.strangers.Remove(stranger_); }
+  // A connection between two threads.
+  struct Parcel {
+    Newcomer newcomer;
+    // Nothing if it is new.
+    std::optional<Session::Belongings> belongings;
+  };
+
+  Connection(Services& services, Parcel parcel);
+  ~Connection() override;
 
   // Whether its descriptor is among those that are kept for reaching the cluster, and for probes.
   static bool TakesAReservedDescriptor(const Socket& socket);
@@ -47,6 +63,18 @@ class Connection final : private Watcher, private Session::Link, private ClientM
   // One that has a watch first gets time for its EXEC. Call it again every few tens of
   // milliseconds.
   void Drain(Instant now);
+  // Call it when the thread's handover begins.
+  void AskForTurn();
+  bool IsMoving() const { return is_moving_; }
+
+  // Its session's work since the last call.
+  uint64_t TakeLoad() {
+    return session_->work_done() - std::exchange(work_counted_, session_->work_done());
+  }
+  // Whether it can be packed up now.
+  bool IsPortable() const;
+  // It is then over.
+  Parcel Pack() { return {stream_.Release(), session_->TakeBelongings()}; }
   // The session may have to outlive the connection.
   std::unique_ptr<Session> TakeSession();
 
@@ -60,8 +88,14 @@ class Connection final : private Watcher, private Session::Link, private ClientM
   void ReleaseSpareMemory() override;
   void Evict() override { TurnAway(); }
 
+  void ReadInTurn(Duration waited, Instant now) override;
+
+  WorkClass ClassOfWork() const;
+  // Takes some input now, or else waits for its turn to.
+  void AskToRead();
   void Read();
-  void Resume();
+  size_t Receive(std::string_view input);
+  void HandOver(Instant now);
   bool HasInputWaiting() const {
     return session_->stalled() || (stream_.BytesAhead() > 0 && !drops_input_ahead_);
   }
@@ -74,7 +108,6 @@ class Connection final : private Watcher, private Session::Link, private ClientM
   bool MayStay(Instant now);
   size_t FixedBytes() const;
   void Recount();
-  void AskForTurn();
 
   Services& services_;
   Stream stream_;
@@ -87,6 +120,11 @@ class Connection final : private Watcher, private Session::Link, private ClientM
   std::optional<Instant> draining_since_;
   // While it drains, since when the client has sent nothing.
   Instant quiet_since_;
+  // The last input was too long for an auction.
+  bool is_deep_ = false;
+  // It has been told of another gateway.
+  bool is_moving_ = false;
+  uint64_t work_counted_ = 0;
   bool drops_input_ahead_ = false;
   bool output_ended_ = false;
   bool broken_ = false;

@@ -22,13 +22,15 @@ struct Peers {
     bool operator==(const Alias&) const = default;
   };
 
-  static Peers Of(const ClusterMap& map);
+  static Peers Of(const ClusterMap& map, const ServerInfo& self);
 
   // Where peers reach what clients know by this address.
   ClientAddress RealAddressOf(const ClientAddress& announced) const;
   bool operator==(const Peers&) const = default;
 
   std::vector<Alias> aliases;
+  // The gateways of the servers that are staying: those in the own zone, if it has any.
+  std::vector<ClientAddress> successors;
   // Some live server is of 0.3, and admits clients only by their passwords.
   bool some_need_passwords = false;
 };

@@ -118,11 +118,39 @@ class Session {
   // The connection should be closed once its output has been sent.
   bool Finished() const { return client_.quit && Idle(); }
   bool Authenticated() const { return client_.rights != Rights::kNone; }
+  // From its WATCH or MULTI to its EXEC.
+  bool IsInATransaction() const {
+    return client_.multi.open || !client_.multi.watched.empty() ||
+           !client_.multi.failed_slots.empty();
+  }
   bool HasOpenTransaction() const { return client_.multi.bytes > 0; }
 
   // Whether a proxy that is stopping must wait for its EXEC. Some libraries would send that on a
   // new connection, without the watch.
   bool HoldsUpTheStop() const;
+  bool FollowsMoving() const {
+    return client_.follows_moving && client_.protocol == Protocol::kResp3;
+  }
+  // Puts a MOVING push behind the replies so far. Returns false if one is only partly there.
+  bool TellToMove(const ClientAddress& successor);
+
+  // What a client would miss in a new session.
+  struct Belongings {
+    ClientState client;
+    client::Writes writes;
+  };
+  // Whether nothing else is left of its requests, so that another thread could take over.
+  bool IsPortable() const {
+    return Idle() && stops_.empty() && !backlog_.IsBehind() && !client_.quit;
+  }
+  // Close it next.
+  Belongings TakeBelongings() { return {std::move(client_), std::move(writes_)}; }
+  // For a new session.
+  void TakeOver(Belongings belongings);
+  // It grows by about one for each key.
+  uint64_t work_done() const { return work_done_; }
+  bool IsBatch() const { return client_.IsBatch(); }
+
   // The client has closed the connection, or its sending half.
   void NoteEndOfInput();
   // The connection is over. Requests that have not been sent never will be.
@@ -206,6 +234,7 @@ class Session {
   // Of the request that was read last.
   Route route_;
   bool is_over_its_rate_ = false;
+  uint64_t work_done_ = 0;
   bool survey_sleeps_ = false;
   std::string local_reply_;
   bool stalled_ = false;

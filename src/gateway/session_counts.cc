@@ -7,6 +7,7 @@ namespace gimbal::gateway {
 void Session::Count(const RelayedRequest& request, const client::Result& result,
                     std::string_view reply) {
   const Duration waited = now_ - request.arrived;
+  work_done_ += 1 + reply.size() / kSmallBytesMax;
   Traffic& traffic = services_.traffic;
   traffic.late += result.outcome == client::Outcome::kTimedOut && !request.is_over_its_rate;
   traffic.uncertain += result.outcome == client::Outcome::kUncertain;

@@ -1,10 +1,13 @@
 // How a session ends, and how long its requests may go on that have no single timeout.
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "base/wait_aof.h"
 #include "command/multi/watch_guard.h"
+#include "command/take_over.h"
 #include "gateway/session.h"
 
 namespace gimbal::gateway {
@@ -28,6 +31,24 @@ bool Session::IsTooLateToWatch(const Command& command, Args args) {
   NoteBadRequest(args, client_.multi);
   Answer("-ERR WATCH is refused: the gateway is stopping\r\n");
   return true;
+}
+
+bool Session::TellToMove(const ClientAddress& successor) {
+  // Some libraries go back to the first address after this long. A restart is over by then.
+  constexpr int kSecondsToStayAway = 60;
+  if (IsSpreading()) return false;
+  const std::string address = fmt::format("{}:{}", successor.host, successor.port);
+  route_ = {};
+  Answer(fmt::format(">4\r\n+MOVING\r\n:1\r\n:{}\r\n${}\r\n{}\r\n", kSecondsToStayAway,
+                     address.size(), address));
+  return true;
+}
+
+void Session::TakeOver(Belongings belongings) {
+  TakeOverClient(services_.commands, client_, std::move(belongings.client));
+  writes_ = std::move(belongings.writes);
+  --services_.traffic.sessions_opened;
+  ReviewTerms();
 }
 
 void Session::Close() {

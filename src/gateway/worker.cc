@@ -52,7 +52,9 @@ Worker::Worker(const Setup& setup, const Team& team, MemoryPool& pool)
       commands_(*this, setup.users, setup.shared),
       memory_(pool, setup.memory_shares),
       sessions_{clock_, commands_, lanes_, setup.timeouts, setup.cluster.requests_max},
-      services_{loop_, memory_, sessions_} {
+      services_{loop_, memory_, sessions_},
+      spread_(setup.spread),
+      spread_at_(setup.workers > 1 ? Instant{} : Instant::max()) {
   if (setup.scripts_are_off) commands_.TurnScriptsOff();
   if (!inside_) close_lanes_at_ = Instant{};
 }
@@ -75,18 +77,23 @@ void Worker::Stop() {
 // The requests of all connections that are read in one turn leave together, one message a server.
 void Worker::Turn() {
   const Instant began = loop_.Now();
+  services_.unread.Serve(loop_.woke_at());
   PollLanes();
+  if (began >= spread_at_) SpreadLoad();
+  if (services_.handover && !leave_by_) FollowHandover();
   if (began >= drain_at_) DrainConnections();
   RunOneCostlyCommand();
   FinishConnectionsTurns();
+  services_.unread.EndTurn();
   std::erase_if(orphans_, [](const auto& session) { return !session->HasRequestsInFlight(); });
   if (leave_by_) has_left_ = connections_.empty() || loop_.Now() >= *leave_by_;
   sessions_.pauses.NoteRunning(sessions_.FullTime(clock_.Now()));
-  Duration sleep = leave_by_ ? kDrainInterval : Pauses::kInterval;
+  Duration sleep = leave_by_ || services_.handover ? kDrainInterval : Pauses::kInterval;
   for (const SocketLane* lane : socket_lanes_) sleep = std::min(sleep, lane->NextTimeout());
   const Instant now = loop_.Now();
   // Input gets as much time as replies took, or large replies would starve it.
-  loop_.Poll(services_.woken.empty() && sessions_.costly.empty() ? now + sleep : Instant{},
+  const Instant wake_at = std::min({now + sleep, services_.unread.ReadyAt(), spread_at_});
+  loop_.Poll(services_.woken.empty() && sessions_.costly.empty() ? wake_at : Instant{},
              std::max(kInputTimeMin, now - began));
 }
 
@@ -147,12 +154,43 @@ void Worker::FinishConnectionsTurns() {
       services_.woken.insert(services_.woken.begin() + put_off++, connection);
       continue;
     }
-    if (connection->FinishTurn(now)) continue;
+    if (connection->FinishTurn(now) && (outbound_.empty() || !GiveAway(*connection))) continue;
+    outbound_.erase(connection);
     orphans_.push_back(connection->TakeSession());
     connections_.erase(connection);
   }
   finishing_.clear();
   memory_.Reclaim(now);
+}
+
+void Worker::SpreadLoad() {
+  spread_at_ = loop_.Now() + LoadSpread::kInterval;
+  outbound_.clear();
+  std::vector<std::pair<uint64_t, Connection*>> loads;
+  uint64_t total = 0;
+  for (const auto& connection : connections_) {
+    if (const uint64_t load = connection->TakeLoad()) {
+      loads.emplace_back(load, connection.get());
+      total += load;
+    }
+  }
+  // Idle connections may take twice this.
+  const bool has_room = memory_.usage().fixed_bytes < memory_.Share() / 4;
+  const bool stays = !services_.handover && !leave_by_;
+  spread_->Report(index_, total, has_room && stays);
+  if (!stays) return;
+  std::ranges::sort(loads, std::greater());
+  for (const auto& [load, connection] : loads) {
+    if (const std::optional<size_t> to = spread_->Place(index_, load)) outbound_[connection] = *to;
+  }
+}
+
+bool Worker::GiveAway(Connection& connection) {
+  const auto found = outbound_.find(&connection);
+  if (found == outbound_.end() || services_.handover || leave_by_ || !connection.IsPortable())
+    return false;
+  team_[found->second]->Adopt(connection.Pack());
+  return true;
 }
 
 void Worker::DrainConnections() {
@@ -183,13 +221,13 @@ bool Worker::PostTo(uint16_t thread, std::function<void(Commands&)> task) {
   return true;
 }
 
-void Worker::Adopt(Newcomer newcomer) {
-  loop_.Post([this, newcomer = std::make_shared<Newcomer>(std::move(newcomer))] {
+void Worker::Adopt(Connection::Parcel parcel) {
+  loop_.Post([this, parcel = std::make_shared<Connection::Parcel>(std::move(parcel))] {
     if (leave_by_) return;
-    if (Connection::TakesAReservedDescriptor(newcomer->socket)) {
+    if (Connection::TakesAReservedDescriptor(parcel->newcomer.socket)) {
       while (Connection* stranger = services_.strangers.NextToMakeRoom()) stranger->TurnAway();
     }
-    connections_.insert(std::make_unique<Connection>(services_, std::move(*newcomer)));
+    connections_.insert(std::make_unique<Connection>(services_, std::move(*parcel)));
   });
 }
 
@@ -197,13 +235,36 @@ void Worker::SetUsers(Users users) {
   loop_.Post([this, users = std::move(users)] { commands_.SetUsers(users); });
 }
 
-void Worker::Leave() {
+void Worker::HandOver() {
   loop_.Post([this] {
-    const Duration timeout = sessions_.timeouts.Longest();
-    sessions_.answer_by = clock_.Now() + timeout;
-    leave_by_ = loop_.Now() + timeout + kLastRepliesTime;
-    DrainConnections();
+    for (Acceptor& acceptor : acceptors_) acceptor.AcceptAllThatWait();
+    acceptors_.clear();
+    services_.handover.emplace(inside_->peers.successors, index_, loop_.Now());
+    for (const auto& connection : connections_) connection->AskForTurn();
+    // Those that were just accepted come first.
+    loop_.Post([this] { has_taken_all_ = true; });
   });
+}
+
+void Worker::FollowHandover() {
+  const Handover& handover = *services_.handover;
+  const Instant now = loop_.Now();
+  const bool is_over =
+      handover.IsOver(/*some_are_moving=*/false, now) &&
+      handover.IsOver(std::ranges::any_of(connections_, &Connection::IsMoving), now);
+  if (is_over) return BeginLeaving();
+  has_left_ = has_taken_all_ && connections_.empty();
+}
+
+void Worker::Leave() {
+  loop_.Post([this] { BeginLeaving(); });
+}
+
+void Worker::BeginLeaving() {
+  const Duration timeout = sessions_.timeouts.Longest();
+  sessions_.answer_by = clock_.Now() + timeout;
+  leave_by_ = loop_.Now() + timeout + kLastRepliesTime;
+  DrainConnections();
 }
 
 std::future<Worker::Vitals> Worker::AskForVitals() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <atomic>
@@ -14,6 +15,7 @@
 #include "command/command.h"
 #include "gateway/connection.h"
 #include "gateway/inside.h"
+#include "gateway/load_spread.h"
 #include "gateway/session.h"
 #include "gateway/socket_lane.h"
 #include "gimbal/client.h"
@@ -42,6 +44,7 @@ class Worker final : private NodeView {
     size_t memory_shares = 1;
     // Nothing in a proxy, all of whose lanes have the login in `cluster`.
     std::optional<Inside> inside;
+    std::shared_ptr<LoadSpread> spread = std::make_shared<LoadSpread>(workers);
     std::shared_ptr<SharedNodeState> shared = std::make_shared<SharedNodeState>();
   };
 
@@ -63,13 +66,15 @@ class Worker final : private NodeView {
 
   // Until it leaves. `take` is called on its thread.
   void AcceptFrom(Socket listener, std::function<void(Socket)> take);
-  void Adopt(Newcomer newcomer);
+  void Adopt(Connection::Parcel parcel);
   // Inside a server it opens no lane before the first call.
   void SetPeers(Peers peers);
   void SetUsers(Users users);
   std::future<Vitals> AskForVitals();
   // It answers the requests that it has read, and closes its connections.
   void Leave();
+  // The same, after a Handover.
+  void HandOver();
   bool HasLeft() const { return has_left_; }
 
   void Start();
@@ -82,6 +87,10 @@ class Worker final : private NodeView {
   void PollLanes();
   void RunOneCostlyCommand();
   void FinishConnectionsTurns();
+  void SpreadLoad();
+  bool GiveAway(Connection& connection);
+  void FollowHandover();
+  void BeginLeaving();
   void DrainConnections();
   Vitals TakeVitals() const;
 
@@ -125,9 +134,15 @@ class Worker final : private NodeView {
   // The sessions of closed connections, until the library has ended their requests.
   std::vector<std::unique_ptr<Session>> orphans_;
 
+  const std::shared_ptr<LoadSpread> spread_;
+  Instant spread_at_;
+  // Each goes to that thread when it is next between two requests.
+  absl::flat_hash_map<Connection*, size_t> outbound_;
+
   std::optional<Instant> leave_by_;
   Instant drain_at_ = Instant::max();
   std::atomic<bool> has_left_ = false;
+  bool has_taken_all_ = false;
   bool stopping_ = false;
   std::thread thread_;
 };

@@ -116,11 +116,11 @@ class ClientMemory {
   // fills, but the reply to any command on one key always fits.
   size_t BurstBytesMax() const;
 
+  size_t Share() const { return pool_.ClientLimit() / shards_; }
   Usage usage() const { return {fixed_bytes_, buffered_bytes_, evicted_, refused_}; }
 
  private:
   size_t Total() const { return fixed_bytes_ + buffered_bytes_; }
-  size_t Share() const { return pool_.ClientLimit() / shards_; }
   size_t Limit() const;
   void Publish();
   void EvictNewest(size_t fixed_bytes_max);

@@ -74,6 +74,15 @@ class Session final : private Requester, private RunQueue::Task {
   uint64_t requests() const { return client_.requests; }
   uint64_t writes() const { return writes_; }
 
+  bool HasNamedAKey() const { return has_named_a_key_; }
+  // Whether it has only greeted so far, and `input` begins its work. Another thread can then take
+  // over, with nothing but the client's state.
+  bool BeginsItsWork(std::string_view input) const;
+  // Destroy it next.
+  ClientState TakeClient() { return std::move(client_); }
+  // For a new session.
+  void TakeOver(ClientState client);
+
   // The transport has taken replies from the output.
   void NoteOutputTaken();
 

@@ -58,7 +58,7 @@ def command_table():
     """Yields each command's name, as one or two words, and its syntax."""
     page = (Path(__file__).parents[2] / "docs/commands.md").read_text().partition("\n## Strings\n")[2]
     for usage in re.findall(r"^\| `([A-Z][^`]*)` \|", page, re.MULTILINE):
-        name, syntax = re.fullmatch(r"([A-Z_]+(?: [A-Z]+(?= |$))?) ?(.*)", usage.replace("\\|", "|")).groups()
+        name, syntax = re.fullmatch(r"([A-Z_]+(?: [A-Z_]+(?= |$))?) ?(.*)", usage.replace("\\|", "|")).groups()
         yield name.split(), syntax
 
 

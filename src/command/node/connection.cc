@@ -211,6 +211,15 @@ void ClientCapa(NodeCall& call) {
   call.reply.Ok();
 }
 
+// A client that wants no address would wait for half a minute before it moved.
+void ClientMaintNotifications(NodeCall& call) {
+  if (!call.client.may_span_slots) return call.reply.Error("ERR only a gateway sends these");
+  const bool is_on = IsWord(call.args[2], "on");
+  if (!is_on && !IsWord(call.args[2], "off")) return call.reply.Error(kSyntaxError);
+  call.client.follows_moving = is_on && !IsWord(call.args.back(), "none");
+  call.reply.Ok();
+}
+
 void GimbalMultiplex(NodeCall& call) {
   call.client.multiplexed = true;
   call.reply.Ok();
@@ -246,6 +255,7 @@ void Reset(NodeCall& call) {
   client.is_batch = false;
   client.cost_max_ms = 0;
   client.gateway = {};
+  client.follows_moving = false;
   client.rights = call.commands.FirstRights();
   call.reply.Simple("RESET");
 }

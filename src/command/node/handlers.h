@@ -15,7 +15,7 @@ namespace handlers {
 // connection.cc
 NodeHandler Ok, Ping, Echo, Quit, Select, Hello, Auth, ReadOnly, ReadWrite;
 NodeHandler ClientId, ClientGetName, ClientSetName, ClientSetInfo, ClientCapa, Reset;
-NodeHandler GimbalMultiplex, GimbalDeadline, GimbalClock;
+NodeHandler ClientMaintNotifications, GimbalMultiplex, GimbalDeadline, GimbalClock;
 
 // gateway_proof.cc
 NodeHandler GimbalChallenge, GimbalProve;

@@ -30,14 +30,21 @@ Acceptor::Acceptor(EventLoop& loop, Socket listener, std::function<void(Socket)>
 Acceptor::~Acceptor() { loop_.Forget(listener_.fd()); }
 
 void Acceptor::OnReady(Readiness /*ready*/) {
-  for (int i = 0; i < kAcceptsPerTurn; ++i) {
-    Descriptor accepted = Accept(listener_);
-    if (!accepted.valid()) {
-      if (errno == EMFILE || errno == ENFILE) TurnOneAway();
-      return;
-    }
-    on_connection_(Socket(std::move(accepted)));
+  for (int i = 0; i < kAcceptsPerTurn && AcceptOne(); ++i) continue;
+}
+
+void Acceptor::AcceptAllThatWait() {
+  for (int i = 0; i < SOMAXCONN && AcceptOne(); ++i) continue;
+}
+
+bool Acceptor::AcceptOne() {
+  Descriptor accepted = Accept(listener_);
+  if (!accepted.valid()) {
+    if (errno == EMFILE || errno == ENFILE) TurnOneAway();
+    return false;
   }
+  on_connection_(Socket(std::move(accepted)));
+  return true;
 }
 
 // Left in the queue, the connection would hang, and wake the loop without end.

@@ -13,8 +13,12 @@ class Acceptor final : private Watcher {
   Acceptor(EventLoop& loop, Socket listener, std::function<void(Socket)> on_connection);
   ~Acceptor() override;
 
+  // Closing the listener would reset them.
+  void AcceptAllThatWait();
+
  private:
   void OnReady(Readiness ready) override;
+  bool AcceptOne();
   void TurnOneAway();
 
   EventLoop& loop_;

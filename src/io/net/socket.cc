@@ -147,6 +147,11 @@ void Socket::ReserveSendBuffer(size_t bytes) {
   SetOption(fd(), SOL_SOCKET, SO_SNDBUF, static_cast<int>(bytes));
 }
 
+void Socket::HoldOutputForItsEnd() {
+  const int on = 1;
+  setsockopt(fd(), IPPROTO_TCP, TCP_CORK, &on, sizeof on);
+}
+
 void Socket::EndOutput() { shutdown(fd(), SHUT_WR); }
 
 bool Socket::HasUndeliveredOutput() const {

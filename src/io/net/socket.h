@@ -47,6 +47,8 @@ class Socket {
   // The kernel takes this much at once, however slowly the other end reads.
   void ReserveSendBuffer(size_t bytes);
 
+  // What is sent from now on waits for EndOutput(), so that both arrive together.
+  void HoldOutputForItsEnd();
   // The other end reads the end of its input after what has been sent.
   void EndOutput();
   // Whether the other end's kernel has yet to take some of what has been sent.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace gimbal {
 
 Stream::Stream(EventLoop& loop, Socket socket, std::unique_ptr<TlsSession> tls, Watcher& watcher,
@@ -19,6 +21,12 @@ void Stream::PassTo(Watcher& watcher, size_t spare_bytes) {
   reading_ = true;
   loop_.Forget(socket_.fd());
   loop_.Watch(socket_.fd(), watcher, {.read = true, .write = true});
+}
+
+Newcomer Stream::Release() {
+  CHECK(BytesAhead() == 0 && Unsent() == 0);
+  loop_.Forget(socket_.fd());
+  return {std::move(socket_), std::move(tls_), loop_.Now()};
 }
 
 bool Stream::Read(Consumer consume, size_t bytes_max) {

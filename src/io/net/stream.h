@@ -12,6 +12,7 @@
 
 #include "crypto/tls.h"
 #include "io/loop/event_loop.h"
+#include "io/net/newcomer.h"
 #include "io/net/socket.h"
 
 namespace gimbal {
@@ -38,6 +39,11 @@ class Stream {
 
   // For a new owner. Its watcher is soon told that it may write, and should then Reoffer().
   void PassTo(Watcher& watcher, size_t spare_bytes);
+
+  // For another loop. Nothing may be unsent or set aside, and it can then only be destroyed.
+  Newcomer Release();
+  // Adds to what is unconsumed, as for the input of a stream that was released.
+  void Keep(std::string_view input);
 
   // Reads once, at most `bytes_max` from the socket.
   [[nodiscard]] bool Read(Consumer consume, size_t bytes_max = SIZE_MAX);
@@ -86,7 +92,6 @@ class Stream {
   bool ReadEncrypted(Consumer consume, std::span<char> scratch);
   // Sends `bytes`, or sets the rest aside.
   bool Send(std::string& bytes);
-  void Keep(std::string_view input);
   std::span<char> MakeRoom(size_t bytes);
   void MoveKeptTo(size_t capacity);
   void Recycle(std::string& buffer) const;

@@ -6,9 +6,8 @@
 #include <tuple>
 
 #include "base/check.h"
-#include "base/keyed_hash.h"
 #include "io/net/read_ahead.h"
-#include "io/peer/handshake.h"
+#include "node/server/callers.h"
 #include "scheduler/bursts.h"
 
 namespace gimbal {
@@ -34,33 +33,6 @@ constexpr Duration kWarningInterval = 10s;
 constexpr Duration kGatheringTimeMax = 2ms;
 constexpr size_t kGatheredBytesMax = size_t{16} * 1024;
 
-// Frees the connections of a client machine that has vanished.
-constexpr Duration kSilenceMax = 120s;
-
-// The same at every server.
-uint32_t HashOfHost(std::string_view address) {
-  return static_cast<uint32_t>(HashWith({}, address.substr(0, address.rfind(':'))));
-}
-
-std::function<void(Socket)> Greeting(Handshaker& handshaker, Handshaker::Done done) {
-  return [&handshaker, done = std::move(done)](Socket socket) {
-    socket.GiveUpAfter(kSilenceMax);
-    socket.StampArrivals();
-    handshaker.Add(std::move(socket), done);
-  };
-}
-
-enum class Caller : uint8_t { kUnknown, kClient, kPeer };
-
-// A request starts with text. A peer starts with the length of its Hello, low byte first, so its
-// second byte is 0 or 1.
-Caller WhoSends(std::string_view first_bytes) {
-  static_assert(kHandshakeBytesMax >> 8 < '\t');
-  if (first_bytes.size() < 2) return Caller::kUnknown;
-  const auto is_text = [](char c) { return c >= '\t' && c <= '~'; };
-  return is_text(first_bytes[0]) && is_text(first_bytes[1]) ? Caller::kClient : Caller::kPeer;
-}
-
 }  // namespace
 
 class ClientPort::Connection final : private Watcher,
@@ -68,17 +40,23 @@ class ClientPort::Connection final : private Watcher,
                                      private InputQueue::Reader,
                                      private ClientMemory::Holder {
  public:
-  Connection(ClientPort& port, PortOffset offset, Newcomer newcomer)
+  Connection(ClientPort& port, ClientSpread::Dealt dealt)
       : port_(port),
-        stream_(port.loop_, std::move(newcomer.socket), std::move(newcomer.tls), *this),
-        accepted_at_(newcomer.accepted_at),
-        was_dealt_(offset < port.shard_.server().shards),
+        stream_(port.loop_, std::move(dealt.newcomer.socket), std::move(dealt.newcomer.tls), *this),
+        accepted_at_(dealt.newcomer.accepted_at),
+        was_dealt_(dealt.port < port.shard_.server().shards),
         caller_(was_dealt_ ? Caller::kClient : Caller::kUnknown),
-        session_(port.shard_.Connect(*this, offset)),
+        session_(port.shard_.Connect(*this, dealt.port)),
         account_(port.shard_.client_memory(), *this) {
+    if (dealt.client) {
+      session_->TakeOver(*std::move(dealt.client));
+      stream_.Keep(dealt.input);
+      input_.stalled = true;
+      works_at_ = port.shard_.id().shard;
+    }
     // Only a peer may keep a reserved descriptor, so its holder must soon show that it is one.
     if (!session_->Authenticated() || port.TakesAReservedDescriptor(stream_.socket())) {
-      stranger_ = port.strangers_.Add(*this, newcomer.accepted_at);
+      stranger_ = port.strangers_.Add(*this, accepted_at_);
     }
     AskForFlush();
   }
@@ -86,7 +64,9 @@ class ClientPort::Connection final : private Watcher,
   ~Connection() override {
     port_.unread_.Remove(*this);
     port_.strangers_.Remove(stranger_);
-    if (was_dealt_) port_.spread_->NoteClosed(port_.shard_.id().shard);
+    if (was_dealt_ && session_ != nullptr) {
+      port_.spread_->NoteClosed(works_at_.value_or(port_.shard_.id().shard), works_at_.has_value());
+    }
   }
 
   void TurnAway() {
@@ -117,6 +97,13 @@ class ClientPort::Connection final : private Watcher,
   bool Flush(Instant now) {
     if (caller_ == Caller::kPeer) {
       port_.on_peer_(std::move(stream_), accepted_at_);
+      return false;
+    }
+    if (IsLeaving() && !broken_) {
+      std::string input(stream_.Unconsumed());
+      ClientState client = std::exchange(session_, nullptr)->TakeClient();
+      port_.spread_->Pass(*works_at_,
+                          {client.port, stream_.Release(), std::move(client), std::move(input)});
       return false;
     }
     const bool writable = std::exchange(writable_, false) || !stream_.Blocked();
@@ -287,9 +274,22 @@ class ClientPort::Connection final : private Watcher,
     return 0;
   }
 
+  // It stays if memory is short, since the other thread may have thrice the connections, and refuse
+  // it.
+  void Place(std::string_view input) {
+    const ClientMemory& memory = port_.shard_.client_memory();
+    const bool may_move = stream_.Unsent() == 0 && stream_.BytesAhead() == 0 &&
+                          session_->BeginsItsWork(input) &&
+                          memory.usage().fixed_bytes < memory.Share() / 8;
+    if (may_move || session_->HasNamedAKey())
+      works_at_ = port_.spread_->NoteWorking(port_.shard_.id().shard, may_move);
+  }
+  bool IsLeaving() const { return works_at_ && *works_at_ != port_.shard_.id().shard; }
+
   size_t Receive(std::string_view input) {
     if (caller_ == Caller::kUnknown) caller_ = WhoSends(input);
-    if (caller_ != Caller::kClient) return 0;
+    if (was_dealt_ && !works_at_) Place(input);
+    if (caller_ != Caller::kClient || IsLeaving()) return 0;
     Meters& meters = port_.shard_.meters();
     const Duration put_off = bursts_.put_off();
     const uint64_t before = session_->requests();
@@ -379,6 +379,8 @@ class ClientPort::Connection final : private Watcher,
   Stream stream_;
   const Instant accepted_at_;
   const bool was_dealt_;
+  // Once it has been placed among those that work.
+  std::optional<uint16_t> works_at_;
   Caller caller_;
   // Set while its replies are being gathered.
   std::optional<Instant> send_by_;
@@ -410,23 +412,26 @@ ClientPort::ClientPort(EventLoop& loop, Listeners listeners, Handshaker& handsha
                Greeting(handshaker,
                         std::bind_front(&ClientSpread::Deal, spread_.get(), shard.id().shard))),
       backup_(loop, std::move(listeners.backup),
-              Greeting(handshaker, std::bind_front(&ClientPort::Take, this,
-                                                   shard.server().shards + shard.id().shard))) {
+              Greeting(handshaker,
+                       [this, port = static_cast<PortOffset>(shard.server().shards +
+                                                             shard.id().shard)](Newcomer newcomer) {
+                         Take({port, std::move(newcomer)});
+                       })) {
   spread_->SetTaker(shard.id().shard, std::bind_front(&ClientPort::Take, this));
 }
 
-void ClientPort::Take(PortOffset offset, Newcomer newcomer) {
-  loop_.Post([this, offset, newcomer = std::make_shared<Newcomer>(std::move(newcomer))] {
-    Accept(offset, std::move(*newcomer));
+void ClientPort::Take(ClientSpread::Dealt dealt) {
+  loop_.Post([this, dealt = std::make_shared<ClientSpread::Dealt>(std::move(dealt))] {
+    Accept(std::move(*dealt));
   });
 }
 
-void ClientPort::Accept(PortOffset offset, Newcomer newcomer) {
-  if (TakesAReservedDescriptor(newcomer.socket)) {
+void ClientPort::Accept(ClientSpread::Dealt dealt) {
+  if (TakesAReservedDescriptor(dealt.newcomer.socket)) {
     Warn("few file descriptors are left: closing new clients' connections (raise `ulimit -n`)");
     while (Connection* stranger = strangers_.NextToMakeRoom()) stranger->TurnAway();
   }
-  connections_.insert(std::make_unique<Connection>(*this, offset, std::move(newcomer)));
+  connections_.insert(std::make_unique<Connection>(*this, std::move(dealt)));
 }
 
 bool ClientPort::TakesAReservedDescriptor(const Socket& socket) const {

@@ -62,8 +62,8 @@ class ClientPort {
   // Saves reading the clock for each request.
   Instant TurnBegan() const { return std::max(loop_.woke_at(), flushed_at_); }
   // Thread-safe.
-  void Take(PortOffset offset, Newcomer newcomer);
-  void Accept(PortOffset offset, Newcomer newcomer);
+  void Take(ClientSpread::Dealt dealt);
+  void Accept(ClientSpread::Dealt dealt);
   void FlushWoken(bool gathers, Instant now);
   bool TakesAReservedDescriptor(const Socket& socket) const;
   // Logs it, unless there has just been a warning.

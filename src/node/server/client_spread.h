@@ -4,20 +4,33 @@
 #include <cstdint>
 #include <functional>
 #include <mutex>
+#include <optional>
+#include <string>
 #include <utility>
 #include <vector>
 
 #include "command/command.h"
-#include "node/server/handshaker.h"
+#include "io/net/newcomer.h"
 
 namespace gimbal {
 
-// Gives each of a server's new client connections to the thread that has the fewest. Any thread may
-// use it.
+// Spreads a server's client connections over its threads. Any thread may use it.
+//
+// A new one goes to the thread that has the fewest. But libraries open connections that they hardly
+// use, in a fixed order, so the busy ones can still meet on the same threads. Each is therefore
+// placed again at its first request on a key, among those that work.
 class ClientSpread {
  public:
+  struct Dealt {
+    PortOffset port = 0;
+    Newcomer newcomer;
+    // Of one that another thread has greeted: its state, and the input that begins its work.
+    std::optional<ClientState> client;
+    std::string input;
+  };
+
   // Called on the thread that deals the connection. It must not use the spread.
-  using Taker = std::function<void(PortOffset, Newcomer)>;
+  using Taker = std::function<void(Dealt)>;
 
   explicit ClientSpread(size_t threads) : threads_(threads) {}
 
@@ -38,18 +51,41 @@ class ClientSpread {
     }
     if (emptiest == nullptr) return;
     ++emptiest->open;
-    emptiest->take(port, std::move(newcomer));
+    emptiest->take({port, std::move(newcomer)});
   }
 
-  void NoteClosed(uint16_t thread) {
+  // Counts one of `thread`'s connections as working at the thread that it returns. If that is
+  // another, the caller must Pass() the connection there, and leave that one to note its closing.
+  uint16_t NoteWorking(uint16_t thread, bool may_move) {
+    const std::lock_guard lock(mutex_);
+    Thread& own = threads_[thread];
+    Thread* best = &own;
+    for (Thread& one : threads_) {
+      const bool is_better = one.working < best->working && one.working + 1 < own.working;
+      if (may_move && one.take && is_better && one.open < 3 * own.open) best = &one;
+    }
+    --own.open;
+    ++best->open;
+    ++best->working;
+    return best - threads_.data();
+  }
+
+  void Pass(uint16_t thread, Dealt dealt) {
+    const std::lock_guard lock(mutex_);
+    if (threads_[thread].take) threads_[thread].take(std::move(dealt));
+  }
+
+  void NoteClosed(uint16_t thread, bool was_working) {
     const std::lock_guard lock(mutex_);
     --threads_[thread].open;
+    threads_[thread].working -= was_working;
   }
 
  private:
   struct Thread {
     Taker take;
     size_t open = 0;
+    size_t working = 0;
   };
 
   std::mutex mutex_;

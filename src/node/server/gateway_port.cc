@@ -8,14 +8,13 @@
 #include <utility>
 
 #include "node/monitor/monitor.h"
+#include "node/server/callers.h"
 
 namespace gimbal {
 namespace {
 
 using gateway::Worker;
 
-// Frees the connections of a client machine that has vanished.
-constexpr Duration kClientSilenceMax = 120s;
 // What the library and a session hold for one small request, at most.
 constexpr size_t kBytesPerRequest = 8192;
 
@@ -83,7 +82,7 @@ void GatewayPort::AcceptFrom(Socket listener, bool is_unix) {
 }
 
 void GatewayPort::Deal(Newcomer newcomer) {
-  workers_[next_worker_++ % workers_.size()]->Adopt(std::move(newcomer));
+  workers_[next_worker_++ % workers_.size()]->Adopt({std::move(newcomer)});
 }
 
 void GatewayPort::SetUsers(const Users& users) {
@@ -115,6 +114,10 @@ std::optional<std::string> GatewayPort::Trouble() const {
 
 void GatewayPort::Leave() {
   for (const auto& worker : workers_) worker->Leave();
+}
+
+void GatewayPort::HandOver() {
+  for (const auto& worker : workers_) worker->HandOver();
 }
 
 bool GatewayPort::HasLeft() const { return std::ranges::all_of(workers_, &Worker::HasLeft); }

@@ -333,7 +333,7 @@ bool Server::HasLeft() {
   if (!stopped_ && std::ranges::all_of(shards_, &ShardThread::MayStop)) {
     stopped_ = true;
     for (const auto& shard : shards_) shard->StopToLeave();
-    if (gateway_ != nullptr) gateway_->port().Leave();
+    if (gateway_ != nullptr) gateway_->port().HandOver();
   }
   return std::ranges::all_of(shards_, &ShardThread::MayExit) &&
          (gateway_ == nullptr || gateway_->port().HasLeft());

@@ -39,6 +39,11 @@ gateway::Worker::Setup SetupFor(const GatewayFlags& flags, const ServerInfo& ser
   return setup;
 }
 
+bool IsLoopback(const ClientAddress& address) {
+  const std::optional<Address> numeric = Address::FromNumeric({address.host, address.port});
+  return numeric && numeric->IsLoopback();
+}
+
 }  // namespace
 
 ClientAddress GatewayFlags::AddressForClients(const ServerInfo& server) const {
@@ -62,11 +67,14 @@ absl::Status GatewayFlags::Check(const Identity& identity, int ports_used) const
 ServerGateway::ServerGateway(const GatewayFlags& flags, Socket bound, const ServerInfo& server,
                              const Credentials& credentials, const SharedNodeState& node,
                              MemoryPool& pool, Handshaker& handshaker)
-    : port_(SetupFor(flags, server, credentials, node, pool), pool, handshaker),
+    : server_(server),
+      names_successors_(flags.announced || IsLoopback(server.gateway)),
+      port_(SetupFor(flags, server, credentials, node, pool), pool, handshaker),
       bound_(std::move(bound)) {}
 
 void ServerGateway::FollowMap(const ClusterMap& map) {
-  gateway::Peers peers = gateway::Peers::Of(map);
+  gateway::Peers peers = gateway::Peers::Of(map, server_);
+  if (!names_successors_) peers.successors.clear();
   if (!bound_ && peers == peers_) return;
   peers_ = std::move(peers);
   port_.SetPeers(peers_);

@@ -40,6 +40,9 @@ class ServerGateway {
   GatewayPort& port() { return port_; }
 
  private:
+  const ServerInfo server_;
+  // Otherwise its clients may come through a load balancer, and reach no server by themselves.
+  const bool names_successors_;
   GatewayPort port_;
   // Until it listens.
   std::optional<Socket> bound_;

@@ -121,6 +121,8 @@ struct Result {
 class Writes {
  public:
   Writes();
+  Writes(Writes&& other) noexcept;
+  Writes& operator=(Writes&& other) noexcept;
   ~Writes();
 
   // Give it every result. Those of reads change nothing.

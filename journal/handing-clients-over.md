@@ -1,0 +1,31 @@
+# Handing a gateway's clients over, and spreading them by load
+
+## When a server stops
+
+A plain client has one connection. If the gateway simply stops reading, whatever crosses the end of that connection fails, though it was never run.
+
+| option | verdict |
+|---|---|
+| Stop reading, answer the rest, close: what the proxy does | Kept for the proxy, whose client has nowhere else to go, and as the last step. |
+| Keep the sockets open across a restart | Helps no lasting stop and no TLS client, and clients would hang while the disk loads. Not built. |
+| Close in the same packet as a reply that leaves nothing unanswered | **Chosen.** A pool that checks a connection before it uses it never sends into the end. A client that pipelines without pause has no such moment. |
+| Redis's `MOVING` push | **Chosen**, for those who ask. node-redis 6.4 does by default, and followed a round of four restarts from one address with no error. Other libraries were not tried. |
+
+node-redis keeps the new address for good, and waits without end if it cannot reach it. A client behind a load balancer may reach no server by itself, and a gateway cannot tell.
+So beyond loopback `MOVING` needs `--announce-gateway`, by which the operator says what clients can reach.
+
+Other gateways count as a server's clients, so it always stays for the 5 s in which it redirects those. That is left so: a load balancer needs the time to notice `/readyz`.
+
+## Threads
+
+GLIDE opens two connections to a node and works on one. Dealt by count, the busy ones met on half of a server's threads.
+The figure is the busiest of eight threads against the mean, on each of four servers, with 96 clients that first connect and then read.
+
+| | |
+|---|---|
+| Deal by count, with random ties, and let a working connection weigh four | 1.3, 1.6, 1.3, 1.3: no better than chance, since nothing is known when they connect |
+| **Place it again at its first request on a key** | 1.1 on all four |
+
+A shard's session has little state until then, which is why it moves at that moment and never later. Multiplexed connections do not move, so gateways' are still dealt by count.
+
+A gateway's session has little state between any two requests. So its threads compare their keys every 250 ms, and the busier gives connections away.
