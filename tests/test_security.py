@@ -131,7 +131,7 @@ def test_no_port_speaks_without_tls(secure):
 
 @pytest.mark.sanitized
 def test_peer_ports_take_no_message_without_the_secret(secure):
-    hello = struct.pack("<IQHQHB", 6, 77, 0, 0, 0, 0)
+    hello = struct.pack("<IQHQHB", 8, 77, 0, 0, 0, 0)
     map_wanted = frame(bytes([14, 2, 8, 0]))
     for process, offset in ((secure["c1"], 1), (secure["s1"], 1), (secure["s1"], 3)):
         for challenge, proof, answer_bytes in ((b"", b"", 36), (b"c" * 16, b"", 68), (b"c" * 16, frame(bytes(32)), 68)):
