@@ -101,6 +101,18 @@ def test_the_default_memory_fits_the_control_groups_limit(new_cluster, limit, bu
     wait_until(lambda: f"1 threads, {budget} MiB" in server.log(), "the budget")
 
 
+@pytest.mark.parametrize("files", [
+    f"echo max > memory.max; echo {512 << 20} > memory.high",
+    f"echo {1 << 62} > memory.limit_in_bytes; "
+    f"printf 'cache 0\\nhierarchical_memory_limit {512 << 20}\\n' > memory.stat",
+], ids=["memory.high", "a hidden parent"])
+def test_the_default_memory_fits_the_less_obvious_limits(new_cluster, files):
+    mounts = in_private_mounts("mount -t tmpfs none /sys/fs/cgroup; cd /sys/fs/cgroup; "
+                               f"mkdir memory; {files}; cp memory.* memory")
+    server = restart_with(lone_server(new_cluster), without=["--memory"], before=mounts)
+    wait_until(lambda: "1 threads, 320 MiB" in server.log(), "the budget")
+
+
 @pytest.mark.parametrize("before, memory, complaint", [
     (limited_to(512), "513M", "its control group allows 512 MiB. Give at most 320M"),
     ([], "900T", "this machine has"),

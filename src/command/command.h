@@ -45,6 +45,8 @@ struct ClientState {
   // Whom it means to reach; empty if that is not known.
   std::string dialled_host;
   Instant connected_at;
+  // When it last sent anything.
+  Instant heard_at;
   uint64_t requests = 0;
   const Command* last_command = nullptr;
   // Commands on keys are the same at every port, but only the primary's owns slots.
@@ -124,6 +126,8 @@ struct KeyCounts {
 struct NodeFacts {
   size_t clients = 0;
   uint64_t connections_made = 0;
+  // For lack of memory.
+  uint64_t connections_refused = 0;
   size_t memory_used = 0;
   // In the slots that this shard owns.
   size_t keys = 0;

@@ -266,11 +266,14 @@ constexpr Command kConnection[] = {
                   "Describes the connections to all of this server's ports.", "Has fewer fields.")),
     Needing(
         Rights::kReadWrite,
-        Node("client|kill address [ID id] [ADDR address] [USER name] [TYPE NORMAL] [SKIPME YES|NO]",
-             -3, h::ClientKill,
-             "Ends the connection from that address or, with options in its place, those that fit "
-             "them all.",
-             "No LADDR or MAXAGE.")),
+        Node(
+            "client|kill address [ID id] [ADDR address] [USER name] [TYPE NORMAL] [MAXAGE seconds] "
+            "[IDLE seconds] [SKIPME YES|NO]",
+            -3, h::ClientKill,
+            "Ends the connection from that address or, with options in its place, those that fit "
+            "them all. MAXAGE fits those that are at least that old, and IDLE those that have "
+            "sent nothing for that long.",
+            "No LADDR. IDLE is as in Valkey.")),
 };
 
 constexpr Command kCluster[] = {

@@ -174,7 +174,8 @@ bool Connection::FinishTurn(Instant now) {
   if (input_ended_ || draining_since_) session_->NoteEndOfInput();
   const bool answered = session_->Idle() && stream_.Unsent() == 0;
   const bool takes_no_more = (input_ended_ || draining_since_) && !HasInputWaiting();
-  if (answered && (session_->Finished() || takes_no_more)) {
+  if (answered && (session_->Finished() || takes_no_more) &&
+      (draining_since_ || stream_.FinishSending())) {
     if (!output_ended_) stream_.EndTls();
     if (!Lingers(now)) return false;
   }

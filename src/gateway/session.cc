@@ -99,6 +99,7 @@ size_t Session::Receive(std::string_view input) {
     input_arrival_ = {now_, std::max(earliest, dates_.sent_after()), excused_};
   }
   if (offered > 0) {
+    client_.heard_at = now_;
     places_.BeginInput(now_, requests_.size());
     if (!stops_.empty() && Idle()) stops_.ForgetBefore(places_.last());
   }

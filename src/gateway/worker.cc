@@ -300,6 +300,7 @@ std::optional<ClusterClock::Time> Worker::ClusterTime() const {
 NodeFacts Worker::Facts() const {
   return {.clients = connections_.size(),
           .connections_made = sessions_.traffic.sessions_opened,
+          .connections_refused = memory_.usage().refused,
           .memory_used = pool_.Used() + pool_.ClientBytes(),
           .commands = sessions_.traffic.commands,
           .uptime = clock_.Now() - started_at_};

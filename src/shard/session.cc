@@ -99,6 +99,7 @@ size_t Session::Receive(std::string_view input) {
     deadlines_.NoteOffered(now);
   }
   if (offered > 0) {
+    client_.heard_at = now;
     places_.BeginInput(services_.meters.input_arrived.value_or(now), replies_.replies());
     if (HasStops() && in_flight_.IsIdle()) address_->stops.ForgetBefore(places_.last());
     if (!redirects_.empty() && in_flight_.IsIdle()) redirects_.ForgetBefore(places_.last());

@@ -399,6 +399,7 @@ Vitals Shard::TakeVitals() const {
 NodeFacts Shard::Facts() const {
   NodeFacts facts{.clients = services_.sessions,
                   .connections_made = services_.sessions_opened,
+                  .connections_refused = client_memory_.usage().refused,
                   .memory_used = context_.pool.Used(),
                   .commands = services_.requests,
                   .stalls = meters_.stalls,

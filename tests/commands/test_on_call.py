@@ -2,6 +2,7 @@
 
 import re
 import resource
+import socket
 import subprocess
 import time
 
@@ -82,6 +83,48 @@ def test_connections_are_listed_and_ended(cluster, door):
     for connection in one, other, operator:
         with pytest.raises(ConnectionError):
             connection.read()
+
+
+def test_leaked_connections_are_found_and_ended_by_their_age(cluster, door):
+    operator, leaked, busy = (cluster.connect(door.name) for _ in range(3))
+    leaked_id, busy_id = (connection.call("CLIENT", "ID") for connection in (leaked, busy))
+
+    def seconds(field, number):
+        return int(re.search(f" {field}=(\\d+)", operator.call("CLIENT", "LIST", "ID", number))[1])
+
+    wait_until(lambda: seconds("idle", leaked_id) >= 2 and seconds("age", busy_id) >= 2, "age")
+    for option in "IDLE", "MAXAGE":
+        assert operator.call("CLIENT", "KILL", option, 0).code == "ERR"
+        assert operator.call("CLIENT", "KILL", option, 3600) == 0
+    # A connection that asks has just been heard.
+    assert " idle=0 " in busy.call("CLIENT", "INFO")
+    assert busy.call("CLIENT", "KILL", "ID", busy_id, "IDLE", 2, "SKIPME", "no") == 0
+    assert operator.call("CLIENT", "KILL", "ID", leaked_id, "IDLE", 2) == 1
+    assert operator.call("CLIENT", "KILL", "ID", busy_id, "MAXAGE", 2) == 1
+    for connection in leaked, busy:
+        with pytest.raises(ConnectionError):
+            connection.read()
+
+
+def test_info_tells_what_the_process_uses(cluster, door):
+    node = cluster.connect(door.name)
+    assert int(info(node, "memory")["used_memory_rss"]) > 1 << 20
+    assert sum(map(float, info(node, "cpu").values())) > 0
+    assert info(node, "stats")["rejected_connections"] == "0"
+
+
+def test_a_client_that_has_said_all_keeps_its_connection_until_it_has_its_replies(cluster, door):
+    """The kernel would keep the rest of a closed socket's output only for some minutes."""
+    operator, late, value = cluster.connect(door.name), cluster.connect(door.name), "v" * 400_000
+    assert operator.call("SET", key_in(5), value) == "OK"
+    number = late.call("CLIENT", "ID")
+    late.send("GET", key_in(5))
+    late.socket.shutdown(socket.SHUT_WR)
+    wait_until(lambda: "cmd=get" in operator.call("CLIENT", "LIST", "ID", number), "its request")
+    time.sleep(0.2)
+    assert operator.call("CLIENT", "LIST", "ID", number) != ""
+    assert late.read() == value
+    wait_until(lambda: operator.call("CLIENT", "LIST", "ID", number) == "", "it to be closed")
 
 
 def test_reset_makes_a_connection_new(cluster, door):

@@ -21,11 +21,17 @@ std::string_view UserNameOf(const ClientState& client) {
   return client.user != nullptr ? std::string_view(client.user->name) : "default";
 }
 
+Duration IdleTime(const ClientState& client, Instant now) {
+  return now - std::max(client.connected_at, client.heard_at);
+}
+
 std::string DescribeClient(const ClientState& client, Instant now) {
   return fmt::format(
-      "id={} addr={} name={} age={} flags={} db=0 multi={} tot-cmds={} cmd={} user={} resp={} "
+      "id={} addr={} name={} age={} idle={} flags={} db=0 multi={} tot-cmds={} cmd={} user={} "
+      "resp={} "
       "lib-name={} lib-ver={}\n",
       client.id, client.address, client.name, (now - client.connected_at) / 1s,
+      IdleTime(client, now) / 1s,
       client.multi.open  ? 'x'
       : client.read_only ? 'r'
                          : 'N',
@@ -39,6 +45,8 @@ struct ClientFilter {
   absl::flat_hash_set<uint64_t> ids;
   std::optional<std::string> address;
   std::optional<std::string> user;
+  int64_t age_seconds_min = 0;
+  int64_t idle_seconds_min = 0;
   // Every connection is of the type NORMAL.
   bool is_normal = true;
   bool skips_me = false;
@@ -52,6 +60,10 @@ struct ClientFilter {
       address = value;
     } else if (IsWord(option, "user")) {
       user = value;
+    } else if (IsWord(option, "maxage") || IsWord(option, "idle")) {
+      int64_t& seconds = IsWord(option, "idle") ? idle_seconds_min : age_seconds_min;
+      seconds = ParseInteger<int64_t>(value).value_or(0);
+      return seconds > 0;
     } else if (IsWord(option, "type")) {
       is_normal = IsWord(value, "normal");
       return is_normal ||
@@ -66,12 +78,14 @@ struct ClientFilter {
 
   std::vector<const ListedClient*> Select(Commands& thread, WorkMeter& meter) const {
     std::vector<const ListedClient*> selected;
+    const Instant now = thread.node().MonotonicNow();
     for (const auto& [id, listed] : thread.clients()) {
       meter.Charge(100ns);
       const ClientState& client = *listed.state;
       if (is_normal && (ids.empty() || ids.contains(id)) &&
           (!address || *address == client.address) && (!user || *user == UserNameOf(client)) &&
-          !(skips_me && id == my_id)) {
+          (now - client.connected_at) / 1s >= age_seconds_min &&
+          IdleTime(client, now) / 1s >= idle_seconds_min && !(skips_me && id == my_id)) {
         selected.push_back(&listed);
       }
     }

@@ -36,6 +36,7 @@ std::string Replication(const NodeCall& call) {
 void AddFacts(const NodeFacts& part, NodeFacts& sum) {
   sum.clients += part.clients;
   sum.connections_made += part.connections_made;
+  sum.connections_refused += part.connections_refused;
   // Each thread gives the whole server's.
   sum.memory_used = std::max(sum.memory_used, part.memory_used);
   sum.keys += part.keys;
@@ -55,6 +56,7 @@ struct ServerStats {
   ClientNode myself;
   bool at_replica = false;
   std::string replication;
+  ProcessUsage process;
   // The titles of the sections to give.
   std::vector<std::string_view> wanted;
 
@@ -113,9 +115,9 @@ std::string ErrorStats(const RequestCounts::Errors& counts) {
   return lines;
 }
 
-constexpr std::array kInfoTitles{"Server",   "Clients",     "Memory",     "Persistence",
-                                 "Stats",    "Replication", "Errorstats", "Cluster",
-                                 "Keyspace", "Commandstats"};
+constexpr std::array kInfoTitles{"Server",  "Clients",     "Memory",      "Persistence",
+                                 "Stats",   "Replication", "CPU",         "Errorstats",
+                                 "Cluster", "Keyspace",    "Commandstats"};
 
 Settings InfoSections(const ServerStats& stats) {
   const NodeFacts& facts = stats.facts;
@@ -129,16 +131,20 @@ Settings InfoSections(const ServerStats& stats) {
            kRedisVersion, ProgramVersion(), server.name, stats.myself.id, stats.myself.address.port,
            facts.uptime / 1s, server.zone)},
       {"Clients", fmt::format("connected_clients:{}\r\nblocked_clients:0\r\n", facts.clients)},
-      {"Memory", fmt::format("used_memory:{}\r\nmaxmemory:{}\r\nmaxmemory_policy:noeviction\r\n",
-                             facts.memory_used, server.memory_budget)},
+      {"Memory",
+       fmt::format("used_memory:{}\r\nused_memory_rss:{}\r\nmaxmemory:{}\r\n"
+                   "maxmemory_policy:noeviction\r\n",
+                   facts.memory_used, stats.process.resident_bytes, server.memory_budget)},
       {"Persistence", "loading:0\r\n"},
       {"Stats", fmt::format("total_connections_received:{}\r\ntotal_commands_processed:{}\r\n"
-                            "evicted_keys:0\r\n"
+                            "rejected_connections:{}\r\nevicted_keys:0\r\n"
                             "gimbal_stalls:{}\r\ngimbal_longest_slice_usec:{}\r\n",
-                            facts.connections_made, facts.commands, facts.stalls,
-                            facts.longest_slice / 1us) +
+                            facts.connections_made, facts.commands, facts.connections_refused,
+                            facts.stalls, facts.longest_slice / 1us) +
                     RequestStats(facts.key_counts, stats.errors)},
       {"Replication", stats.replication},
+      {"CPU", fmt::format("used_cpu_sys:{:.6f}\r\nused_cpu_user:{:.6f}\r\n",
+                          stats.process.system_time / 1.0s, stats.process.user_time / 1.0s)},
       {"Errorstats", ErrorStats(stats.errors)},
       {"Cluster", "cluster_enabled:1\r\n"},
       {"Keyspace",
@@ -184,7 +190,8 @@ void Info(NodeCall& call) {
   };
   const bool all = wants("all") || wants("everything");
   const bool usual = wanted.empty() || wants("default");
-  ServerStats stats{&call.node.Server(), call.Myself(), call.AtReplica(), Replication(call)};
+  ServerStats stats{&call.node.Server(), call.Myself(), call.AtReplica(), Replication(call),
+                    call.commands.shared().measure_process()};
   for (const std::string_view title : kInfoTitles) {
     if (all || (usual && title != "Commandstats") || wants(title)) stats.wanted.push_back(title);
   }

@@ -29,9 +29,17 @@ class SharedMaximum {
   std::atomic<T> value_;
 };
 
+struct ProcessUsage {
+  uint64_t resident_bytes = 0;
+  Duration user_time{};
+  Duration system_time{};
+};
+
 // What the threads of a server or a gateway share, so that clients see one node. What changes with
 // every request stays with each thread, and is gathered by a survey.
 struct SharedNodeState {
+  // A real process sets it before it starts its threads.
+  ProcessUsage (*measure_process)() = [] { return ProcessUsage{}; };
   ScriptCache scripts;
   SlowLog slow_log;
   // A server's gateway has the same, so a user gains nothing by using both ports.

@@ -2,12 +2,14 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <cstring>
@@ -19,6 +21,9 @@ namespace {
 // Thousands of clients reconnect at once after a failover. The kernel caps it at somaxconn.
 constexpr int kListenBacklog = 65535;
 constexpr int kKeepAliveSeconds = 10;
+constexpr int kProbesPerSilence = 12;
+// TCP_RTO_MAX_MS, which older C libraries do not name.
+constexpr int kTcpRtoMaxMs = 44;
 constexpr rlim_t kDescriptorsExpectedMax = 131072;
 
 absl::Status LastError(std::string_view doing) {
@@ -29,6 +34,12 @@ absl::Status LastError(std::string_view doing) {
 
 void SetOption(int fd, int level, int name, int value) {
   setsockopt(fd, level, name, &value, sizeof value);
+}
+
+void ProbeWhenIdle(int fd, int seconds) {
+  SetOption(fd, SOL_SOCKET, SO_KEEPALIVE, 1);
+  SetOption(fd, IPPROTO_TCP, TCP_KEEPIDLE, seconds);
+  SetOption(fd, IPPROTO_TCP, TCP_KEEPINTVL, seconds);
 }
 
 // Accepted sockets inherit the options of their listener.
@@ -133,10 +144,17 @@ std::optional<size_t> Socket::Send(std::string_view bytes) {
 }
 
 void Socket::GiveUpAfter(Duration silence) {
-  SetOption(fd(), IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(silence / 1ms));
-  SetOption(fd(), SOL_SOCKET, SO_KEEPALIVE, 1);
-  SetOption(fd(), IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveSeconds);
-  SetOption(fd(), IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveSeconds);
+  const int seconds = static_cast<int>(silence / 1s);
+  const int interval = std::max(1, seconds / kProbesPerSilence);
+  ProbeWhenIdle(fd(), interval);
+  SetOption(fd(), IPPROTO_TCP, TCP_KEEPCNT, std::max(1, seconds / interval - 1));
+  // With output waiting, the kernel gives up after 15 unanswered tries, at doubling intervals.
+  SetOption(fd(), IPPROTO_TCP, kTcpRtoMaxMs, interval * 1000);
+}
+
+void Socket::LimitDeliveryTime(Duration limit) {
+  SetOption(fd(), IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(limit / 1ms));
+  ProbeWhenIdle(fd(), kKeepAliveSeconds);
 }
 
 void Socket::LimitUnsent(size_t bytes) {
@@ -157,6 +175,11 @@ void Socket::EndOutput() { shutdown(fd(), SHUT_WR); }
 bool Socket::HasUndeliveredOutput() const {
   int bytes = 0;
   return ioctl(fd(), TIOCOUTQ, &bytes) == 0 && bytes > 0;
+}
+
+bool Socket::HasUnsentOutput() const {
+  int bytes = 0;
+  return ioctl(fd(), SIOCOUTQNSD, &bytes) == 0 && bytes > 0;
 }
 
 bool Socket::HasPeerClosed() const {

@@ -39,9 +39,13 @@ class Socket {
   void StampArrivals();
   Duration received_at() const { return received_at_; }
 
-  // The kernel ends the connection when what was sent stays unacknowledged for this long, and
-  // probes an idle one so that a vanished host is noticed.
+  // The kernel probes the other host, and ends the connection when that has answered nothing for
+  // about this long. A live host whose program reads nothing is waited for without end. While
+  // output is undelivered, Linux before 6.15 takes 15 to 30 minutes, whatever `silence` is.
   void GiveUpAfter(Duration silence);
+  // The kernel ends the connection when output stays undelivered for this long, even if the other
+  // host is alive and only has no room for it. It probes an idle connection too.
+  void LimitDeliveryTime(Duration limit);
   // The kernel takes no more while about this much waits to be sent. Bytes in flight do not count.
   void LimitUnsent(size_t bytes);
   // The kernel takes this much at once, however slowly the other end reads.
@@ -53,6 +57,8 @@ class Socket {
   void EndOutput();
   // Whether the other end's kernel has yet to take some of what has been sent.
   bool HasUndeliveredOutput() const;
+  // Whether some of that has not even left this machine.
+  bool HasUnsentOutput() const;
 
   // The other end has closed it, as its kernel does when a process ends: in good order or, with
   // input left unread, by a reset.

@@ -1,6 +1,7 @@
 #include "io/net/stream.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 
@@ -158,6 +159,15 @@ bool Stream::Flush() {
   return true;
 }
 
+bool Stream::FinishSending() {
+  if (Unsent() > 0) return false;
+  if (!socket_.HasUnsentOutput()) return true;
+  // It is then writable only when it is empty.
+  if (!std::exchange(finishing_, true)) socket_.LimitUnsent(1);
+  UpdateInterest();
+  return false;
+}
+
 void Stream::EndTls() {
   if (tls_ != nullptr) socket_.Send(tls_->CloseNotify());
 }
@@ -181,6 +191,8 @@ void Stream::Recycle(std::string& buffer) const {
   if (buffer.capacity() > spare_bytes_) buffer.shrink_to_fit();
 }
 
-void Stream::UpdateInterest() { loop_.Want(socket_.fd(), {.read = reading_, .write = Blocked()}); }
+void Stream::UpdateInterest() {
+  loop_.Want(socket_.fd(), {.read = reading_, .write = Blocked() || finishing_});
+}
 
 }  // namespace gimbal

@@ -63,6 +63,10 @@ class Stream {
   std::string& Output() { return output_; }
   // Sends what the socket takes, and has the watcher told when it can take the rest.
   [[nodiscard]] bool Flush();
+  // For a connection that has no more to say. True once all of it has left this machine, and until
+  // then the watcher is told when to ask again. The kernel keeps the output of a closed socket only
+  // for some minutes, which a paused reader may outlast.
+  [[nodiscard]] bool FinishSending();
   // Tells a TLS peer that nothing more will be sent. Nothing may be unsent.
   void EndTls();
   size_t Unsent() const { return output_.size() + sending_.size() - sent_; }
@@ -104,6 +108,7 @@ class Stream {
   uint64_t bytes_received_ = 0;
   uint64_t bytes_sent_ = 0;
   bool reading_ = true;
+  bool finishing_ = false;
 
   std::unique_ptr<char[]> kept_;
   size_t kept_capacity_ = 0;

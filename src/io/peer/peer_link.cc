@@ -89,7 +89,7 @@ void PeerLink::Introduce(NodeId peer, Lane lane) {
   introduced_ = true;
   peer_ = peer;
   lane_ = lane;
-  stream_.socket().GiveUpAfter(SilenceMax(lane));
+  stream_.socket().LimitDeliveryTime(SilenceMax(lane));
   if (lane != Lane::kUrgent) return;
   loop_.SetPriority(stream_.socket().fd(), Priority::kUrgent);
   stream_.socket().LimitUnsent(2 * SendQueue::kPieceBytes);

@@ -53,7 +53,7 @@ bool HttpServer::Accept() {
   if (!accepted.valid()) return errno != EMFILE && errno != ENFILE;
   Socket socket(std::move(accepted));
   socket.ReserveSendBuffer(kOpenAnswerBytesMax);
-  socket.GiveUpAfter(kSilenceMax);
+  socket.LimitDeliveryTime(kSilenceMax);
   auto newest =
       std::make_shared<Waiting>(Waiting{{std::move(socket), tls_.Accept()}, SystemClock().Now()});
   const std::lock_guard lock(mutex_);

@@ -1,14 +1,12 @@
 #include "node/monitor/metrics.h"
 
 #include <prometheus/text_serializer.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <cmath>
-#include <ctime>
-#include <fstream>
 
 #include "base/version.h"
+#include "node/monitor/process_usage.h"
 
 namespace gimbal {
 
@@ -19,20 +17,16 @@ Metrics::Metrics(const std::string& role, const std::string& name) {
       {{"role", role}, {"name", name}, {"version", std::string(ProgramVersion())}});
 
   // Under the names that stock dashboards know.
-  const double cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+  const ProcessUsage usage = MeasureProcess();
+  const double cpu_seconds = (usage.user_time + usage.system_time) / 1.0s;
   families_.push_back({"process_cpu_seconds_total",
                        "CPU time of all its threads.",
                        MetricType::Counter,
                        {{.counter = {cpu_seconds}}}});
-  int64_t mapped_pages = 0;
-  int64_t resident_pages = 0;
-  if (std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages) {
-    const auto bytes = static_cast<double>(resident_pages * sysconf(_SC_PAGESIZE));
-    families_.push_back({"process_resident_memory_bytes",
-                         "Its resident memory.",
-                         MetricType::Gauge,
-                         {{.gauge = {bytes}}}});
-  }
+  families_.push_back({"process_resident_memory_bytes",
+                       "Its resident memory.",
+                       MetricType::Gauge,
+                       {{.gauge = {static_cast<double>(usage.resident_bytes)}}}});
 }
 
 prometheus::ClientMetric& Metrics::AddSeries(std::string_view name, const char* help,

@@ -113,7 +113,7 @@ class ClientPort::Connection final : private Watcher,
     if (input_.ended) session_->NoteEndOfInput();
     const bool finished =
         session_->Finished() || (input_.ended && !input_.stalled && session_->Idle());
-    if (finished && stream_.Unsent() == 0) {
+    if (finished && stream_.FinishSending()) {
       stream_.EndTls();
       return false;
     }

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "node/monitor/monitor.h"
+#include "node/monitor/process_usage.h"
 #include "node/server/callers.h"
 
 namespace gimbal {
@@ -56,6 +57,7 @@ Worker::Setup GatewayPort::SetupFor(ServerInfo self, size_t threads, size_t memo
                       .timeouts = timeouts,
                       .workers = threads,
                       .memory_shares = threads};
+  setup.shared->measure_process = MeasureProcess;
   return setup;
 }
 

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 #include <fstream>
+#include <string>
+#include <vector>
 
 #include "node/server/control_groups.h"
 #include "store/memory/memory_pool.h"
@@ -24,18 +26,29 @@ uint64_t BudgetWithin(uint64_t bytes) {
   return (bytes - std::min(bytes, std::max(bytes / 5, kUncountedBytes))) / kMiB * kMiB;
 }
 
+// Without a limit there is no file, or it has "max" or a huge number.
+std::vector<uint64_t> LimitsOf(const std::filesystem::path& group) {
+  std::vector<uint64_t> limits;
+  uint64_t bytes = 0;
+  // Above memory.high the kernel kills nothing, but stalls every allocation.
+  for (const char* name : {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
+    if (std::ifstream(group / name) >> bytes) limits.push_back(bytes);
+  }
+  // Version 1 also tells the tightest limit of the groups above, which a container cannot see.
+  std::ifstream statistics(group / "memory.stat");
+  for (std::string name; statistics >> name >> bytes;) {
+    if (name == "hierarchical_memory_limit") limits.push_back(bytes);
+  }
+  return limits;
+}
+
 }  // namespace
 
 MachineMemory MachineMemory::Read(const std::filesystem::path& root) {
   MachineMemory machine{static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE))};
   for (const std::filesystem::path& group : ControlGroups(root)) {
-    for (const char* name : {"memory.max", "memory.limit_in_bytes"}) {
-      uint64_t limit = 0;
-      // Without a limit there is no file, or it has "max" or a huge number.
-      if (std::ifstream(group / name) >> limit &&
-          limit < machine.limit.value_or(machine.physical)) {
-        machine.limit = limit;
-      }
+    for (const uint64_t limit : LimitsOf(group)) {
+      if (limit < machine.limit.value_or(machine.physical)) machine.limit = limit;
     }
   }
   return machine;

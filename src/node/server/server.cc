@@ -11,6 +11,7 @@
 
 #include "base/keyed_hash.h"
 #include "base/version.h"
+#include "node/monitor/process_usage.h"
 #include "node/monitor/server_checkup.h"
 #include "node/server/announcer.h"
 #include "node/server/cpus.h"
@@ -186,6 +187,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   std::vector<ShardThread::Setup> setups;
   const auto group = std::make_shared<ShardGroup>(info.shards);
   group->node_state()->peer_secret = options.identity.credentials.peer_secret;
+  group->node_state()->measure_process = MeasureProcess;
   const auto spread = std::make_shared<ClientSpread>(info.shards);
   for (uint16_t index = 0; index < info.shards; ++index) {
     auto setup = PrepareShard(options, info, index);
