@@ -64,6 +64,20 @@ groups:
         annotations:
           summary: etcd took so long to elect a leader that a failover would have been late
 
+      - alert: GimbalEtcdFillsUp
+        expr: min(gimbal_etcd_free_bytes / gimbal_etcd_quota_bytes) < 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: etcd has under a quarter of its quota left, and once it is full no failed server is replaced
+
+      - alert: GimbalEtcdRefusesUpkeep
+        expr: max(gimbal_etcd_warnings) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: etcd does not let the coordinator compact it, or see how it is
+
       - alert: GimbalCannotRepair
         expr: gimbal_repairable_crashes == 0
         for: 10m

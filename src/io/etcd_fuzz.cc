@@ -3,13 +3,16 @@
 #include <nlohmann/json.hpp>
 
 #include "coordinator/decide/operation.h"
+#include "coordinator/ledger/commit_record.h"
 #include "coordinator/ledger/migration.h"
 #include "coordinator/ledger/schema.h"
 #include "io/etcd/etcd_replies.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace gimbal;
-  const auto reply = ParseEtcdReply({reinterpret_cast<const char*>(data), size});
+  const std::string_view body(reinterpret_cast<const char*>(data), size);
+  ParseEtcdMetrics(body).IgnoreError();
+  const auto reply = ParseEtcdReply(body);
   if (!reply) return 0;
   int64_t revision = 0;
   OutcomeInEtcdReply(*reply, revision);
@@ -18,6 +21,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     coordination::ReadHead(pair.value);
     coordination::ReadNote("move/2", pair.value);
     coordination::FromStored<coordination::Operation>(pair.value);
+    coordination::CommitRecord({{"commits", pair.value}, {"commits-since", pair.value}});
     coordination::ReadMoveNote(pair.value);
     coordination::FromStored<std::vector<ServerId>>(pair.value);
     if (const auto update = coordination::ReadMapUpdate(pair.value)) map.Apply(*update);

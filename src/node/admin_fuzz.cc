@@ -18,5 +18,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     route.Run({active.coordinator, **admin, arguments, [](const absl::StatusOr<Json>&) {}});
     active.Run(100ms);
   }
+  const auto snapshot = CoordinatorSnapshot::Of(active.coordinator, {});
+  for (const AdminView& view : AdminViews()) {
+    if (snapshot.cluster.ok()) view.show(snapshot);
+  }
   return 0;
 }

@@ -73,6 +73,9 @@ tests:
       - {series: gimbal_memory_budget_bytes, values: 100x30}
       - {series: gimbal_memory_used_bytes, values: 70x10 95x20}
       - {series: gimbal_etcd_slow_elections_total, values: 0x10 1x20}
+      - {series: gimbal_etcd_quota_bytes, values: 100x30}
+      - {series: gimbal_etcd_free_bytes, values: 30x10 20x20}
+      - {series: gimbal_etcd_warnings, values: 0x10 1x20}
       - {series: gimbal_repairable_crashes, values: 1x10 0x20}
       - {series: gimbal_zones_at_risk, values: 0x10 1x20}
       - {series: gimbal_memory_room_bytes, values: 20000000x10 109488x20}
@@ -93,6 +96,8 @@ tests:
         eval_time: 25m
         exp_samples:
           - {labels: '{alertname="GimbalEtcdElectsSlowly"}', value: 1}
+          - {labels: '{alertname="GimbalEtcdFillsUp"}', value: 1}
+          - {labels: '{alertname="GimbalEtcdRefusesUpkeep"}', value: 1}
           - {labels: '{alertname="GimbalCannotRepair"}', value: 1}
           - {labels: '{alertname="GimbalCannotLoseAZone"}', value: 1}
           - {labels: '{alertname="GimbalMemoryHigh"}', value: 1}

@@ -132,6 +132,21 @@ std::string ShowObstacles(const Json& status) {
   return text;
 }
 
+// A coordinator of 0.3.0 says nothing of it.
+std::string ShowEtcd(const Json& etcd) {
+  std::string text;
+  for (const Json& warning : etcd.value("warnings", Json::array())) {
+    text += fmt::format("WARNING: {}.\n", warning.get<std::string>());
+  }
+  const Json free = etcd.value("free_bytes", Json());
+  if (!free.is_null() && free < etcd["quota_bytes"].get<int64_t>() / 4) {
+    text += fmt::format(
+        "ALARM: etcd has only {} left of its {}. Once it is full, no failed server is replaced.\n",
+        ShowBytes(free), ShowBytes(etcd["quota_bytes"]));
+  }
+  return text;
+}
+
 std::string ShowMemoryForRepairs(const Json& status) {
   const auto waiting = std::ranges::count_if(status["tablets"], [](const Json& tablet) {
     return !tablet.value("lacking_memory", Json()).empty();
@@ -201,7 +216,7 @@ std::string Describe(const Json& status) {
   if (!status["tablets"].empty()) text += ShowTablets(status["tablets"]) + "\n\n";
   text += ShowHotKeys(status.value("hot_keys", Json::array()));
   text += ShowOperations(status.value("operations", Json::array()));
-  text += ShowLoneCoordinator(status["servers"]);
+  text += ShowLoneCoordinator(status["servers"]) + ShowEtcd(status.value("etcd", Json::object()));
   text += ShowDisks(status) + ShowWrongClocks(status) + ShowSharedMachines(status) +
           ShowObstacles(status) + ShowMemoryForRepairs(status) + ShowZones(status);
   return text + fmt::format("{}. Coordinator {} is active; the balancer is {}.", Verdict(status),

@@ -7,19 +7,9 @@
 namespace gimbal::coordination {
 namespace {
 
-const std::string kCommitsNote = "commits";
-
 // Two reports later. A disk that is further behind than this has raised its alarm.
 constexpr Duration kDueAfter = 2 * kLoadInterval - kLoadInterval / 5;
-// The note takes 20 bytes for each tablet.
 constexpr Duration kNoteInterval = 2s;
-
-struct StoredCommit {
-  SlotRange slots;
-  Version due{};
-  WallMs noted_at = 0;
-  GIMBAL_FIXED_FIELDS(slots, due, noted_at)
-};
 
 // Any other report is late, and may be of writes that a recovery has given up.
 bool IsOfALiveLog(const Tablet& tablet, Version commit) {
@@ -31,12 +21,11 @@ bool IsOfALiveLog(const Tablet& tablet, Version commit) {
 }  // namespace
 
 CommitNotes::CommitNotes(const Context& context, const Notes& notes)
-    : context_(context), slots_(kSlotCount) {
-  const auto note = notes.find(kCommitsNote);
-  if (note == notes.end() || Planted("loss.forgets_commit_notes")) return;
-  const auto stored = FromStored<std::vector<StoredCommit>>(note->second);
-  for (const StoredCommit& one : stored.value_or(std::vector<StoredCommit>())) {
-    for (const Slot slot : one.slots.Each()) slots_[slot] = {one.due, one.due, one.noted_at};
+    : context_(context), record_(notes), slots_(kSlotCount) {
+  if (Planted("loss.forgets_commit_notes")) return;
+  for (const Slot slot : kAllSlots.Each()) {
+    const auto [due, noted_at] = record_.loaded()[slot];
+    slots_[slot] = {due, due, noted_at};
   }
 }
 
@@ -89,16 +78,12 @@ void CommitNotes::Review() {
 void CommitNotes::Write() {
   has_news_ = false;
   next_write_at_ = context_.clock.Now() + kNoteInterval;
-  std::vector<StoredCommit> stored;
-  for (const Slot slot : kAllSlots.Each()) {
-    const SlotNote& note = slots_[slot];
-    if (stored.empty() || stored.back().due != note.due ||
-        stored.back().noted_at != note.noted_at) {
-      stored.push_back({{slot, slot}, note.due, note.noted_at});
-    }
-    stored.back().slots.last = slot;
+  std::vector<NotedCommit> commits;
+  commits.reserve(slots_.size());
+  for (const SlotNote& note : slots_) commits.push_back({note.due, note.noted_at});
+  for (auto& [name, value] : record_.Write(std::move(commits))) {
+    context_.draft.PutNote(name, std::move(value));
   }
-  context_.draft.PutNote(kCommitsNote, ToStored(stored));
 }
 
 void CommitNotes::LowerTo(std::span<const Cut> cuts) {
@@ -111,6 +96,7 @@ void CommitNotes::LowerTo(std::span<const Cut> cuts) {
       note.recent = {};
     }
   }
+  record_.StartAfresh();
   Write();
 }
 

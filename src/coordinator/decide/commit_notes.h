@@ -6,6 +6,7 @@
 
 #include "coordinator/admin.h"
 #include "coordinator/decide/context.h"
+#include "coordinator/ledger/commit_record.h"
 #include "coordinator/ledger/schema.h"
 #include "wire/report_messages.h"
 
@@ -49,6 +50,7 @@ class CommitNotes {
   void Write();
 
   const Context& context_;
+  CommitRecord record_;
   // By slot.
   std::vector<SlotNote> slots_;
   bool has_news_ = false;

@@ -1,5 +1,6 @@
 #include "io/etcd/etcd_gateway.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
@@ -34,6 +35,10 @@ constexpr Duration kSlowElection = 900ms;
 // etcd hashes the password, slowly on purpose.
 constexpr Duration kLoginTime = 500ms;
 
+bool IsRefusal(const HttpMessage& response) {
+  return response.status >= 400 && response.status < 500 && response.status != 408;
+}
+
 absl::Status FailureIn(const HttpMessage& response) {
   if (response.status == 404) {
     return absl::FailedPreconditionError("it has no JSON gateway; set its enable-grpc-gateway");
@@ -41,9 +46,8 @@ absl::Status FailureIn(const HttpMessage& response) {
   const std::string words =
       MessageInEtcdError(response.body)
           .value_or(fmt::format("HTTP {}: {:.200}", response.status, response.body));
-  const bool is_lasting =
-      (response.status >= 400 && response.status < 500 && response.status != 408) ||
-      words.ends_with("permission denied");
+  if (absl::StrContains(words, "mvcc: required revision")) return absl::OutOfRangeError(words);
+  const bool is_lasting = IsRefusal(response) || words.ends_with("permission denied");
   return is_lasting ? absl::FailedPreconditionError(words) : absl::UnavailableError(words);
 }
 
@@ -66,7 +70,7 @@ absl::StatusOr<EtcdCluster> EtcdCluster::Parse(const std::string& urls, const Tl
   return EtcdCluster{*members, files, tls};
 }
 
-EtcdGateway::EtcdGateway(const EtcdCluster& cluster) : cluster_(cluster) {
+EtcdGateway::EtcdGateway(const EtcdCluster& cluster, Use use) : cluster_(cluster), use_(use) {
   for (const Endpoint& member : cluster_.members) clients_.emplace_back(member, cluster_.tls);
 }
 
@@ -81,20 +85,43 @@ absl::StatusOr<nlohmann::json> EtcdGateway::Call(const std::string& path,
   const std::string body = request.dump();
   Pace& pace = paces_[path];
   if (start - std::exchange(pace.called_at, start) > kPaceKeptFor) pace = {.called_at = start};
-  auto reply = PostLoggedIn(path, body, pace.Timeout(body.size() + reply_bytes));
+  auto reply = PostLoggedIn(
+      path, body, use_ == Use::kUpkeep ? kTimeoutMax : pace.Timeout(body.size() + reply_bytes));
   const Instant now = SystemClock().Now();
   pace.failures_in_a_row = absl::IsUnavailable(reply.status()) ? pace.failures_in_a_row + 1 : 0;
   if (reply.ok()) {
     pace.latency = std::max(now - std::max(start, logged_in_at_), pace.latency * 3 / 4);
     ++counts_.answered;
     if (path != kEtcdStatusPath) NoteAnswer(*reply, now);
+  } else if (absl::IsOutOfRange(reply.status())) {
+    ++counts_.answered;
   } else {
     NoteFailure(reply.status(), start);
   }
   return reply;
 }
 
+absl::StatusOr<std::string> EtcdGateway::ReadMetrics() {
+  const Instant start = SystemClock().Now();
+  auto response = Send({.method = "GET", .path = "/metrics"}, kTimeoutMax);
+  if (response.ok() && response->status == 200) {
+    ++counts_.answered;
+    return std::move(response->body);
+  }
+  const absl::Status why =
+      response.ok() ? absl::Status(IsRefusal(*response) ? absl::StatusCode::kFailedPrecondition
+                                                        : absl::StatusCode::kUnavailable,
+                                   fmt::format("HTTP {}", response->status))
+                    : response.status();
+  NoteFailure(why, start);
+  return why;
+}
+
 void EtcdGateway::NoteAnswer(const nlohmann::json& reply, Instant now) {
+  if (use_ == Use::kUpkeep) {
+    failures_in_a_row_ = 0;
+    return;
+  }
   const std::string term = RaftTermInEtcdReply(reply);
   if (failures_in_a_row_ >= kFailuresToWarn) spdlog::info("etcd answers again");
   if (failures_in_a_row_ > 0 && !raft_term_.empty() && term != raft_term_ &&
@@ -112,7 +139,7 @@ void EtcdGateway::NoteAnswer(const nlohmann::json& reply, Instant now) {
 void EtcdGateway::NoteFailure(const absl::Status& why, Instant began) {
   ++(absl::IsFailedPrecondition(why) ? counts_.refused : counts_.unanswered);
   if (failures_in_a_row_ == 0) failing_since_ = began;
-  if (++failures_in_a_row_ == kFailuresToWarn) {
+  if (++failures_in_a_row_ == kFailuresToWarn && use_ == Use::kRecording) {
     spdlog::error("cannot use etcd, and will keep trying; the last attempt, at {}: {}",
                   clients_[current_].to().ToString(), std::string(why.message()));
   }
@@ -150,14 +177,19 @@ absl::StatusOr<nlohmann::json> EtcdGateway::Post(const std::string& path, const 
                       .headers = {{"Content-Type", "application/json"}},
                       .body = body};
   if (!token_.empty()) request.headers["Authorization"] = token_;
-  const auto response = clients_[current_].Send(std::move(request), timeout, timeout);
-  if (absl::IsUnauthenticated(response.status())) {
-    return absl::FailedPreconditionError(response.status().message());
-  }
+  const auto response = Send(std::move(request), timeout);
   if (!response.ok()) return response.status();
   auto reply = ParseEtcdReply(response->body);
   if (response->status != 200 || !reply) return FailureIn(*response);
   return *std::move(reply);
+}
+
+absl::StatusOr<HttpMessage> EtcdGateway::Send(HttpMessage request, Duration timeout) {
+  auto response = clients_[current_].Send(std::move(request), timeout, timeout);
+  if (absl::IsUnauthenticated(response.status())) {
+    return absl::FailedPreconditionError(response.status().message());
+  }
+  return response;
 }
 
 Duration EtcdGateway::Pace::Timeout(size_t bytes) const {

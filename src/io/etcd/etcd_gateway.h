@@ -47,12 +47,22 @@ struct EtcdCounts {
 // a failure the next goes to another.
 class EtcdGateway {
  public:
-  explicit EtcdGateway(const EtcdCluster& cluster);
+  enum class Use : uint8_t {
+    // Calls are frequent and urgent. They give up early, and show how etcd fares.
+    kRecording,
+    // Calls are rare, and wait longer.
+    kUpkeep,
+  };
+
+  explicit EtcdGateway(const EtcdCluster& cluster, Use use = Use::kRecording);
 
   // It allows time for the request, and for a reply of `reply_bytes`. A refusal that a repeat will
-  // not mend is kFailedPrecondition, in etcd's own words.
+  // not mend is kFailedPrecondition, in etcd's own words. A revision that etcd does not have is
+  // kOutOfRange.
   absl::StatusOr<nlohmann::json> Call(const std::string& path, const nlohmann::json& request,
                                       size_t reply_bytes = 0);
+  // In Prometheus's text format.
+  absl::StatusOr<std::string> ReadMetrics();
 
   const EtcdCounts& counts() const { return counts_; }
 
@@ -70,10 +80,12 @@ class EtcdGateway {
                                               Duration timeout);
   absl::StatusOr<nlohmann::json> Post(const std::string& path, const std::string& body,
                                       Duration timeout);
+  absl::StatusOr<HttpMessage> Send(HttpMessage request, Duration timeout);
   void NoteAnswer(const nlohmann::json& reply, Instant now);
   void NoteFailure(const absl::Status& why, Instant began);
 
   const EtcdCluster cluster_;
+  const Use use_;
   std::vector<HttpClient> clients_;
   size_t current_ = 0;
   Instant next_look_up_ = Instant::min();

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 namespace gimbal {
@@ -20,6 +21,20 @@ std::optional<int64_t> NumberAt(const Json& object, const char* name) {
   int64_t number = 0;
   return absl::SimpleAtoi(TextAt(object, name), &number) && number >= 0 ? std::optional(number)
                                                                         : std::nullopt;
+}
+
+// A negative one counts as 0.
+std::optional<int64_t> MetricIn(std::string_view text, const std::string& name) {
+  const std::string start = "\n" + name + " ";
+  const size_t at = text.find(start);
+  if (at == std::string_view::npos) return std::nullopt;
+  text.remove_prefix(at + start.size());
+  double number = 0;
+  if (!absl::SimpleAtod(std::string(text.substr(0, text.find('\n'))), &number) ||
+      !(number < 0x1p62)) {
+    return std::nullopt;
+  }
+  return static_cast<int64_t>(std::max(number, 0.0));
 }
 
 }  // namespace
@@ -45,7 +60,7 @@ std::optional<std::vector<KeyValue>> PairsInEtcdReply(const Json& reply) {
 
 std::string RaftTermInEtcdReply(const Json& reply) { return TextAt(reply["header"], "raft_term"); }
 std::string TokenInEtcdReply(const Json& reply) { return TextAt(reply, "token"); }
-std::string CountInEtcdReply(const Json& reply) { return TextAt(reply, "count"); }
+int64_t CountInEtcdReply(const Json& reply) { return NumberAt(reply, "count").value_or(0); }
 
 std::optional<int64_t> RevisionInEtcdReply(const Json& reply) {
   return NumberAt(reply["header"], "revision");
@@ -66,6 +81,13 @@ TxnOutcome OutcomeInEtcdReply(const Json& reply, int64_t& revision) {
   revision = *found;
   const bool succeeded = reply.contains("succeeded") && reply["succeeded"] == true;
   return succeeded ? TxnOutcome::kCommitted : TxnOutcome::kRefused;
+}
+
+absl::StatusOr<EtcdMetrics> ParseEtcdMetrics(std::string_view text) {
+  const auto quota = MetricIn(text, "etcd_server_quota_backend_bytes");
+  const auto in_use = MetricIn(text, "etcd_mvcc_db_total_size_in_use_in_bytes");
+  if (!quota || !in_use) return absl::FailedPreconditionError("they lack its size or its quota");
+  return EtcdMetrics{*quota, *in_use, MetricIn(text, "etcd_debugging_mvcc_keys_total")};
 }
 
 }  // namespace gimbal

@@ -31,10 +31,14 @@ void GetActive(const Call& call) {
   call.reply(Json{{"coordinator", leader.name}, {"address", leader.address}});
 }
 
-void GetStatus(const Call& call) {
-  Json status = call.admin.Status();
-  status["operations"] = call.admin.Operations(/*with_ended=*/false);
-  call.reply(std::move(status));
+Json ShowStatus(const CoordinatorSnapshot& snapshot) {
+  Json status = *snapshot.cluster;
+  status["operations"] = snapshot.operations;
+  const std::optional<EtcdSpace>& space = snapshot.etcd.space;
+  status["etcd"] = {{"quota_bytes", space ? Json(space->quota) : Json()},
+                    {"free_bytes", space ? Json(space->free) : Json()},
+                    {"warnings", snapshot.etcd.warnings}};
+  return status;
 }
 
 void GetEvents(const Call& call) {
@@ -46,14 +50,14 @@ void GetLatency(const Call& call) {
 }
 
 // In the form of Prometheus's HTTP service discovery.
-void GetTargets(const Call& call) {
+Json ShowTargets(const CoordinatorSnapshot& snapshot) {
   Json groups = Json::array();
-  for (const ServerStatus& server : call.admin.Status().servers) {
+  for (const ServerStatus& server : snapshot.cluster->servers) {
     const ServerInfo& info = server.info;
     groups.push_back({{"targets", Json::array({Endpoint{info.host, info.HttpPort()}.ToString()})},
                       {"labels", {{"server", info.name}, {"zone", info.zone}}}});
   }
-  call.reply(groups);
+  return groups;
 }
 
 void GetMoves(const Call& call) { call.reply(Json::object({{"moves", call.admin.Moves()}})); }
@@ -170,10 +174,8 @@ using enum AdminRoute::Method;
 
 constexpr AdminRoute kRoutes[] = {
     {kGet, "/v1/active", GetActive},
-    {kGet, "/v1/status", GetStatus},
     {kGet, "/v1/events", GetEvents},
     {kGet, "/v1/latency", GetLatency},
-    {kGet, "/v1/targets", GetTargets},
     {kGet, "/v1/moves", GetMoves},
     {kGet, "/v1/operations", GetOperations},
     {kGet, R"(/v1/(?:moves|operations)/(\d{1,20}))", GetMove, "id"},
@@ -193,7 +195,11 @@ constexpr AdminRoute kRoutes[] = {
     {kPost, R"(/v1/(?:moves|operations)/(\d{1,20})/resume)", Resume, "id waves"},
 };
 
+constexpr AdminView kViews[] = {{"/v1/status", ShowStatus}, {"/v1/targets", ShowTargets}};
+
 }  // namespace
+
+std::span<const AdminView> AdminViews() { return kViews; }
 
 std::span<const AdminRoute> AdminRoutes() { return kRoutes; }
 

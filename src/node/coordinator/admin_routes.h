@@ -5,6 +5,7 @@
 
 #include "coordinator/coordinator.h"
 #include "node/coordinator/admin_json.h"
+#include "node/coordinator/snapshots.h"
 
 namespace gimbal {
 
@@ -33,6 +34,15 @@ struct AdminRoute {
 };
 
 std::span<const AdminRoute> AdminRoutes();
+
+// A GET that shows the whole cluster. That is much work, so it is done on an HTTP thread, from a
+// snapshot of the active coordinator.
+struct AdminView {
+  const char* path;
+  Json (*show)(const CoordinatorSnapshot& snapshot);
+};
+
+std::span<const AdminView> AdminViews();
 
 // Not an object if the body is malformed.
 Json ParseArguments(const std::string& body);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <future>
+#include <mutex>
 
 #include "node/coordinator/admin_routes.h"
 #include "node/coordinator/coordinator_thread.h"
@@ -80,6 +81,41 @@ HttpMessage Respond(const Answer& answer, const std::string& scheme, const HttpM
   return response;
 }
 
+// Answers the requests for one view. It writes each snapshot out once, and one at a time, so that
+// many callers take one core at most.
+class ViewPage {
+ public:
+  ViewPage(const AdminView& view, CoordinatorThread& thread, std::string scheme)
+      : view_(view), thread_(thread), scheme_(std::move(scheme)) {}
+
+  HttpMessage Get(const HttpMessage& request) {
+    const Snapshots::Future future = thread_.RequestSnapshot();
+    if (future.wait_for(kAnswerWaitMax) != std::future_status::ready) {
+      const auto why = absl::UnavailableError("the coordinator's thread does not answer");
+      return Respond(Answer::Refusal(why), scheme_, request);
+    }
+    const CoordinatorSnapshot& snapshot = future.get();
+    if (!snapshot.cluster.ok()) {
+      return Respond(PointToActive(snapshot.leader, snapshot.cluster.status()), scheme_, request);
+    }
+    const std::lock_guard lock(mutex_);
+    // A later snapshot is as good.
+    if (snapshot.number > shown_number_) {
+      shown_ = Respond({.body = view_.show(snapshot)}, scheme_, request);
+      shown_number_ = snapshot.number;
+    }
+    return shown_;
+  }
+
+ private:
+  const AdminView& view_;
+  CoordinatorThread& thread_;
+  const std::string scheme_;
+  std::mutex mutex_;
+  HttpMessage shown_;
+  uint64_t shown_number_ = 0;
+};
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<CoordinatorService>> CoordinatorService::Start(
@@ -114,6 +150,12 @@ CoordinatorService::CoordinatorService(const CoordinatorOptions& options, Socket
         [this, &route](const HttpMessage& request, const std::string& id) {
           return Respond(Ask(*coordinator_, route, request, id), http_->scheme(), request);
         });
+  }
+  for (const AdminView& view : AdminViews()) {
+    const auto page = std::make_shared<ViewPage>(view, *coordinator_, http_->scheme());
+    http_->routes().Add("GET", view.path, [page](const HttpMessage& request, const std::string&) {
+      return page->Get(request);
+    });
   }
   AddMonitorRoutes(
       *http_, [this, name = identity.name] { return CheckUpCoordinator(name, *coordinator_); });

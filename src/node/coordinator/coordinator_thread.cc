@@ -3,6 +3,8 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 namespace gimbal {
 
 CoordinatorThread::CoordinatorThread(const CoordinatorConfig& config, Socket peer_listener,
@@ -22,11 +24,17 @@ void CoordinatorThread::Post(std::function<void(Coordinator&)> task) {
   loop_.Post([this, task = std::move(task)] { task(coordinator_); });
 }
 
+Snapshots::Future CoordinatorThread::RequestSnapshot() {
+  Snapshots::Future snapshot = snapshots_.Request();
+  loop_.Post([] {});
+  return snapshot;
+}
+
 void CoordinatorThread::Run() {
   pthread_setname_np(pthread_self(), "coordinator");
   uint64_t logged = 0;
   while (!stopping_) {
-    loop_.Poll(coordinator_.NextDeadline());
+    loop_.Poll(std::min(coordinator_.NextDeadline(), snapshots_.NextDeadline()));
     addresses_.Advance(coordinator_, clock_.Now());
     coordinator_.EndTurn();
     mesh_.Flush();
@@ -36,6 +44,7 @@ void CoordinatorThread::Run() {
       spdlog::info("{}: {}", event.kind, event.text);
       logged = event.sequence;
     }
+    snapshots_.Serve([this] { return CoordinatorSnapshot::Of(coordinator_, store_.health()); });
   }
 }
 

@@ -9,6 +9,7 @@
 #include "io/etcd/etcd_store.h"
 #include "io/peer/mesh.h"
 #include "node/coordinator/address_check.h"
+#include "node/coordinator/snapshots.h"
 
 namespace gimbal {
 
@@ -23,7 +24,8 @@ class CoordinatorThread final : private Mesh::Node {
   // Runs the task on the coordinator's thread. Thread-safe.
   void Post(std::function<void(Coordinator&)> task);
   bool HasResigned() const { return has_resigned_; }
-  const EtcdCounts& etcd_counts() const { return store_.counts(); }
+  // Thread-safe.
+  Snapshots::Future RequestSnapshot();
 
  private:
   void Run();
@@ -43,6 +45,7 @@ class CoordinatorThread final : private Mesh::Node {
   EtcdStore store_;
   Coordinator coordinator_;
   AddressCheck addresses_;
+  Snapshots snapshots_{clock_};
   std::atomic<bool> has_resigned_ = false;
   bool stopping_ = false;
   std::thread thread_;

@@ -4,37 +4,32 @@
 
 #include <algorithm>
 #include <future>
-#include <optional>
 
 namespace gimbal {
 namespace {
 
-// Copied on the coordinator's thread, and written out on another.
-struct Snapshot {
-  absl::StatusOr<std::string> readiness;
-  std::optional<ClusterStatus> cluster;
-  std::vector<OperationStatus> moves;
-  std::vector<OperationStatus> operations;
-};
-
-Snapshot TakeSnapshot(Coordinator& coordinator) {
-  const auto admin = coordinator.admin();
-  if (admin.ok())
-    return {"active", (*admin)->Status(), (*admin)->Moves(),
-            (*admin)->Operations(/*with_ended=*/false)};
-  const Leader leader = coordinator.leader();
-  if (leader.is_self || leader.name.empty()) return {admin.status()};
-  return {fmt::format("standing by for {} at {}", leader.name, leader.address)};
+absl::StatusOr<std::string> ReadinessIn(const CoordinatorSnapshot& snapshot) {
+  const Leader& leader = snapshot.leader;
+  if (snapshot.cluster.ok()) return "active";
+  if (leader.is_self || leader.name.empty()) return snapshot.cluster.status();
+  return fmt::format("standing by for {} at {}", leader.name, leader.address);
 }
 
-void AddEtcd(Metrics& out, const EtcdCounts& etcd) {
-  for (const auto& [outcome, count] : {std::pair("answered", etcd.answered.load()),
-                                       {"refused", etcd.refused.load()},
-                                       {"unanswered", etcd.unanswered.load()}}) {
+void AddEtcdCalls(Metrics& out, const EtcdHealth& etcd) {
+  for (const auto& [outcome, count] : {std::pair("answered", etcd.answered),
+                                       {"refused", etcd.refused},
+                                       {"unanswered", etcd.unanswered}}) {
     out.Add("etcd_calls_total", "Its calls to etcd.", count, {{"outcome", outcome}});
   }
   out.Add("etcd_slow_elections_total", "Times that etcd had no leader for 900 ms or more.",
-          etcd.slow_elections.load());
+          etcd.slow_elections);
+}
+
+void AddEtcdUpkeep(Metrics& out, const EtcdHealth& etcd) {
+  out.Add("etcd_warnings", "Kinds of upkeep that etcd does not allow.", etcd.warnings.size());
+  if (!etcd.space) return;
+  out.Add("etcd_quota_bytes", "How much etcd may hold.", etcd.space->quota);
+  out.Add("etcd_free_bytes", "What is left of that.", etcd.space->free);
 }
 
 void AddServers(Metrics& out, const std::vector<ServerStatus>& servers) {
@@ -156,19 +151,19 @@ void AddLastMove(Metrics& out, const OperationStatus& move) {
 }  // namespace
 
 absl::StatusOr<Checkup> CheckUpCoordinator(const std::string& name, CoordinatorThread& thread) {
-  auto task = std::make_shared<std::packaged_task<Snapshot(Coordinator&)>>(TakeSnapshot);
-  std::future<Snapshot> answer = task->get_future();
-  thread.Post([task](Coordinator& coordinator) { (*task)(coordinator); });
+  const Snapshots::Future answer = thread.RequestSnapshot();
   if (answer.wait_for(kCheckupWaitMax) != std::future_status::ready) {
     return absl::UnavailableError("the coordinator's thread does not answer");
   }
-  const Snapshot snapshot = answer.get();
+  const CoordinatorSnapshot& snapshot = answer.get();
 
-  Checkup checkup{snapshot.readiness, snapshot.readiness, {"coordinator", name}};
+  const absl::StatusOr<std::string> readiness = ReadinessIn(snapshot);
+  Checkup checkup{readiness, readiness, {"coordinator", name}};
   Metrics& out = checkup.metrics;
-  out.Add("coordinator_active", "1 if it is the one in charge.", snapshot.cluster.has_value());
-  AddEtcd(out, thread.etcd_counts());
-  if (const auto& cluster = snapshot.cluster) {
+  out.Add("coordinator_active", "1 if it is the one in charge.", snapshot.cluster.ok());
+  AddEtcdCalls(out, snapshot.etcd);
+  if (const auto& cluster = snapshot.cluster; cluster.ok()) {
+    AddEtcdUpkeep(out, snapshot.etcd);
     out.Add("cluster_healthy",
             "1 if every tablet has three complete copies, and none shares a machine.",
             cluster->healthy);
