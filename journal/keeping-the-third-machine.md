@@ -44,6 +44,9 @@ In placement, a link that *was* broken now counts for less than a machine. One t
 
 `swarm-of-stopped-machines` fails 52 of its first 100 seeds on aa31933d: in 32 the tablets did not come back, and in 20 writes were only taken on two machines. With the rule it fails none of them.
 
+Two of the first 500 seeds then found an older fault. A server that has stopped serving goes on reporting while it saves, so its links look broken. Two such members of a tablet do not complain of each other,
+and so the repair kept those two and dropped the one that ran. A report now says that its server has stopped, and such a server is neither kept nor recruited.
+
 ## What is left
 
 - A server that exits without an heir is a crash to its clients, and one of the two that are survived. The other two machines' crash then loses the writes since its exit. The older keys are on its disk, for `gimbal accept-loss`.

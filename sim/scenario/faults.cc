@@ -88,6 +88,10 @@ void Faults::StopWhenItMay(ServerProcess& server) {
   const ServerInfo* known = cluster_.map().FindServer(server.info().id);
   const bool counts_as_a_crash = known != nullptr && known->absence == PlannedAbsence::kMaintenance;
   if (!cluster_.shape().disks && !counts_as_a_crash) ExpectNoNeededCopy(server);
+  StopToLeave(server);
+}
+
+void Faults::StopToLeave(ServerProcess& server) {
   NoteOutage(server.host());
   server.StopToLeave();
   KeepOutageUntilExit(server, outages_.size() - 1);

@@ -22,6 +22,8 @@ class Faults {
   void Stop(ServerProcess& server);
   // Sends SIGTERM. The server exits when it chooses, and fails the run if that loses a needed copy.
   void Terminate(ServerProcess& server, bool to_restart = false);
+  // One that got SIGTERM stops serving now, and saves its copies.
+  void StopToLeave(ServerProcess& server);
   // As `systemctl restart` does.
   void Restart(ServerProcess& server);
   // Some server that got SIGTERM has not exited yet.

@@ -138,6 +138,21 @@ void AHubsMachineThatIsToldToStopStaysTheHub(Story& s) {
   ExpectWritesToOutliveTwoMachines(s);
 }
 
+// They save their copies, which takes a while.
+void TwoMembersThatStopDoNotOustTheThird(Story& s) {
+  s.See("SET old kept", "+OK");
+  for (ServerNumber number = 0; number < kThird[0]; ++number) {
+    ServerProcess& server = s.cluster.server(number);
+    SetHealth(s.cluster.disk(number), FakeFolder::Health::kHung);
+    s.faults.Terminate(server);
+    s.faults.StopToLeave(server);
+  }
+  s.RunFor(900ms);
+  LoseServersBefore(s, kThird[0]);
+  ExpectServiceBy(s, s.world.now() + kRecoveryBound);
+  s.See("GET old", "kept");
+}
+
 void AFirewalledMachineGetsItsCopiesBack(Story& s) {
   s.See("SET old kept", "+OK");
   for (const ServerNumber number : kThird) s.faults.Crash(s.cluster.server(number));
@@ -177,6 +192,8 @@ std::vector<Script> StoppedMachineStories() {
        without_disks},
       {"a-hubs-machine-that-is-told-to-stop-stays-the-hub", AHubsMachineThatIsToldToStopStaysTheHub,
        without_disks},
+      {"two-members-that-stop-do-not-oust-the-third", TwoMembersThatStopDoNotOustTheThird,
+       with_disks},
       {"a-firewalled-machine-gets-its-copies-back", AFirewalledMachineGetsItsCopiesBack,
        without_disks},
   };

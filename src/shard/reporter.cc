@@ -149,6 +149,7 @@ void Reporter::SendReport(Instant now) {
                 .lists_as_of = lists_as_of_,
                 .apart = tablets_.peers().PeersApart()};
   report.restarting = restarting_;
+  report.has_stopped = has_stopped_;
   report.pulled_in_vain_for = tablets_.PulledInVainFor();
   report.clock_ahead = context_.time.OwnError();
   if (kernel_ != nullptr) report.coordinators_reached = kernel_->CountCoordinators();

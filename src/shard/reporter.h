@@ -29,6 +29,7 @@ class Reporter {
     restarting_ = to_restart;
     leaving_ = has_news_ = true;
   }
+  void SayStopped() { has_stopped_ = has_news_ = true; }
   void Advance(Instant now);
   Instant NextDeadline() const;
 
@@ -61,6 +62,7 @@ class Reporter {
   bool has_news_ = true;
   bool leaving_ = false;
   bool restarting_ = false;
+  bool has_stopped_ = false;
   bool said_freeing_ = false;
   Instant reported_at_;
   Instant next_freeing_check_;

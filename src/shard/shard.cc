@@ -259,7 +259,9 @@ void Shard::AskToLeave(bool to_restart) {
 
 void Shard::StopToLeave() {
   Stop();
-  if (departure_) departure_->OnStopped();
+  if (!departure_) return;
+  departure_->OnStopped();
+  reporter_.SayStopped();
 }
 
 bool Shard::IsShuttingDown() const {

@@ -114,10 +114,12 @@ struct Report {
   bool restarting = false;
   // For how long its bulk pulls have brought nothing at all.
   Duration pulled_in_vain_for{};
+  // It is `leaving`, and has ceased to serve and to answer its peers, for good.
+  bool has_stopped = false;
   GIMBAL_FIELDS(sequence, server, cluster, map_version, silent, replicas, memory_used, records,
                 freeing, disk, leaving, interval, swept_ago, memory_committed, copy_sizes,
                 ahead_of_its_map, lists_as_of, apart, clock_ahead, coordinators_reached, restarting,
-                memory_overhead, pulled_in_vain_for)
+                memory_overhead, pulled_in_vain_for, has_stopped)
 };
 
 struct SlotLoad {

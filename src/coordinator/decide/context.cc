@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/marks.h"
 #include "coordinator/decide/proposal.h"
 
 namespace gimbal::coordination {
@@ -52,6 +53,13 @@ bool Context::IsLeaving(ServerId id) const {
   return server != nullptr && IsRunning(id) &&
          std::ranges::any_of(server->shards,
                              [](const Reports::Shard& shard) { return shard.report.leaving; });
+}
+
+bool Context::HasStopped(ServerId id) const {
+  const Reports::Server* server = reports.Find(id);
+  return server != nullptr && !Planted("machines.stopped_servers_outvote_a_running_one") &&
+         std::ranges::any_of(server->shards,
+                             [](const Reports::Shard& shard) { return shard.report.has_stopped; });
 }
 
 bool Context::HasSaved(ServerId id) const {

@@ -53,6 +53,9 @@ struct Context {
   bool IsRunning(ServerId id) const;
   // Live, and has asked to be taken out of its tablets because it is about to stop.
   bool IsLeaving(ServerId id) const;
+  // It is leaving, and only saves its disk now. To its peers it looks like the end of a broken
+  // link.
+  bool HasStopped(ServerId id) const;
   // It has closed its disk, with everything saved.
   bool HasSaved(ServerId id) const;
   // Up, not draining, heard and reachable: fit to be given new work.

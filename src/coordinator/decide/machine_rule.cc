@@ -41,6 +41,7 @@ bool LackTheMachineOf(const Context& context, const Nodes& members, ServerId hol
   Nodes joined = members;
   joined.push_back({holder});
   return context.map().CountMachines(joined) > machines && context.IsRunning(holder) &&
+         !context.HasStopped(holder) &&
          context.Server(holder).absence != PlannedAbsence::kMaintenance &&
          !IsGivenUp(context, holder) && ExpectsThreeMachines(context);
 }

@@ -102,7 +102,9 @@ Placement::Placement(const Context& context)
     live_.push_back(id);
     hosts.insert(server.host);
     if (server.zone.empty()) unzoned.push_back(&server);
-    if (server.state == ServerState::kDraining && context.IsLeaving(id)) leavers_.push_back({id});
+    if (server.state != ServerState::kDraining || !context.IsLeaving(id)) continue;
+    leavers_.push_back({id});
+    if (context.HasStopped(id)) stopped_.push_back({id});
   }
   machines_ = hosts.size();
   SortByAddress(unzoned);
@@ -209,7 +211,7 @@ std::optional<ServerId> Placement::Recruit(const Vacancy& seat, const Nodes& avo
   size_t fit_seen = 0;
   const auto consider = [&](ServerId id) {
     if (NodeOn(members, id) || NodeOn(avoid, id) || !context_.map().IsLive(id)) return;
-    if (!context_.detector.Reaches(id, members)) return;
+    if (Includes(stopped_, {id}) || !context_.detector.Reaches(id, members)) return;
     const std::optional<Rank> rank = RankOf(id, seat);
     if (!rank) return;
     if (rank->fit && !rank->adds_no_machine) ++fit_seen;

@@ -144,6 +144,8 @@ class Placement {
   // Of the live servers.
   size_t machines_ = 0;
   Nodes leavers_;
+  // Those of them that could take no seat any more.
+  Nodes stopped_;
   // Few rounds need it.
   mutable std::optional<MachineCuts> cuts_;
   // The places of the live servers that have no zone, in order of address.

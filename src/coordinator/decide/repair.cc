@@ -349,9 +349,10 @@ void Repair::ReplaceALeaver(Placement& placement, const HeirSearch& search, cons
     heirless_.NoteSeat(tablet, leaver, lacks_an_heir && !members);
     if (!members) continue;
     may_change = false;
+    const bool may_return = returns || lacks_an_heir || context_.HasStopped(leaver.server);
     Replace(placement, tablet,
-            {returns || lacks_an_heir ? absentees_.ProposeAfterFault(tablet, *members)
-                                      : Propose(tablet, tablet.slots, *members)},
+            {may_return ? absentees_.ProposeAfterFault(tablet, *members)
+                        : Propose(tablet, tablet.slots, *members)},
             context_.Server(leaver.server).name + " is leaving", Urgency::kPrompt,
             Cause::kDeparture);
   }

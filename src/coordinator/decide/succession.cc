@@ -40,8 +40,13 @@ size_t MachinesWithin(const Context& context, const Tablet& tablet, const Nodes&
 // a broken link's two ends, one that is leaving goes, or else the one with more broken links; and
 // last, the one whose machine has another server to take its place.
 std::vector<Nodes> SurvivorsByPreference(const Context& context, const Tablet& tablet) {
-  const Nodes live = context.Live(tablet.members);
+  Nodes live = context.Live(tablet.members);
   if (live.empty()) return {context.Live(tablet.log_members)};
+  // Two that have stopped do not complain of each other, and so would outnumber the one that runs.
+  const auto has_stopped = [&](NodeId node) { return context.HasStopped(node.server); };
+  if (!std::ranges::all_of(live, has_stopped)) {
+    live.erase(std::remove_if(live.begin(), live.end(), has_stopped), live.end());
+  }
   std::vector<Nodes> sets;
   for (size_t mask = 1; mask < size_t{1} << live.size(); ++mask) {
     Nodes set;
@@ -196,7 +201,9 @@ size_t CountComplete(const Tablet& tablet, const Nodes& nodes) {
 std::optional<Nodes> AroundAHub(const Context& context, const Tablet& tablet) {
   if (!context.detector.IsAnyBroken()) return std::nullopt;
   const Nodes three = BestThree(context.map(), context.Live(tablet.members));
-  const auto runs = [&](NodeId node) { return context.IsRunning(node.server); };
+  const auto runs = [&](NodeId node) {
+    return context.IsRunning(node.server) && !context.HasStopped(node.server);
+  };
   if (three.size() < kCopies || !context.detector.AnyBroken(three) ||
       !std::ranges::all_of(three, runs) || IsOverdue(context, tablet)) {
     return std::nullopt;
