@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "crypto/tls.h"
-#include "io/net/address.h"
+#include "gateway/duct_stream.h"
 #include "wire/cluster_map.h"
 
 namespace gimbal::gateway {
@@ -40,6 +40,9 @@ struct Inside {
   std::string peer_secret;
   // The server's own, so that a reload reaches it.
   TlsContext tls;
+  // The own server's address as clients know it, and a way in that needs none.
+  ClientAddress home;
+  DuctStream::Door door;
   Peers peers;
 };
 

@@ -4,32 +4,38 @@
 
 #include <utility>
 
+#include "client/net/socket_stream.h"
 #include "gateway/proving_stream.h"
 
 namespace gimbal::gateway {
 namespace {
 
-// The map names the addresses that clients are told, which a server may be unable to reach.
+// A connection to the own server, or else to where its peers reach another. The map names the
+// addresses that clients are told, which a server may be unable to reach.
 class PeerStream final : public client::Stream {
  public:
-  PeerStream(std::unique_ptr<Stream> socket, const Peers& peers)
-      : socket_(std::move(socket)), peers_(peers) {}
+  PeerStream(client::Reactor& reactor, const Inside& inside, Listener& listener)
+      : inside_(inside), socket_(reactor, listener), duct_(reactor, inside.door, listener) {}
 
   void Open(Target target) override {
-    ClientAddress real = peers_.RealAddressOf({target.host, target.port});
+    const ClientAddress announced{target.host, target.port};
+    way_ = announced == inside_.home ? static_cast<Stream*>(&duct_) : &socket_;
+    ClientAddress real = inside_.peers.RealAddressOf(announced);
     target.certified_host = std::exchange(target.host, std::move(real.host));
     target.port = real.port;
-    socket_->Open(std::move(target));
+    way_->Open(std::move(target));
   }
-  bool Send(std::string& bytes) override { return socket_->Send(bytes); }
-  void Close() override { socket_->Close(); }
-  size_t unsent() const override { return socket_->unsent(); }
-  bool has_sent() const override { return socket_->has_sent(); }
-  std::string error() const override { return socket_->error(); }
+  bool Send(std::string& bytes) override { return way_->Send(bytes); }
+  void Close() override { way_->Close(); }
+  size_t unsent() const override { return way_->unsent(); }
+  bool has_sent() const override { return way_->has_sent(); }
+  std::string error() const override { return way_->error(); }
 
  private:
-  const std::unique_ptr<Stream> socket_;
-  const Peers& peers_;
+  const Inside& inside_;
+  client::SocketStream socket_;
+  DuctStream duct_;
+  Stream* way_ = &socket_;
 };
 
 }  // namespace
@@ -42,7 +48,7 @@ Network::Network(const Inside* inside, bool proves_the_secret)
 std::unique_ptr<client::Stream> Network::NewStream(client::Stream::Listener& listener) {
   if (inside_ == nullptr) return Reactor::NewStream(listener);
   const auto to_a_peer = [this](client::Stream::Listener& of_bytes) {
-    return std::make_unique<PeerStream>(Reactor::NewStream(of_bytes), inside_->peers);
+    return std::make_unique<PeerStream>(*this, *inside_, of_bytes);
   };
   if (!proves_the_secret_) return to_a_peer(listener);
   return std::make_unique<ProvingStream>(to_a_peer, inside_->peer_secret, listener);

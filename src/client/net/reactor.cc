@@ -93,14 +93,14 @@ void Reactor::Poll(Duration wait) {
     count += std::max(epoll_wait(epoll_, &events_[count], room, 0), 0);
   } while (count == events_.size());
   for (const epoll_event& event : std::span(events_).first(count)) {
-    static_cast<SocketStream*>(event.data.ptr)->OnReady(event.events);
+    static_cast<Watched*>(event.data.ptr)->OnReady(event.events);
   }
   RingAlarms();
   Flush();
 }
 
-bool Reactor::Watch(int descriptor, SocketStream& stream) const {
-  epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, .data = {.ptr = &stream}};
+bool Reactor::Watch(int descriptor, Watched& stream, uint32_t epoll_events) const {
+  epoll_event event{.events = epoll_events | EPOLLET, .data = {.ptr = &stream}};
   return epoll_ctl(epoll_, EPOLL_CTL_ADD, descriptor, &event) == 0;
 }
 

@@ -15,12 +15,18 @@
 
 namespace gimbal::client {
 
-class SocketStream;
-
 // The client's environment in a real program: an event loop over sockets. It is apart from the
 // servers' loop so that the library links nothing else.
 class Reactor : public Environment {
  public:
+  class Watched {
+   public:
+    virtual void OnReady(uint32_t epoll_events) = 0;
+
+   protected:
+    ~Watched() = default;
+  };
+
   Reactor();
   ~Reactor() override;
 
@@ -42,9 +48,11 @@ class Reactor : public Environment {
   // Streams that name this file then use `tls`, and never read the file.
   void UseTls(const std::string& ca_file, const TlsContext& tls) { tls_[ca_file] = tls; }
 
-  // The rest is for its streams. Watching is edge-triggered, for reading and writing, until the
-  // descriptor is closed.
-  bool Watch(int descriptor, SocketStream& stream) const;
+  // The rest is for its streams. Watching is edge-triggered, and lasts until the file is closed or
+  // forgotten.
+  bool Watch(int descriptor, Watched& stream,
+             uint32_t epoll_events = EPOLLIN | EPOLLOUT | EPOLLRDHUP) const;
+  void Forget(int descriptor) const { epoll_ctl(epoll_, EPOLL_CTL_DEL, descriptor, nullptr); }
   Resolver& resolver() { return resolver_; }
   const TlsContext& TlsWith(const std::string& ca_file);
   // Shared by all sockets, so that thousands of them cost little memory and cache.

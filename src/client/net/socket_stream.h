@@ -13,7 +13,7 @@
 namespace gimbal::client {
 
 // A stream over TCP, with or without TLS. Bytes wait here while the host's name is looked up.
-class SocketStream final : public Stream {
+class SocketStream final : public Stream, Reactor::Watched {
  public:
   SocketStream(Reactor& reactor, Listener& listener);
   ~SocketStream() override;
@@ -26,7 +26,7 @@ class SocketStream final : public Stream {
   bool has_sent() const override { return has_sent_; }
   std::string error() const override { return tls_ == nullptr ? "" : tls_->error(); }
 
-  void OnReady(uint32_t epoll_events);
+  void OnReady(uint32_t epoll_events) override;
 
  private:
   bool AwaitsLookUp();

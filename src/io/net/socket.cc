@@ -123,7 +123,11 @@ ssize_t Socket::ReceiveStamped(std::span<char> into) {
   return count;
 }
 
+Socket::Socket(std::unique_ptr<DuctEnd> duct)
+    : descriptor_(fcntl(duct->bell(), F_DUPFD_CLOEXEC, 0)), duct_(std::move(duct)) {}
+
 std::optional<size_t> Socket::Receive(std::span<char> into) {
+  if (duct_ != nullptr) return duct_->Receive(into);
   const ssize_t count =
       stamps_arrivals_ ? ReceiveStamped(into) : recv(fd(), into.data(), into.size(), 0);
   if (count == 0) return std::nullopt;
@@ -138,6 +142,7 @@ std::optional<size_t> Socket::Peek(std::span<char> into) const {
 }
 
 std::optional<size_t> Socket::Send(std::string_view bytes) {
+  if (duct_ != nullptr) return duct_->Send(bytes);
   const ssize_t count = send(fd(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   was_reset_ |= count < 0 && (errno == ECONNRESET || errno == EPIPE);
   return count >= 0 ? static_cast<size_t>(count) : NothingMoved();

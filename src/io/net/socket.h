@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -11,6 +12,7 @@
 #include "base/time.h"
 #include "io/descriptor.h"
 #include "io/net/address.h"
+#include "io/net/duct.h"
 
 namespace gimbal {
 
@@ -18,6 +20,9 @@ namespace gimbal {
 class Socket {
  public:
   explicit Socket(Descriptor descriptor) : descriptor_(std::move(descriptor)) {}
+  // For a connection from another thread. It can only Receive() and Send(), and be polled; the
+  // other calls do nothing. fd() is negative if the process has no descriptors left.
+  explicit Socket(std::unique_ptr<DuctEnd> duct);
 
   // Port 0 takes any free one.
   static absl::StatusOr<Socket> Listen(const Endpoint& endpoint);
@@ -73,6 +78,7 @@ class Socket {
   ssize_t ReceiveStamped(std::span<char> into);
 
   Descriptor descriptor_;
+  std::unique_ptr<DuctEnd> duct_;
   bool stamps_arrivals_ = false;
   Duration received_at_{};
   bool was_reset_ = false;

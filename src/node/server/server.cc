@@ -221,7 +221,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
     if (!bound.ok()) return bound.status();
     server->gateway_ = std::make_unique<ServerGateway>(
         options.gateway, *std::move(bound), info, options.identity.credentials,
-        *group->node_state(), server->pool_, server->handshaker_);
+        *group->node_state(), spread, server->pool_, server->handshaker_);
     setups.front().on_map = std::bind_front(&ServerGateway::FollowMap, server->gateway_.get());
   }
   server->credentials_ = options.identity.credentials;

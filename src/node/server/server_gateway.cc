@@ -14,7 +14,7 @@ constexpr size_t kShardsPerThread = 4;
 
 gateway::Worker::Setup SetupFor(const GatewayFlags& flags, const ServerInfo& server,
                                 const Credentials& credentials, const SharedNodeState& node,
-                                const MemoryPool& pool) {
+                                std::shared_ptr<ClientSpread> shards, const MemoryPool& pool) {
   const size_t threads = flags.threads != 0
                              ? flags.threads
                              : (server.shards + kShardsPerThread - 1) / kShardsPerThread;
@@ -33,7 +33,10 @@ gateway::Worker::Setup SetupFor(const GatewayFlags& flags, const ServerInfo& ser
   if (server.has_tls) setup.cluster.login.tls_ca_file = gateway::Network::kServersOwnTls;
   setup.users = credentials.users.value_or(Users());
   setup.scripts_are_off = credentials.scripts_are_off;
-  setup.inside = {credentials.peer_secret, credentials.tls};
+  setup.inside = {credentials.peer_secret, credentials.tls, own,
+                  [shards = std::move(shards)](Socket duct) {
+                    shards->Deal(kPrimaryPort, {std::move(duct), nullptr, SystemClock().Now()});
+                  }};
   setup.shared->rate_limits = node.rate_limits;
   setup.memory_shares = 3 * threads;
   return setup;
@@ -66,10 +69,11 @@ absl::Status GatewayFlags::Check(const Identity& identity, int ports_used) const
 
 ServerGateway::ServerGateway(const GatewayFlags& flags, Socket bound, const ServerInfo& server,
                              const Credentials& credentials, const SharedNodeState& node,
-                             MemoryPool& pool, Handshaker& handshaker)
+                             std::shared_ptr<ClientSpread> shards, MemoryPool& pool,
+                             Handshaker& handshaker)
     : server_(server),
       names_successors_(flags.announced || IsLoopback(server.gateway)),
-      port_(SetupFor(flags, server, credentials, node, pool), pool, handshaker),
+      port_(SetupFor(flags, server, credentials, node, std::move(shards), pool), pool, handshaker),
       bound_(std::move(bound)) {}
 
 void ServerGateway::FollowMap(const ClusterMap& map) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "node/identity.h"
+#include "node/server/client_spread.h"
 #include "node/server/gateway_port.h"
 
 namespace gimbal {
@@ -32,8 +33,8 @@ class ServerGateway {
 
   // `bound` does not listen yet. `node` is what the server's shards share.
   ServerGateway(const GatewayFlags& flags, Socket bound, const ServerInfo& server,
-                const Credentials& credentials, const SharedNodeState& node, MemoryPool& pool,
-                Handshaker& handshaker);
+                const Credentials& credentials, const SharedNodeState& node,
+                std::shared_ptr<ClientSpread> shards, MemoryPool& pool, Handshaker& handshaker);
 
   // For one of the shards, with each new map.
   void FollowMap(const ClusterMap& map);
