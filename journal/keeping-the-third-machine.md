@@ -45,7 +45,10 @@ In placement, a link that *was* broken now counts for less than a machine. One t
 `swarm-of-stopped-machines` fails 52 of its first 100 seeds on aa31933d: in 32 the tablets did not come back, and in 20 writes were only taken on two machines. With the rule it fails none of them.
 
 Two of the first 500 seeds then found an older fault. A server that has stopped serving goes on reporting while it saves, so its links look broken. Two such members of a tablet do not complain of each other,
-and so the repair kept those two and dropped the one that ran. A report now says that its server has stopped, and such a server is neither kept nor recruited.
+and so the repair kept those two and dropped the one that ran. A report now says that its server has stopped, and such a server is not recruited, nor kept once a member that runs has missed it.
+
+Replacing it at once failed 5 of 300 seeds. When the other two machines had crashed a moment before, the new epoch had only dead members,
+and nobody was left to say that it had never started. So the tablet stayed unavailable, though the stopped server's disk had all of it.
 
 ## What is left
 

@@ -26,10 +26,13 @@ std::string Diagnose(const Context& context, const Tablet& tablet) {
     return !left.empty() && context.reports.Hears(left.front().server) ? "its members are down"
                                                                        : "";
   }
-  // As when the power comes back: the rest are about to be found dead too.
+  // As when the power comes back: the rest are about to be found dead too. An epoch without the
+  // member whose disk has the tablet might then have nobody left to say that it never started.
   const auto is_unheard = [&](NodeId node) { return !context.reports.Hears(node.server); };
+  const auto has_stopped = [&](NodeId node) { return context.HasStopped(node.server); };
   if (live.size() < tablet.members.size() && std::ranges::all_of(live, is_unheard) &&
-      !HoldersOf(context, tablet.slots).empty()) {
+      (std::ranges::any_of(tablet.members, has_stopped) ||
+       !HoldersOf(context, tablet.slots).empty())) {
     return "";
   }
   for (const NodeId member : tablet.members) {

@@ -83,8 +83,11 @@ bool HeirSearch::IsAnyServerApartFrom(const Nodes& members) const {
 void Heirless::NoteSeat(const Tablet& tablet, NodeId leaver, bool is_final) {
   const bool is_copying = Includes(NotIn(tablet.stand_ins, tablet.filling), leaver) &&
                           !context_.reports.LacksMemory(leaver, tablet);
+  // If the others have crashed, it is about to be the only one that can serve.
+  const bool all_are_heard = std::ranges::all_of(
+      tablet.members, [&](NodeId member) { return context_.reports.Hears(member.server); });
   seats_.try_emplace(leaver.server, true).first->second &=
-      is_final && tablet.started && !is_copying;
+      is_final && tablet.started && !is_copying && all_are_heard;
 }
 
 void Heirless::EndRound() {

@@ -340,6 +340,8 @@ void Repair::ReplaceALeaver(Placement& placement, const HeirSearch& search, cons
   const bool has_a_hub = AroundAHub(context_, tablet) == tablet.members;
   for (const NodeId leaver : tablet.members) {
     if (!IsALeaver(context_, leaver.server)) continue;
+    // Its disk may have the last copy, so it keeps its seat until a member that runs misses it.
+    if (context_.HasStopped(leaver.server)) continue;
     if (!may_change) {
       heirless_.NoteSeat(tablet, leaver, has_a_hub);
       continue;
@@ -349,10 +351,9 @@ void Repair::ReplaceALeaver(Placement& placement, const HeirSearch& search, cons
     heirless_.NoteSeat(tablet, leaver, lacks_an_heir && !members);
     if (!members) continue;
     may_change = false;
-    const bool may_return = returns || lacks_an_heir || context_.HasStopped(leaver.server);
     Replace(placement, tablet,
-            {may_return ? absentees_.ProposeAfterFault(tablet, *members)
-                        : Propose(tablet, tablet.slots, *members)},
+            {returns || lacks_an_heir ? absentees_.ProposeAfterFault(tablet, *members)
+                                      : Propose(tablet, tablet.slots, *members)},
             context_.Server(leaver.server).name + " is leaving", Urgency::kPrompt,
             Cause::kDeparture);
   }

@@ -43,10 +43,14 @@ std::vector<Nodes> SurvivorsByPreference(const Context& context, const Tablet& t
   Nodes live = context.Live(tablet.members);
   if (live.empty()) return {context.Live(tablet.log_members)};
   // Two that have stopped do not complain of each other, and so would outnumber the one that runs.
+  // Without its complaint, that one may be dead, and their disks may have the last copies.
+  Nodes running = live;
   const auto has_stopped = [&](NodeId node) { return context.HasStopped(node.server); };
-  if (!std::ranges::all_of(live, has_stopped)) {
-    live.erase(std::remove_if(live.begin(), live.end(), has_stopped), live.end());
-  }
+  running.erase(std::remove_if(running.begin(), running.end(), has_stopped), running.end());
+  const auto is_missed = [&](NodeId node) {
+    return !context.detector.Reaches(node.server, running);
+  };
+  if (std::ranges::any_of(NotIn(running, live), is_missed)) live = running;
   std::vector<Nodes> sets;
   for (size_t mask = 1; mask < size_t{1} << live.size(); ++mask) {
     Nodes set;
