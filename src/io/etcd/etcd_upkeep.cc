@@ -32,6 +32,8 @@ constexpr int64_t kBytesPerRevision = 64;
 // Writing its metrics takes etcd about 5 ms.
 constexpr Duration kSurveyInterval = 30s;
 constexpr Duration kSurveyRetryInterval = 5s;
+// A new coordinator adds a few keys at once. If they never rest, etcd is treated as shared.
+constexpr int kSurveyTriesMax = 4;
 // Others may make a thousand revisions in an instant.
 constexpr Duration kReviewIntervalMin = 1s;
 // Each refusal costs a new login, which etcd makes slow on purpose.
@@ -90,13 +92,15 @@ std::optional<EtcdSpace> EtcdUpkeep::space() const {
 void EtcdUpkeep::Advance() {
   const bool reviews = IsReviewDue();
   // Another user may have come since the last survey, and must not lose its history.
-  if (calls_.Now() >= next_survey_at_ || (reviews && tenancy_ != Tenancy::kShared)) Survey();
+  if (calls_.Now() >= next_survey_at_ || (reviews && tenancy_ != Tenancy::kShared)) {
+    for (int tries = 1; !Survey() && tries < kSurveyTriesMax;) ++tries;
+  }
   if (reviews) Review();
 }
 
 // A range over the others' keys would hold up all of etcd's writes while it is counted, whatever
 // its limit. So the count of all keys comes from etcd's metrics.
-void EtcdUpkeep::Survey() {
+bool EtcdUpkeep::Survey() {
   tenancy_ = Tenancy::kUnknown;
   const absl::StatusOr<int64_t> own_keys = CountOwnKeys();
   const auto text = own_keys.ok() ? gateway_.ReadMetrics() : own_keys.status();
@@ -113,12 +117,15 @@ void EtcdUpkeep::Survey() {
       space_.reset();
     }
   }
-  if (!metrics.ok() || CountOwnKeys() != own_keys) return;
+  const absl::StatusOr<int64_t> own_keys_after = metrics.ok() ? CountOwnKeys() : metrics.status();
+  if (!own_keys_after.ok()) return true;
+  if (*own_keys_after != *own_keys) return false;
   tenancy_ = metrics->keys == *own_keys ? Tenancy::kOwn : Tenancy::kShared;
   if (tenancy_ == Tenancy::kShared && !std::exchange(has_told_of_sharing_, true)) {
     spdlog::info("etcd is shared, so a day of its history is kept, or the last {} KiB of ours",
                  SpanBytesMax() / 1024);
   }
+  return true;
 }
 
 absl::StatusOr<int64_t> EtcdUpkeep::CountOwnKeys() {

@@ -41,8 +41,9 @@ class EtcdUpkeep {
   enum class Tenancy : uint8_t { kUnknown, kOwn, kShared };
 
   void Advance();
-  // Finds out etcd's space and tenancy. It cannot tell the latter while keys come and go.
-  void Survey();
+  // Finds out etcd's space and tenancy. Returns false if it could not tell the latter only because
+  // this cluster's keys came or went meanwhile.
+  bool Survey();
   absl::StatusOr<int64_t> CountOwnKeys();
   // History is freed in spans, each when the next is complete. This is the most that one may take.
   int64_t SpanBytesMax() const;
