@@ -12,6 +12,8 @@ Shape DrawShape(Random& random, const SwarmOptions& options) {
               .tablets_per_shard = random.OneOf<size_t>({1, 1, 1, 2}),
               .chunk_bytes = random.OneOf<size_t>({64, 256, 2048, 32 * 1024}),
               .disks = options.disks};
+  // One cluster in six fills its copies as nearly full servers do.
+  shape.builds_slots = shape.servers != 8;
   if (options.collections)
     shape.chunk_bytes = std::min<size_t>(shape.chunk_bytes * kCollectionScale, 32 * 1024);
   if (options.memory) {

@@ -83,7 +83,9 @@ ServerProcess& Cluster::StartNamesake(ServerNumber number) {
   auto process = std::make_unique<ServerProcess>(
       world_, number,
       ShardOptions{
-          .server = info, .coordinators = shape_.coordinators, .chunk_bytes = shape_.chunk_bytes},
+          .server = info,
+          .coordinators = shape_.coordinators,
+          .chunk_bytes = {shape_.chunk_bytes, shape_.builds_slots ? shape_.chunk_bytes : 0}},
       disks_[number], shape_.backlog_bytes);
   ServerProcess& started = *process;
   every_process_.push_back(std::move(process));

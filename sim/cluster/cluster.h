@@ -28,6 +28,8 @@ struct Shape {
   // What may wait for a disk. It is small, so that in a short run disks fall behind.
   size_t backlog_bytes = 256 * 1024;
   bool auto_recover = false;
+  // If not, every server merges the records of a fill as they come, as a nearly full one does.
+  bool builds_slots = true;
 };
 
 // Servers are numbered from 0, and server n runs on host n under the name "sn".

@@ -10,6 +10,8 @@ namespace {
 // Small, so that a short run sweeps and removes files.
 constexpr DiskLimits kDiskLimits{.block_bytes = 8 * 1024, .slack_bytes = 64 * 1024};
 constexpr size_t kFileBytes = 32 * 1024;
+// It is longer where the weather slows bulk data down.
+constexpr Duration kRelayDelayMax = 100us;
 
 }  // namespace
 
@@ -27,6 +29,40 @@ ShardLoop::ShardLoop(Process& process, const ShardOptions& options, MemoryPool& 
   shard_ = std::make_unique<Shard>(options, process, *this, pool, &setup);
   scribe_.emplace(*folder, blocks_, rooms_found_, kFileBytes);
   WriteNowAndThen();
+}
+
+void ShardLoop::SendChunk(NodeId to, ListedChunk&& listed) {
+  const auto is_empty = [](const GatherList& list) { return list.Bytes() == 0; };
+  if (relayed_.empty() &&
+      (!shard_->store().CanShare() || std::ranges::all_of(listed.records, is_empty))) {
+    return Outbox::SendChunk(to, std::move(listed));
+  }
+  const Pin pin = shard_->store().PinRecords(listed.records);
+  Relay([this, to, pin, listed = std::move(listed)]() mutable {
+    Outbox::SendChunk(to, std::move(listed));
+    pin.Release();
+  });
+}
+
+bool ShardLoop::Delegate(const std::shared_ptr<IndexBuild>& index) {
+  // As on a server with no core to spare.
+  if (index->Size() % 4 == 0) return false;
+  Relay([this, index] {
+    while (index->Step()) continue;
+    Post([] {});
+  });
+  return true;
+}
+
+void ShardLoop::Relay(Task job) {
+  relayed_.push_back(std::move(job));
+  World& world = process().world();
+  const Duration delay_max = kRelayDelayMax + world.network.weather.bulk_delay / 4;
+  world.scheduler.After(world.random.Between(Duration{}, delay_max), [this] {
+    if (relayed_.empty()) return;
+    relayed_.front()();
+    relayed_.pop_front();
+  });
 }
 
 void ShardLoop::WriteNowAndThen() {
@@ -57,6 +93,7 @@ Instant ShardLoop::EndTurn() {
 
 void ShardLoop::OnCrash() {
   for (const auto& socket : std::exchange(sockets_, {})) socket->OnServerCrash();
+  relayed_.clear();
   if (shard_ != nullptr) shard_->inbox().Close();
   shard_.reset();
 }

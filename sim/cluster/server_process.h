@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -37,6 +38,11 @@ class ShardLoop : public Loop {
   Instant EndTurn() override;
   void OnCrash() override;
 
+  // These stand for the bulk relay, which gets to each a little later while the shard goes on.
+  void SendChunk(NodeId to, ListedChunk&& listed) override;
+  bool Delegate(const std::shared_ptr<IndexBuild>& index) override;
+  void Relay(Task job);
+
   // Stands for the disk's own thread.
   void WriteNowAndThen();
 
@@ -47,6 +53,7 @@ class ShardLoop : public Loop {
   std::optional<Scribe> scribe_;
   std::unique_ptr<Shard> shard_;
   std::vector<std::shared_ptr<Socket>> sockets_;
+  std::deque<Task> relayed_;
   bool flush_wanted_ = false;
 };
 

@@ -63,6 +63,7 @@ void LatePriorityPullRevivesNothing(Story& s) {
 }
 
 // In one turn a key is glimpsed, its slot completes and drops the key's tombstone, and it is read.
+// Only a slot that is merged can become complete in the turn in which a glimpse comes.
 void AGlimpseEndsWhenItsSlotIsComplete(Story& s) {
   s.See("SET k old", "+OK");
   std::deque<std::pair<NodeId, std::string>> withheld;
@@ -367,7 +368,9 @@ std::vector<Script> FillingStories() {
           {"deletion-outlives-the-bulk-pull", DeletionOutlivesTheBulkPull},
           {"late-priority-pull-revives-nothing", LatePriorityPullRevivesNothing<true>},
           {"late-glimpse-revives-nothing", LatePriorityPullRevivesNothing<false>},
-          {"a-glimpse-ends-when-its-slot-is-complete", AGlimpseEndsWhenItsSlotIsComplete},
+          {"a-glimpse-ends-when-its-slot-is-complete",
+           AGlimpseEndsWhenItsSlotIsComplete,
+           {.builds_slots = false}},
           {"a-key-that-is-read-again-is-kept", AKeyThatIsReadAgainIsKept},
           {"pipelined-reads-of-a-key-keep-their-order", PipelinedReadsOfAKeyKeepTheirOrder},
           {"once-records-move-with-the-slot", OnceRecordsMoveWithTheSlot},

@@ -38,6 +38,7 @@ std::vector<Script> PlacingStories();
 std::vector<Script> SilenceStories();
 std::vector<Script> SnapshotStories();
 std::vector<Script> PlannedAbsenceStories();
+std::vector<Script> SegmentStories();
 std::vector<Script> StandInStories();
 std::vector<Script> StoppedMachineStories();
 std::vector<Script> SweepStories();
@@ -74,6 +75,7 @@ std::vector<Case> Stories() {
   for (const Script& script : ClientStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : PlacingStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : TombstoneStories()) cases.push_back(CaseOf("story", script));
+  for (const Script& script : SegmentStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : CatchUpStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : OverloadStories()) cases.push_back(CaseOf("story", script));
   for (const Case& one : SmallOverloadCases()) cases.push_back(one);

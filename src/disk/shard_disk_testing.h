@@ -127,7 +127,7 @@ class SavingShard final : Clock, Outbox, TabletEvents {
   Store store_;
   ClusterMap map_;
   Context context_;
-  Tablets tablets_{context_, 1, 64 * kKiB};
+  Tablets tablets_{context_, 1};
   BlockQueue queue_;
   static inline Scribe::RoomsFound rooms_found_;
   Scribe scribe_;

@@ -31,10 +31,6 @@ constexpr Duration kSliceTimeMin = 5us;
 // The least shares of bulk data, so that every move ends, and a repair soon.
 constexpr double kMoveShareMin = 1.0 / 32;
 constexpr double kRepairShareMin = 1.0 / 8;
-// Gentle bulk work gets this part of the usual share, and saves up for no more than one slice.
-constexpr double kGentlePart = 1.0 / 4;
-constexpr double kGentleShareMin = 1.0 / 100;
-constexpr Duration kGentleCreditMax = 20us;
 
 // A shard polls for this long after a request. From about a thousand requests a second it never
 // sleeps, and one that is only monitored uses no CPU to speak of.
@@ -84,8 +80,8 @@ void Scheduler::EndForeground(Instant now, bool served) {
   };
   average(load_, kLoadMemory);
   average(steady_load_, kSteadyLoadMemory);
-  bulk_excess_ = std::max(bulk_excess_ - std::chrono::ceil<Duration>(passed * BulkShare()),
-                          IsGentle() ? -kGentleCreditMax : -kDebtMax);
+  bulk_excess_ =
+      std::max(bulk_excess_ - std::chrono::ceil<Duration>(passed * BulkShare()), -kDebtMax);
 }
 
 // It may have just missed the last turn.
@@ -102,7 +98,6 @@ double Scheduler::SpareAt(double load) const {
 
 double Scheduler::BulkShare() const {
   const double spare = SpareAt(load_);
-  if (IsGentle()) return std::max(kGentlePart * spare * spare, kGentleShareMin);
   return std::max(spare * spare, repairing_ ? kRepairShareMin : kMoveShareMin);
 }
 

@@ -86,9 +86,6 @@ class Scheduler {
   // higher while they repair a tablet that lacks a copy.
   double BulkShare() const;
   void SetRepairing(bool repairing) { repairing_ = repairing; }
-  // Whether bulk work may take its time. Among requests it then gets a smaller share, in single
-  // slices, unless it repairs. See journal/bugs/bug-p99-rises-in-a-move.md.
-  void SetUnhurried(bool unhurried) { unhurried_ = unhurried; }
 
   // When this is true, the caller should pass NoteCpuWait() the total time that the thread has ever
   // spent ready to run but waiting for a CPU.
@@ -116,7 +113,6 @@ class Scheduler {
   static constexpr double kGatheringLoad = 2.0 / 3;
 
   double SpareAt(double load) const;
-  bool IsGentle() const { return unhurried_ && !repairing_ && HasRequests(); }
   bool MayRun(const Task& task) const;
   Entry* NextTask(bool only_urgent);
 
@@ -140,7 +136,6 @@ class Scheduler {
   // What bulk slices have taken beyond their share. They wait while it is positive.
   Duration bulk_excess_{};
   bool repairing_ = false;
-  bool unhurried_ = false;
 
   Instant served_at_ = Instant::min();
   Instant contended_until_ = Instant::min();

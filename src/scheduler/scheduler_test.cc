@@ -1,6 +1,5 @@
 #include "scheduler/scheduler.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -89,9 +88,8 @@ TEST(Scheduler, AShardThatIsNeverIdleStillGivesTheBackgroundAShare) {
 }
 
 // Of a second in which requests take that many microseconds of every hundred.
-double BulkTimeAt(int percent_busy, bool repairing = false, bool unhurried = false) {
+double BulkTimeAt(int percent_busy, bool repairing = false) {
   Thread thread;
-  thread.scheduler.SetUnhurried(unhurried);
   const auto& bulk = thread.AddTask(1, 10us, /*is_bulk=*/true);
   thread.scheduler.SetRepairing(repairing);
   for (const Instant end = thread.Now() + 1s; thread.Now() < end;) {
@@ -113,32 +111,6 @@ TEST(Scheduler, BulkDataNeverStopsAndARepairGetsMore) {
   EXPECT_NEAR(BulkTimeAt(100), 1.0 / 32, 0.004);
   EXPECT_GT(BulkTimeAt(100, /*repairing=*/true), 1.0 / 18);
   EXPECT_GT(BulkTimeAt(85, /*repairing=*/true), 1.0 / 9);
-}
-
-TEST(Scheduler, UnhurriedBulkDataGetsLessButOnlyAmongRequestsAndNotInARepair) {
-  const auto unhurried = [](int busy, bool repairs) { return BulkTimeAt(busy, repairs, true); };
-  EXPECT_GT(unhurried(0, false), 0.95);
-  EXPECT_NEAR(unhurried(60, false), 0.04, 0.01);
-  EXPECT_NEAR(unhurried(90, false), 0.01, 0.001);
-  EXPECT_NEAR(unhurried(100, false), 0.01, 0.002);
-  EXPECT_EQ(unhurried(60, true), BulkTimeAt(60, true));
-}
-
-TEST(Scheduler, KnownIssueAMoveAmongRequestsGetsThreePercent) {
-  const double share = BulkTimeAt(90, /*repairing=*/false, /*unhurried=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(share, 0.029), "");
-}
-
-TEST(Scheduler, UnhurriedBulkDataSavesUpForNoBurstAmongRequests) {
-  Thread thread;
-  auto& bulk = thread.AddTask(1, 25us, /*is_bulk=*/true);
-  thread.scheduler.SetUnhurried(true);
-  bulk.pending = false;
-  thread.Serve(100ms, 0);
-  bulk.pending = true;
-  for (int i = 0; i < 10; ++i) thread.IdleTurn(100ns);
-  EXPECT_LE(bulk.time, 50us);
-  EXPECT_GE(bulk.time, 25us);
 }
 
 TEST(Scheduler, AShardIsCrowdedOnlyWhileItWaitsForItsCpuWithoutPolling) {

@@ -39,7 +39,7 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
       client_memory_(pool, options.client_memory_shares.value_or(options.server.shards)),
       waitlist_(client_memory_, runner_),
       run_queue_(clock, client_memory_),
-      tablets_(context_, options.server.shards, options.chunk_bytes),
+      tablets_(context_, options.server.shards),
       disk_(disk == nullptr
                 ? nullptr
                 : std::make_unique<ShardDisk>(context_, tablets_, options.server.name, *disk)),
@@ -64,6 +64,7 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
                 read_relay_,   overdue_reads_, *group_,
                 standstills_,  reader_,        Lookahead(*group_, options.index, tablets_.slots())},
       forwarder_(services_) {
+  context_.chunk_bytes = options.chunk_bytes;
   context_.disk_counts = &disk_counts_;
   context_.deadline_now = [this] { return DeadlineNow(); };
   context_.next_page = collection::Tree::NextPage;
@@ -94,6 +95,9 @@ void Shard::AddBackgroundTasks() {
   scheduler_.Add({.shares = 4,
                   .has_work = [this] { return !stopped_ && tablets_.slots().IsAbsorbing(); },
                   .run_slice = [this] { tablets_.fills().AbsorbSome(); }});
+  scheduler_.Add({.shares = 4,
+                  .has_work = [this] { return !stopped_ && tablets_.bulk_puller().HasWork(); },
+                  .run_slice = [this] { tablets_.bulk_puller().Work(); }});
   scheduler_.Add({.shares = 2,
                   .has_work = [this] { return expirer_.HasWork(); },
                   .run_slice = [this] { expirer_.Work(); },
@@ -308,20 +312,12 @@ void Shard::FinishTurn(std::optional<Instant> input_found_at, absl::FunctionRef<
   send();
 }
 
-// A shard that does the I/O too spends ten times as long on each byte, and is slow enough. Nor are
-// those held up who wait for memory to be freed, or for the copies of a finished fill to be saved.
-bool Shard::MayTakeItsTimeOverBulkData() {
-  if (does_bulk_io_ || context_.pool.Awaited() > 0) return false;
-  return disk_ == nullptr || !disk_->IsSavingPulledCopies() || tablets_.fills().AnyIncomplete();
-}
-
 void Shard::Advance() {
   standstills_.Check(context_.clock.Now());
   served_a_peer_ |= forwarder_.Receive();
   if (inbox().HasTasks()) RunPostedTasks();
   const Instant now = context_.clock.Now();
   scheduler_.SetRepairing(tablets_.IsRepairing());
-  scheduler_.SetUnhurried(MayTakeItsTimeOverBulkData());
   commands_.sweep_relay().Advance(now);
   if (!stopped_) tablets_.Advance(now);
   expiry_waits_.Advance(now);

@@ -46,8 +46,8 @@ struct ShardOptions {
   uint16_t index = 0;
   // Reports go to NodeId::Coordinator(0) and up.
   uint16_t coordinators = 1;
-  // Of records in a bulk chunk: small enough to make or merge in one slice.
-  size_t chunk_bytes = 32 * 1024;
+  // Small enough to make or merge in one slice.
+  ChunkBytes chunk_bytes{.records = 32 * 1024, .segments = 32 * 1024};
   Users users;
   bool scripts_are_off = false;
   BusyPoll busy_poll = BusyPoll::kOff;
@@ -108,8 +108,7 @@ class Shard : private TabletEvents, private NodeView {
   // Null without one.
   ShardDisk* disk() { return disk_.get(); }
 
-  void SetChunkBytes(size_t bytes) { tablets_.donor().SetChunkBytes(bytes); }
-  void SetDoesBulkIo(bool does) { does_bulk_io_ = does; }
+  void SetChunkBytes(ChunkBytes bytes) { context_.chunk_bytes = bytes; }
   // To borrow blocks from, for bulk data on its way in.
   Store& store() { return store_; }
 
@@ -133,7 +132,6 @@ class Shard : private TabletEvents, private NodeView {
   bool FollowsTheMap() const;
   KeyCounts CountKeyLookups() const;
   void AddBackgroundTasks();
-  bool MayTakeItsTimeOverBulkData();
   void Advance();
   void RunPostedTasks();
   bool IsInALoss(const MapUpdate& update) const;
@@ -233,7 +231,6 @@ class Shard : private TabletEvents, private NodeView {
   // When this turn began, if it had queued requests.
   std::optional<Instant> found_queued_at_;
   bool stopped_ = false;
-  bool does_bulk_io_ = false;
   bool is_told_to_restart_ = false;
 };
 

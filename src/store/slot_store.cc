@@ -96,7 +96,7 @@ bool SlotStore::Apply(std::string_view run) {
     const uint32_t hash = IndexHashOf(record->key);
     IndexEntry* entry = Lookup(record->key, hash);
     if (entry != nullptr && CanOverwrite(log_.Read(entry->Where()), *record) &&
-        !account_.IsPinned()) {
+        log_.MayOverwrite(entry->Where())) {
       Count(log_.Read(entry->Where()), -1);
       Count(*record, +1);
       review_list_.OnReplaced(log_.Read(entry->Where()), *record);

@@ -97,12 +97,13 @@ class SlotStore {
   // ever go to the end, so a sweep that ends has seen every record that is current at that moment.
   // Any cursor value is safe to pass.
   bool Export(LogCursor& cursor, size_t bytes_max, VersionRange versions, std::string& out) const;
-  // The same, and it also takes the cursor of a sweep by hash, whose records it lists without
-  // reading them. `list` must be empty.
+  // The same, but it lists whole segments without reading them. It also takes the cursor of a sweep
+  // by hash, whose records it lists singly. `list` must be empty.
   bool Export(LogCursor& cursor, size_t bytes_max, VersionRange versions, GatherList& list);
 
-  // A cursor for a sweep in the order of the index, which is far cheaper to merge. It sees every
-  // record that is current from its start to its end, but may miss any that comes meanwhile.
+  // A cursor for a sweep in the order of the index, which is far cheaper for MergeBulk(), and
+  // which the cleaner cannot lengthen. It sees every record that is current from its start to its
+  // end, but may miss any that comes meanwhile.
   LogCursor StartOfSweepByHash() const;
 
   // Visits about `count` live records of users in the order of IndexHashOf(), from `hash_from`.
@@ -145,6 +146,7 @@ class SlotStore {
   DigestPart DigestOfPart(uint32_t hash_from, size_t count) const;
 
  private:
+  friend class SlotBuilder;
   friend class SlotSnapshots;
   friend class Store;
 
@@ -153,11 +155,14 @@ class SlotStore {
   IndexEntry* Lookup(const Key& key, uint32_t hash) const;
   bool ListByHash(uint64_t& position, size_t bytes_max, GatherList& list) const;
   void TakeAsSegment(BulkRun::Piece& piece, std::span<const BulkRun::Entry> entries);
+  // For a record that is in the log and counted: it, or another of its key, is retired.
+  void IndexOrRetire(uint32_t hash, Location at);
   bool Replaces(const Record& record, Location old_at) const;
   // `entry` is the key's, if it has one.
   void Merge(const Record& record, uint32_t hash, SlotLog::Outlook outlook, IndexEntry* entry);
   void Retire(Location location);
   void Count(const Record& record, int sign);
+  void Count(const BulkRun::Piece& piece);
 
   // Copies the survivors of a few wasteful segments to the end of the log, which frees those.
   // Returns what that cost, in records.
@@ -179,8 +184,9 @@ class SlotStore {
   SlotLatch& latch_;
   size_t key_value_bytes_ = 0;
   size_t expiring_records_ = 0;
-  Store* store_;      // Null once discarded.
-  size_t place_ = 0;  // In the store's list.
+  Store* store_;  // Null once discarded.
+  // In the store's list, which does not have a slot that is still being built.
+  std::optional<uint32_t> place_;
   uint32_t snapshots_ = 0;
 };
 

@@ -20,9 +20,6 @@ constexpr size_t kRecordsSweptByHashMax = 16'000'000;
 // Indexing a record costs the receiver about as much as this many of its bytes do.
 constexpr size_t kRecordBytesMin = 128;
 
-// A sweep along the log copies its records at once, within the slice.
-constexpr size_t kCopiedBytesMax = 128 * kKiB;
-
 }  // namespace
 
 LogCursor SlotStore::StartOfSweepByHash() const {
@@ -40,12 +37,12 @@ bool SlotStore::Export(LogCursor& cursor, size_t bytes_max, VersionRange version
 bool SlotStore::Export(LogCursor& cursor, size_t bytes_max, VersionRange versions,
                        GatherList& list) {
   auto position = static_cast<uint64_t>(cursor);
-  if ((position & kByHash) == 0) {
-    return Export(cursor, std::min(bytes_max, kCopiedBytesMax), versions, list.copied_);
-  }
   list.versions_ = versions;
   list.account_ = &account_;
-  const bool done = ListByHash(position, bytes_max, list);
+  const bool done = (position & kByHash) != 0
+                        ? ListByHash(position, bytes_max, list)
+                        : log_.Export(position, bytes_max, versions, list.copied_, &list.segments_);
+  for (const SegmentView& segment : list.segments_) list.estimated_bytes_ += segment.bytes.size();
   cursor = LogCursor{position};
   return done;
 }
@@ -118,26 +115,32 @@ void SlotStore::TakeAsSegment(BulkRun::Piece& piece, std::span<const BulkRun::En
     for (const BulkRun::Entry& entry : entries) index_.Prefetch(entry.hash);
   }
   const uint32_t segment = log_.AppendSegment(piece);
-  account_.Add(&Footprint::records, piece.user_records);
-  expiring_records_ += piece.expiring_records;
-  key_value_bytes_ += piece.key_value_bytes;
-  store_->writes_ += entries.size();
-  for (const CollectionId& id : piece.anchors) review_list_.Add(id);
+  Count(piece);
   for (; !entries.empty(); entries = entries.subspan(1)) {
     if (piece.sorted) entries = index_.Append(entries, segment);
     if (entries.empty()) break;
-    const auto [hash, offset] = entries.front();
-    const Location at{segment, offset};
-    IndexEntry* entry = index_.FindOrInsert(
-        hash, at, [&](Location other) { return log_.Read(other).key == log_.Read(at).key; });
-    if (entry == nullptr) continue;
-    if (Replaces(log_.Read(at), entry->Where())) {
-      review_list_.OnReplaced(log_.Read(entry->Where()), log_.Read(at));
-      Retire(entry->Where());
-      entry->MoveTo(at);
-    } else {
-      Retire(at);
-    }
+    IndexOrRetire(entries.front().hash, {segment, entries.front().offset});
+  }
+}
+
+void SlotStore::Count(const BulkRun::Piece& piece) {
+  account_.Add(&Footprint::records, piece.user_records);
+  expiring_records_ += piece.expiring_records;
+  key_value_bytes_ += piece.key_value_bytes;
+  store_->writes_ += piece.records;
+  for (const CollectionId& id : piece.anchors) review_list_.Add(id);
+}
+
+void SlotStore::IndexOrRetire(uint32_t hash, Location at) {
+  IndexEntry* entry = index_.FindOrInsert(
+      hash, at, [&](Location other) { return log_.Read(other).key == log_.Read(at).key; });
+  if (entry == nullptr) return;
+  if (Replaces(log_.Read(at), entry->Where())) {
+    review_list_.OnReplaced(log_.Read(entry->Where()), log_.Read(at));
+    Retire(entry->Where());
+    entry->MoveTo(at);
+  } else {
+    Retire(at);
   }
 }
 

@@ -58,11 +58,20 @@ Store::Store(MemoryPool& pool)
       arena_(pool) {}
 
 std::unique_ptr<SlotStore> Store::Create(Slot of) {
-  std::unique_ptr<SlotStore> slot(
-      new SlotStore(*this, Account(pool_, arena_, usage_, of), arena_.LatchOf(of)));
-  slot->place_ = slots_.size();
-  slots_.push_back(slot.get());
+  std::unique_ptr<SlotStore> slot = CreateUnlisted(of);
+  Enlist(*slot);
   return slot;
+}
+
+std::unique_ptr<SlotStore> Store::CreateUnlisted(Slot of) {
+  return std::unique_ptr<SlotStore>(
+      new SlotStore(*this, Account(pool_, arena_, unlisted_usage_, of), arena_.LatchOf(of)));
+}
+
+void Store::Enlist(SlotStore& slot) {
+  slot.account_.TransferTo(usage_);
+  slot.place_ = static_cast<uint32_t>(slots_.size());
+  slots_.push_back(&slot);
 }
 
 void Store::Discard(std::unique_ptr<SlotStore> slot) {
@@ -74,9 +83,11 @@ void Store::Discard(std::unique_ptr<SlotStore> slot) {
 
 void Store::Forget(SlotStore& slot) {
   snapshots_.EndAllOf(slot);
-  slots_.back()->place_ = slot.place_;
-  slots_[slot.place_] = slots_.back();
-  slots_.pop_back();
+  if (const std::optional<uint32_t> place = slot.place_) {
+    slots_.back()->place_ = place;
+    slots_[*place] = slots_.back();
+    slots_.pop_back();
+  }
   slot.store_ = nullptr;
   slot.account_.TransferTo(discarded_usage_);
 }

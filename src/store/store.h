@@ -89,10 +89,14 @@ class Store {
   size_t NeededBytes() const { return usage_.held_bytes - usage_.GarbageBytes(); }
 
  private:
+  friend class SlotBuilder;
   friend class SlotStore;
 
   enum class Chore { kNone, kFree, kCompact, kPack, kClean };
 
+  // Until it is enlisted, the slot is not cleaned, and is in none of the store's sums.
+  std::unique_ptr<SlotStore> CreateUnlisted(Slot of);
+  void Enlist(SlotStore& slot);
   void Forget(SlotStore& slot);
 
   Chore NextChore() const;
@@ -114,6 +118,7 @@ class Store {
   size_t negligible_bytes_;
   Arena arena_;
   Footprint usage_;
+  Footprint unlisted_usage_;
   std::vector<SlotStore*> slots_;
   size_t cleaning_hand_ = 0;
   size_t packing_hand_ = 0;

@@ -37,6 +37,14 @@ class TabletEvents {
   virtual void OnNews() = 0;
 };
 
+// How much bulk data one message should carry.
+struct ChunkBytes {
+  // Of records that a shard lists or merges one by one.
+  size_t records = 0;
+  // Of those that it only pins or adopts, a segment at a time. With 0 it builds no slot.
+  size_t segments = 0;
+};
+
 // The surroundings that every part of one shard's protocol shares.
 struct Context {
   NodeId self;
@@ -46,6 +54,7 @@ struct Context {
   Store& store;
   const ClusterMap& map;
   TabletEvents& events;
+  ChunkBytes chunk_bytes;
   ClusterClock time{clock, map, self.server};
   // Set by the shard, for the commands that it runs.
   DiskCounts* disk_counts = nullptr;

@@ -39,7 +39,7 @@ Sealed AnswerTo(const Seal& seal, const SlotTable& table) {
 
 }  // namespace
 
-Tablets::Tablets(Context& context, int shards, size_t chunk_bytes)
+Tablets::Tablets(Context& context, int shards)
     : context_(context),
       slots_(context),
       replicas_(context, slots_),
@@ -48,7 +48,7 @@ Tablets::Tablets(Context& context, int shards, size_t chunk_bytes)
       reservations_(context, slots_, fills_),
       bulk_puller_(context, slots_, fills_),
       key_puller_(context, slots_, fills_, shards),
-      donor_(context, slots_, chunk_bytes),
+      donor_(context, slots_),
       next_tick_(context.clock.Now()) {}
 
 void Tablets::OnMapChanged(std::span<const Tablet> changed) {

@@ -25,7 +25,7 @@ namespace gimbal {
 // to the one that it concerns, and each turn lets them all send.
 class Tablets {
  public:
-  Tablets(Context& context, int shards, size_t chunk_bytes);
+  Tablets(Context& context, int shards);
 
   // The map has changed, and these are the tablets in it that did.
   void OnMapChanged(std::span<const Tablet> changed);
@@ -79,6 +79,7 @@ class Tablets {
   Duration PulledInVainFor() const { return bulk_puller_.AskedInVainFor(); }
   const LinkWindow& window() const { return bulk_puller_.window(); }
   Probes& probes() { return probes_; }
+  BulkPuller& bulk_puller() { return bulk_puller_; }
   Donor& donor() { return donor_; }
   KeyPuller& key_puller() { return key_puller_; }
   // For a moment, the tablet fills as fast as it can, whatever its move's cap.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -60,6 +61,8 @@ inline Lane LaneOf(const Message& message) {
              : Lane::kUrgent;
 }
 
+class IndexBuild;
+
 // Where protocol code puts its messages. They may be lost, delayed, repeated or reordered, but
 // never reach another incarnation than the one named. Send() copies what it needs and never calls
 // back; a node may send to itself.
@@ -72,6 +75,8 @@ class Outbox {
     std::string buffer;
     Send(to, listed.Gather(buffer));
   }
+  // Returns true if that thread will take all the steps, and then give the node a turn.
+  virtual bool Delegate(const std::shared_ptr<IndexBuild>& /*index*/) { return false; }
 };
 
 }  // namespace gimbal

@@ -77,7 +77,10 @@ struct SlotAsk {
   Version kept_through{};
   // As in a KeyAsk.
   Epoch recovered{};
-  GIMBAL_FIELDS(slot, since, cursor, kept, kept_through, recovered)
+  // Unless 0, the filler would build a whole, complete copy off its shard. That should then come in
+  // the order of the log, in chunks of up to this size. Format 7 sends it by hash, which will do.
+  uint32_t segment_bytes = 0;
+  GIMBAL_FIELDS(slot, since, cursor, kept, kept_through, recovered, segment_bytes)
 
   bool Valid() const { return slot < kSlotCount; }
 };

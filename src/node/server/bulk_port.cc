@@ -8,11 +8,15 @@ namespace {
 // Even an idle relay has connections to time out.
 constexpr Duration kStepInterval = 1s;
 
-// Larger ones take less of a shard's time in all, but in slices that show in the requests' p99.
-// See journal/the-tail-sets-the-pace.md.
-constexpr size_t kRelayedChunkBytes = 64 * kKiB;
+// Larger chunks of records take less of a shard's time in all, but in slices that show in the
+// requests' p99; see journal/the-tail-sets-the-pace.md. Those of segments still fit in the relay's
+// cache.
+constexpr ChunkBytes kRelayedChunkBytes{.records = 64 * kKiB, .segments = 256 * kKiB};
 // A shard gathers and sends this much in one slice.
-constexpr size_t kSteppedChunkBytes = 32 * kKiB;
+constexpr ChunkBytes kSteppedChunkBytes{.records = 32 * kKiB, .segments = 32 * kKiB};
+
+// A smaller index takes a shard no longer than handing it over.
+constexpr size_t kDelegatedEntriesMin = 128;
 
 }  // namespace
 
@@ -34,7 +38,7 @@ void BulkPort::FollowRelay(bool is_crowded) {
   relay_watcher_.step_due = Instant::min();
 }
 
-size_t BulkPort::ChunkBytes() const {
+ChunkBytes BulkPort::ChunkSizes() const {
   return steps_relay_ ? kSteppedChunkBytes : kRelayedChunkBytes;
 }
 
@@ -63,6 +67,15 @@ void BulkPort::SendChunk(NodeId to, const Endpoint& port, ListedChunk&& listed, 
   parcel->pin = store.PinRecords(listed.records);
   parcel->chunk = std::move(listed);
   dock_.outbound.Send(parcel);
+}
+
+bool BulkPort::Delegate(const std::shared_ptr<IndexBuild>& index) {
+  if (!relay_.has_own_thread() || index->Size() < kDelegatedEntriesMin) return false;
+  Parcel* parcel = dock_.outbound.Borrow();
+  if (parcel == nullptr) return false;
+  parcel->index = index;
+  dock_.outbound.Send(parcel);
+  return true;
 }
 
 bool BulkPort::HasWork(const Clock& clock, bool polls) {

@@ -5,6 +5,7 @@
 
 #include "io/peer/mesh.h"
 #include "node/server/bulk_relay.h"
+#include "tablet/context.h"
 
 namespace gimbal {
 
@@ -15,11 +16,12 @@ class BulkPort final {
 
   // To be called in each turn.
   void FollowRelay(bool is_crowded);
-  bool steps_relay() const { return steps_relay_; }
-  size_t ChunkBytes() const;
+  ChunkBytes ChunkSizes() const;
 
   void Send(NodeId to, const Endpoint& port, const Message& message);
   void SendChunk(NodeId to, const Endpoint& port, ListedChunk&& listed, Store& store);
+  // See Outbox.
+  bool Delegate(const std::shared_ptr<IndexBuild>& index);
 
   // Unless the shard `polls`, a delivery that comes later wakes it.
   bool HasWork(const Clock& clock, bool polls);

@@ -20,6 +20,8 @@ constexpr Duration kPollingTime = 5 * kPollInterval;
 // its own for milliseconds. See journal/bugs/bug-p99-rises-in-a-move.md.
 constexpr Duration kPollingTimeOnItsOwnCore = 50ms;
 constexpr Duration kCrowdedWait = 50ms;
+// For more records than a turn can receive, and yet no connection waits long.
+constexpr int kIndexStepsPerTurn = 8;
 
 }  // namespace
 
@@ -89,8 +91,9 @@ bool BulkRelay::Turn(Instant deadline) {
   const bool filled = FillDeliveries();
   const bool sent = SendParcels();
   mesh_.Flush();
-  if (filled || sent) polls_until_ = loop_.Now() + polling_time_;
-  return sent || mesh_.HasOwn() || loop_.Behind();
+  const bool built = BuildIndexes();
+  if (filled || sent || built) polls_until_ = loop_.Now() + polling_time_;
+  return sent || built || mesh_.HasOwn() || loop_.Behind();
 }
 
 bool BulkRelay::SendParcels() {
@@ -98,6 +101,12 @@ bool BulkRelay::SendParcels() {
   for (size_t shard = 0; shard < docks_.size(); ++shard) {
     Parcel* parcel = polls_ ? docks_[shard].outbound.Poll() : docks_[shard].outbound.Receive();
     if (parcel == nullptr) continue;
+    any = true;
+    if (parcel->index != nullptr) {
+      indexes_.emplace_back(std::move(parcel->index), &docks_[shard]);
+      docks_[shard].outbound.Return(parcel);
+      continue;
+    }
     if (parcel->pin) {
       const Message chunk = parcel->chunk.Gather(gathered_);
       parcel->pin->Release();
@@ -107,7 +116,6 @@ bool BulkRelay::SendParcels() {
     mesh_.Send({parcel->peer.server},
                Relayed{static_cast<uint16_t>(shard), parcel->peer.shard, parcel->messages});
     docks_[shard].outbound.Return(parcel);
-    any = true;
   }
   return any;
 }
@@ -122,6 +130,22 @@ bool BulkRelay::FillDeliveries() {
     }
   }
   return any;
+}
+
+bool BulkRelay::BuildIndexes() {
+  if (indexes_.empty()) return false;
+  for (int steps = has_own_thread_ ? kIndexStepsPerTurn : 1; steps > 0; --steps) {
+    const auto& [index, dock] = indexes_.front();
+    if (index->Step()) continue;
+    // An empty delivery wakes the shard. If none is left, others are about to.
+    if (Delivery* delivery = dock->inbound.Borrow()) {
+      delivery->Unpack({}, {});
+      dock->inbound.Send(delivery);
+    }
+    indexes_.pop_front();
+    if (indexes_.empty()) break;
+  }
+  return true;
 }
 
 void BulkRelay::OnMessage(NodeId from, const Message& message) {

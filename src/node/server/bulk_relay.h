@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <deque>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -12,6 +13,7 @@
 #include "io/peer/mesh.h"
 #include "node/server/cpus.h"
 #include "node/server/delivery.h"
+#include "store/index/index_build.h"
 
 namespace gimbal {
 
@@ -26,6 +28,8 @@ struct Parcel {
   std::optional<Pin> pin;
   ListedChunk chunk;
   std::string messages;
+  // If set, the parcel is no message but only this work for the relay.
+  std::shared_ptr<IndexBuild> index;
 };
 
 // Does a server's bulk I/O. System calls, checksums and copies are most of what bulk data costs, so
@@ -68,9 +72,10 @@ class BulkRelay final : private Mesh::Node {
   void Run();
   bool IsCrowded() const;
   bool Turn(Instant deadline);
-  // Both return whether there was anything to do.
+  // All return whether there was anything to do.
   bool SendParcels();
   bool FillDeliveries();
+  bool BuildIndexes();
 
   void OnMessage(NodeId from, const Message& message) override;
   std::optional<Address> Locate(NodeId peer) override;
@@ -84,6 +89,8 @@ class BulkRelay final : private Mesh::Node {
   Mesh mesh_;
   const Parcel* sending_ = nullptr;
   std::string gathered_;
+  // Each with the dock of its shard. A shard has only so many slots that wait for this.
+  std::deque<std::pair<std::shared_ptr<IndexBuild>, Dock*>> indexes_;
   // Until then its thread looks for work at short intervals, so that shards need not wake it.
   Instant polls_until_;
   bool polls_ = false;

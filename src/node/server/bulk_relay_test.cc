@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "node/server/bulk_port.h"
+#include "store/slot_builder.h"
 
 namespace gimbal {
 namespace {
@@ -29,10 +30,11 @@ class RelayedShard final : private Mesh::Node {
   bool has_all() const { return has_all_; }
   bool steps_relay() const { return !relay_.has_own_thread(); }
 
-  void StartOver() {
+  void StartOver(bool as_segments = false) {
     store_.Discard(std::exchange(slot_, store_.Create()));
-    has_all_ = false;
-    Pull(peer_->slot().StartOfSweepByHash());
+    has_all_ = is_sealed_ = false;
+    builder_ = as_segments ? std::make_unique<SlotBuilder>(store_, kNoSlot) : nullptr;
+    Pull(as_segments ? LogCursor{} : peer_->slot().StartOfSweepByHash());
   }
 
   void Turn(bool is_crowded) {
@@ -40,6 +42,11 @@ class RelayedShard final : private Mesh::Node {
     loop_.Poll(Instant{});
     if (port_.HasWork(clock_, false)) port_.Work(*this, store_, clock_);
     store_.Work();
+    if (!is_sealed_ || has_all_ || !builder_->CanWork()) return;
+    if (std::unique_ptr<SlotStore> successor = builder_->Work(*slot_)) {
+      store_.Discard(std::exchange(slot_, std::move(successor)));
+      has_all_ = true;
+    }
   }
 
  private:
@@ -52,14 +59,20 @@ class RelayedShard final : private Mesh::Node {
       ListedChunk listed{{.parts = {{.next = pull->asks.front().cursor}}}, {{}}};
       SlotPart& part = listed.chunk.parts.front();
       listed.chunk.last =
-          slot_->Export(part.next.position, port_.ChunkBytes(), {}, listed.records.front());
+          slot_->Export(part.next.position, port_.ChunkSizes().records, {}, listed.records.front());
       return port_.SendChunk(peer_->id_, peer_->address_, std::move(listed), store_);
     }
     const auto& chunk = std::get<SlotChunk>(message);
+    if (!chunk.last) Pull(chunk.parts.front().next.position);
+    if (builder_ != nullptr) {
+      builder_->Add(*chunk.parts.front().surveyed);
+      is_sealed_ = chunk.last;
+      if (is_sealed_) builder_->Seal(std::bind_front(&BulkPort::Delegate, &port_));
+      return;
+    }
     slot_->Expect(peer_->slot().IndexSize());
     slot_->MergeBulk(*chunk.parts.front().surveyed);
     has_all_ = chunk.last;
-    if (!has_all_) Pull(chunk.parts.front().next.position);
   }
   std::optional<Address> Locate(NodeId /*peer*/) override { return std::nullopt; }
 
@@ -69,6 +82,8 @@ class RelayedShard final : private Mesh::Node {
   MemoryPool pool_{256 * kMiB, MemoryPool::Backing::kMapped};
   Store store_{pool_};
   std::unique_ptr<SlotStore> slot_ = store_.Create();
+  std::unique_ptr<SlotBuilder> builder_;
+  bool is_sealed_ = false;
   Resolver resolver_;
   EventLoop loop_;
   BulkRelay relay_;
@@ -97,8 +112,8 @@ TEST(BulkRelay, CopiesASlotUnderWritesWhileItsWorkPassesBetweenItsThreadAndTheSh
 
   const SystemClock clock;
   bool is_crowded = false;
-  for (int changes = 0; changes < 12;) {
-    filler.StartOver();
+  for (int changes = 0, copies = 0; changes < 24 || copies < 4; ++copies) {
+    filler.StartOver(/*as_segments=*/copies % 2 == 0);
     for (const Instant deadline = clock.Now() + 60s; !filler.has_all();) {
       ASSERT_LT(clock.Now(), deadline);
       const std::string write = WriteOfVersion(++version);

@@ -145,8 +145,7 @@ void ShardThread::Run(uint16_t index, const std::shared_ptr<Witness>& witness) {
   const CpuWaitClock waits;
   while (!stopping_) {
     bulk_.FollowRelay(shard_.scheduler().IsCrowded());
-    shard_.SetChunkBytes(bulk_.ChunkBytes());
-    shard_.SetDoesBulkIo(bulk_.steps_relay());
+    shard_.SetChunkBytes(bulk_.ChunkSizes());
     Turn();
     if (shard_.departure()) FollowDeparture();
     if (shard_.scheduler().WantsCpuWait()) NoteCpuWait(waits.Read());

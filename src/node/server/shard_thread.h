@@ -77,6 +77,7 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
 
   void Send(NodeId to, const Message& message) override;
   void SendChunk(NodeId to, ListedChunk&& listed) override;
+  bool Delegate(const std::shared_ptr<IndexBuild>& index) override { return bulk_.Delegate(index); }
   void OnMessage(NodeId from, const Message& message) override;
   std::optional<Address> Locate(NodeId peer) override;
   void OnDialFailed(const Address& address) override { resolver_.PassOver(address); }

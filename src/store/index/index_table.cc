@@ -26,6 +26,14 @@ void Clear(IndexEntry* entries, size_t count) {
   std::memset(static_cast<void*>(entries), IndexEntry::kEmpty, count * sizeof(IndexEntry));
 }
 
+// It looks at whole stretches of kLongRun, so it finds any run that is twice as long.
+bool HasLongRun(IndexTable::Entries cells) {
+  for (size_t at = 0; at + kLongRun <= cells.size(); at += kLongRun) {
+    if (std::ranges::none_of(cells.subspan(at, kLongRun), &IndexEntry::IsEmpty)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 IndexTable IndexTable::Build(Account& account, int depth, size_t expected, Entries low,
@@ -39,20 +47,48 @@ IndexTable IndexTable::Build(Account& account, int depth, size_t expected, Entri
   const size_t bytes = (table.capacity_ + samples) * sizeof(IndexEntry);
   table.block_ = account.Allocate(bytes, bytes);
   if (table.sampled_) table.TakeSamples(low, high);
-  IndexEntry* out = table.Data();
-  Clear(out, table.capacity_);
-  size_t next = 0;
-  size_t latest = table.capacity_ - table.size_;  // Leaves room for those still to come.
-  for (const Entries entries : {low, high}) {
-    for (const IndexEntry entry : entries) {
-      if (entry.IsEmpty()) continue;
-      next = std::min(std::max(next, table.HomeOf(entry.Hash())), latest++);
-      out[next++] = entry;
-    }
-  }
-  if (table.sampled_ || !table.HasLongRun()) return table;
+  table.LayOut(low, high, table.Data());
+  if (table.sampled_ || !HasLongRun(table.All())) return table;
   table.Free(account);
   return Build(account, depth, expected, low, high, Homes::kSampled);
+}
+
+IndexTable::Draft IndexTable::DraftOf(int depth, Entries entries) {
+  IndexTable shape;
+  shape.depth_ = static_cast<uint8_t>(depth);
+  shape.size_ = static_cast<uint32_t>(entries.size());
+  // No roomier than a table that was told how many to expect.
+  shape.capacity_ = static_cast<uint32_t>(
+      std::min(CapacityFor(shape.size_, 0), CapacityFor(0, shape.size_) + kSmallStep));
+  Draft draft{std::vector<char>(shape.capacity_ * sizeof(IndexEntry)), shape.size_, shape.depth_};
+  auto* cells = reinterpret_cast<IndexEntry*>(draft.cells.data());
+  shape.LayOut(entries, {}, cells);
+  if (entries.empty() || HasLongRun({cells, shape.capacity_})) return {.depth = shape.depth_};
+  return draft;
+}
+
+IndexTable IndexTable::CopyOf(Account& account, const Draft& draft) {
+  if (draft.size == 0) return Build(account, draft.depth, 0, {}, {}, Homes::kScaledUnlessCrowded);
+  IndexTable table;
+  table.depth_ = draft.depth;
+  table.size_ = draft.size;
+  table.capacity_ = static_cast<uint32_t>(draft.cells.size() / sizeof(IndexEntry));
+  table.block_ = account.Allocate(draft.cells.size(), draft.cells.size());
+  std::memcpy(table.block_.Data(), draft.cells.data(), draft.cells.size());
+  return table;
+}
+
+void IndexTable::LayOut(Entries low, Entries high, IndexEntry* cells) const {
+  Clear(cells, capacity_);
+  size_t next = 0;
+  size_t latest = capacity_ - size_;  // Leaves room for those still to come.
+  for (const Entries entries : {low, high}) {
+    for (const IndexEntry& entry : entries) {
+      if (entry.IsEmpty()) continue;
+      next = std::min(std::max(next, HomeOf(entry.Hash())), latest++);
+      cells[next++] = entry;
+    }
+  }
 }
 
 IndexTable::Entries IndexTable::Samples() const {
@@ -77,14 +113,6 @@ size_t IndexTable::SampledHomeOf(uint32_t hash) const {
   const Entries later = Samples().subspan(1);
   return kCellsPerSample *
          (std::ranges::upper_bound(later, hash, {}, &IndexEntry::Hash) - later.begin());
-}
-
-// It looks at whole stretches of kLongRun, so it finds any run that is twice as long.
-bool IndexTable::HasLongRun() const {
-  for (size_t at = 0; at + kLongRun <= capacity_; at += kLongRun) {
-    if (std::ranges::none_of(All().subspan(at, kLongRun), &IndexEntry::IsEmpty)) return true;
-  }
-  return false;
 }
 
 bool IndexTable::IsSparse() const { return size_ + kSmallStep < capacity_ / 2; }

@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "base/prefetch.h"
 #include "store/log/bulk_run.h"
@@ -64,6 +65,17 @@ class IndexTable {
   enum class Homes : uint8_t { kScaledUnlessCrowded, kSampled };
   static IndexTable Build(Account& account, int depth, size_t expected, Entries low, Entries high,
                           Homes homes);
+
+  // A table on the heap, which any thread can make.
+  struct Draft {
+    std::vector<char> cells;
+    uint32_t size = 0;
+    uint8_t depth = 0;
+  };
+  // Of sorted entries. It is empty if their hashes are crowded.
+  static Draft DraftOf(int depth, Entries entries);
+  static IndexTable CopyOf(Account& account, const Draft& draft);
+
   void Free(Account& account) { account.Free(block_); }
 
   int Depth() const { return depth_; }
@@ -129,7 +141,8 @@ class IndexTable {
   size_t SampledHomeOf(uint32_t hash) const;
   Entries Samples() const;
   void TakeSamples(Entries low, Entries high);
-  bool HasLongRun() const;
+  // Puts the entries, `size_` of them, into `capacity_` cells.
+  void LayOut(Entries low, Entries high, IndexEntry* cells) const;
 
   Block block_;
   uint32_t capacity_ = 0;

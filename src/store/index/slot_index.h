@@ -24,7 +24,37 @@ namespace gimbal {
 // cut off as a piece, which has the hashes from its first up to the next piece or table.
 class SlotIndex {
  public:
+  // No table of random hashes comes near this.
+  static constexpr size_t kCutAtEntries = 2048;
+
+  static size_t TablesFor(size_t entries) {
+    return (entries + kTableEntriesMax - 1) / kTableEntriesMax;
+  }
+  // Tables are numbered by the top bits of the hash read backwards, so that splitting one only
+  // ever adds a table at the end.
+  static size_t TableOf(uint32_t hash, size_t tables) {
+    uint32_t reversed = __builtin_bswap32(hash);
+    reversed = (reversed & 0x0F0F0F0F) << 4 | (reversed >> 4 & 0x0F0F0F0F);
+    reversed = (reversed & 0x33333333) << 2 | (reversed >> 2 & 0x33333333);
+    reversed = (reversed & 0x55555555) << 1 | (reversed >> 1 & 0x55555555);
+    const size_t round = std::bit_floor(tables);
+    const size_t table = reversed & (2 * round - 1);
+    return table < tables ? table : table - round;
+  }
+  // How many bits that table's hashes share: one more if it has been split in this round.
+  static int DepthOf(size_t table, size_t tables) {
+    const size_t round = std::bit_floor(tables);
+    return std::countr_zero(round) + (table < tables - round || table >= round ? 1 : 0);
+  }
+
   explicit SlotIndex(Account& account) : account_(account) {}
+
+  // For an index that began empty: the next of an IndexBuild's tables. Until it has them all, it is
+  // good only for FreeSome().
+  void AdoptTable(const IndexTable::Draft& draft) {
+    tables_.Append() = IndexTable::CopyOf(account_, draft);
+    size_ += draft.size;
+  }
 
   size_t Size() const { return size_; }
 
@@ -89,8 +119,6 @@ class SlotIndex {
   // On average. The next table to split holds twice this, and takes some 10 us to rebuild.
   static constexpr size_t kTableEntriesMax = 768;
   static constexpr size_t kTableEntriesMin = kTableEntriesMax / 4;
-  // No table of random hashes comes near this.
-  static constexpr size_t kCutAtEntries = 2048;
 
   // By their first hash. None is empty, and their depth is 0.
   using Pieces = std::map<uint32_t, IndexTable>;
@@ -129,17 +157,7 @@ class SlotIndex {
   // Where the next piece or table begins.
   uint64_t EndOfHolder(uint32_t hash) const;
 
-  // Tables are numbered by the top bits of the hash read backwards, so that splitting one only
-  // ever adds a table at the end.
-  size_t TableOf(uint32_t hash) const {
-    uint32_t reversed = __builtin_bswap32(hash);
-    reversed = (reversed & 0x0F0F0F0F) << 4 | (reversed >> 4 & 0x0F0F0F0F);
-    reversed = (reversed & 0x33333333) << 2 | (reversed >> 2 & 0x33333333);
-    reversed = (reversed & 0x55555555) << 1 | (reversed >> 1 & 0x55555555);
-    const size_t round = std::bit_floor(tables_.Size());
-    const size_t table = reversed & (2 * round - 1);
-    return table < tables_.Size() ? table : table - round;
-  }
+  size_t TableOf(uint32_t hash) const { return TableOf(hash, tables_.Size()); }
 
   IndexTable Build(int depth, IndexTable::Entries low, IndexTable::Entries high = {});
   void Spread(IndexTable& table);

@@ -7,6 +7,11 @@
 #include "store/record/first_expiry.h"
 
 namespace gimbal {
+namespace {
+
+constexpr size_t kUsualRecordBytesMin = 192;
+
+}  // namespace
 
 bool BulkRun::Piece::IsWorthASegment() const { return bytes.size() >= SlotLog::kTinySegmentBytes; }
 
@@ -14,6 +19,7 @@ bool BulkRun::Survey(std::string_view run, const HashSecret& secret) {
   secret_ = secret;
   pieces_.clear();
   entries_.clear();
+  entries_.reserve(run.size() / kUsualRecordBytesMin);
   while (EncodedRecord::Starts(run)) {
     run.remove_prefix(pieces_.emplace_back(CutPiece(run)).bytes.size());
   }
@@ -40,7 +46,7 @@ BulkRun::Piece BulkRun::CutPiece(std::string_view run) {
     entries_.push_back({IndexHashOf(secret_, record.key), size});
     size += encoded.Size();
     ++piece.records;
-    piece.newest = std::max(piece.newest, record.version);
+    piece.versions.Cover(record.version);
     if (record.IsTombstone()) {
       piece.tombstone_bytes += encoded.Size();
     } else if (const WallMs expiry = FirstExpiryIn(record); expiry != 0) {

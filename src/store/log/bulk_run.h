@@ -1,10 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <limits>
 #include <span>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "store/memory/block.h"
@@ -12,6 +14,18 @@
 #include "store/record/record.h"
 
 namespace gimbal {
+
+// Of some records; at first, of none.
+struct VersionBounds {
+  Version oldest = VersionRange().through;
+  Version newest{};
+
+  void Cover(Version version) {
+    oldest = std::min(oldest, version);
+    newest = std::max(newest, version);
+  }
+  bool MayMeet(VersionRange range) const { return range.after < newest && oldest <= range.through; }
+};
 
 // A run of records, checked, hashed and cut into segments, so that a slot can take it in without
 // reading it. None of that touches a store, so it need not cost a shard's time.
@@ -28,7 +42,7 @@ class BulkRun {
     std::string_view bytes;
     // Null until Store::Lend(), and again once a slot has taken it.
     Block block;
-    Version newest{};
+    VersionBounds versions;
     WallMs earliest_expiry = std::numeric_limits<WallMs>::max();
     uint32_t first_entry = 0;
     uint32_t records = 0;
@@ -59,10 +73,13 @@ class BulkRun {
   void FillBlocks();
 
   size_t Bytes() const;
+  size_t RecordCount() const { return entries_.size(); }
   std::span<Piece> pieces() { return pieces_; }
   std::span<const Entry> EntriesOf(const Piece& piece) const {
     return std::span(entries_).subspan(piece.first_entry, piece.records);
   }
+  // Those of all the pieces. The run is then good only for Store::EndLoan().
+  std::vector<Entry> TakeEntries() { return std::move(entries_); }
 
  private:
   Piece CutPiece(std::string_view run);

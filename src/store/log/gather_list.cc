@@ -13,13 +13,17 @@ constexpr size_t kRecordsAhead = 8;
 
 void GatherList::AppendTo(std::string& out) const {
   out += copied_;
+  for (const SegmentView& segment : segments_) {
+    segment.AppendTo(out, versions_, 0, segment.bytes.size());
+  }
   const auto prefetch = [&](size_t i) {
     if (i < records_.size()) PrefetchLines(records_[i], kLinesPerRecord + 1);
   };
   for (size_t i = 0; i < kRecordsAhead; ++i) prefetch(i);
   for (size_t i = 0; i < records_.size(); ++i) {
     prefetch(i + kRecordsAhead);
-    EncodedRecord::AppendAsAlive(records_[i], versions_, out);
+    const EncodedRecord record(records_[i]);
+    if (versions_.Contains(record.Decode().version)) out.append(records_[i], record.Size());
   }
 }
 

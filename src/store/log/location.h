@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <cstdint>
 
 namespace gimbal {
@@ -12,7 +13,7 @@ struct Location {
   uint32_t segment;
   uint32_t offset;
 
-  bool operator==(const Location&) const = default;
+  auto operator<=>(const Location&) const = default;
 };
 
 }  // namespace gimbal

@@ -4,6 +4,7 @@
 #include <iterator>
 #include <utility>
 
+#include "base/marks.h"
 #include "store/record/first_expiry.h"
 
 namespace gimbal {
@@ -23,13 +24,16 @@ constexpr uint16_t kTinySegmentWaste = 24;  // Its header and padding.
 // A look at a segment that is passed over costs at most one cache miss.
 constexpr size_t kSegmentsSeenMax = 64;
 
+// Each later death makes so many of the marks that were put off. Each costs a cache miss.
+constexpr size_t kLateMarksAtOnce = 4;
+
 // Any slot may have a few descriptors, and one more for each so many bytes of its log. The usual
 // number is left to MemoryPool::Overhead(), and the rest count as used.
 constexpr size_t kDescriptorsFree = 32;
 constexpr size_t kBytesPerUsualDescriptor = 4096;
 constexpr size_t kBytesPerToleratedDescriptor = 512;
 // With its place in one of the two trees.
-constexpr size_t kDescriptorBytes = 64;
+constexpr size_t kDescriptorBytes = 72;
 // Packing leaves segments of at least this size on average, and so half the tolerated number.
 constexpr size_t kPackedSegmentBytesMin = 2 * kBytesPerToleratedDescriptor;
 
@@ -62,7 +66,7 @@ uint32_t SlotLog::AppendSegment(BulkRun::Piece& piece) {
   const uint32_t number = TakeSegmentNumber();
   Segment& segment = segments_[number];
   segment = {.position = end_,
-             .newest = piece.newest,
+             .versions = piece.versions,
              .size = bytes,
              .records = static_cast<uint16_t>(piece.records)};
   if (piece.block) {
@@ -93,7 +97,7 @@ void SlotLog::Overwrite(Location at, const Record& record) {
 }
 
 void SlotLog::Cover(Segment& segment, const Record& record) {
-  segment.newest = std::max(segment.newest, record.version);
+  segment.versions.Cover(record.version);
   if (const WallMs expiry = FirstExpiryIn(record); expiry != 0) CoverExpiry(segment, expiry);
 }
 
@@ -115,9 +119,42 @@ void SlotLog::Kill(Location at) {
     tombstone_bytes_ -= bytes;
   }
   if (!tombstone || KeepsTombstones()) account_.Add(&Footprint::dead_bytes, bytes);
-  EncodedRecord::MarkDead(segment.block.Data() + at.offset);
+  MarkDead(at);
   segment.dead_bytes += bytes;
   if (segment.dead_bytes == segment.size) Release(at.segment);
+}
+
+void SlotLog::MarkDead(Location at) {
+  const auto mark = [this](Location dead) {
+    EncodedRecord::MarkDead(segments_[dead.segment].block.Data() + dead.offset);
+  };
+  if (account_.IsPinned() && !Planted("store.marks_pinned_records")) [[unlikely]] {
+    Mark("store.put_off_a_dead_mark");
+    if (unmarked_ == nullptr) unmarked_ = std::make_unique<absl::btree_set<Location>>();
+    unmarked_->insert(at);
+    return;
+  }
+  mark(at);
+  if (unmarked_ == nullptr) [[likely]] {
+    return;
+  }
+  for (size_t count = 0; count < kLateMarksAtOnce && !unmarked_->empty(); ++count) {
+    mark(unmarked_->extract(unmarked_->begin()).value());
+  }
+  if (unmarked_->empty()) unmarked_.reset();
+}
+
+SegmentView SlotLog::ViewOf(uint32_t number) const {
+  const Segment& segment = segments_[number];
+  SegmentView view{
+      .bytes = {segment.block.Data(), segment.size},
+      .tombstones_from = tombstones_from_ - std::min(tombstones_from_, segment.position)};
+  if (unmarked_ == nullptr) return view;
+  const auto end = unmarked_->lower_bound({number + 1, 0});
+  for (auto at = unmarked_->lower_bound({number, 0}); at != end; ++at) {
+    view.unmarked.push_back(at->offset);
+  }
+  return view;
 }
 
 void SlotLog::KeepTombstones(bool keep) {
@@ -243,6 +280,9 @@ void SlotLog::Release(uint32_t number) {
   account_.Subtract(&Footprint::loose_bytes, segment.loose_bytes);
   account_.Free(segment.block);
   by_position_.erase(segment.position);
+  if (unmarked_ != nullptr) {
+    unmarked_->erase(unmarked_->lower_bound({number, 0}), unmarked_->lower_bound({number + 1, 0}));
+  }
   unused_.insert(number);
   SettleDescriptors();
 }

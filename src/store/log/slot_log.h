@@ -9,11 +9,14 @@
 #include <cstddef>
 #include <cstdint>
 #include <limits>
+#include <memory>
 #include <string>
+#include <vector>
 
 #include "base/prefetch.h"
 #include "store/log/bulk_run.h"
 #include "store/log/location.h"
+#include "store/log/segment_view.h"
 #include "store/memory/account.h"
 #include "store/memory/paged_vector.h"
 #include "store/record/record_layout.h"
@@ -73,10 +76,18 @@ class SlotLog {
   // Returns the number of the segment. It takes the piece's block, or else copies its bytes.
   uint32_t AppendSegment(BulkRun::Piece& piece);
 
+  bool MayOverwrite(Location at) const {
+    return segments_[at.segment].position + at.offset >= overwritten_from_ && !account_.IsPinned();
+  }
+  // For a sweep that has come this far, and must see every write.
+  void ForbidOverwritesBefore(uint64_t position) {
+    overwritten_from_ = std::max(overwritten_from_, position - std::min(position, origin_));
+  }
   // Neither record may be a tombstone, and they must be of one size.
   void Overwrite(Location at, const Record& record);
 
-  // Marks the record dead, and frees its segment if it was the last alive there.
+  // Marks the record dead, and frees its segment if it was the last alive there. Pinned bytes never
+  // change, so in a pinned slot the mark is only noted, and is made later.
   void Kill(Location at);
 
   void KeepTombstones(bool keep);
@@ -105,25 +116,22 @@ class SlotLog {
             may_be_void && IsVoid(Read(at), at)};
   }
 
-  // Visits the records of a segment that are not marked dead, as (record, location).
+  // Visits the records of a segment that are not dead, as (record, location).
   template <typename Visit>
   void ForEachAlive(uint32_t segment, Visit visit) const {
-    const char* data = segments_[segment].block.Data();
-    const uint32_t size = segments_[segment].size;
-    PrefetchLines(data, std::min<size_t>(size, kPrefetchBytes) / kCacheLineBytes);
-    for (uint32_t offset = 0; offset < size;) {
-      // Each header tells where the next is; unaided, that is one cache miss after another.
-      if (offset + kPrefetchBytes < size) {
-        PrefetchLines(data + offset + kPrefetchBytes, kLinesPerRecord);
-      }
-      const EncodedRecord record(data + offset);
-      if (!record.IsDead()) visit(record.Decode(), Location{segment, offset});
-      offset += static_cast<uint32_t>(record.Size());
-    }
+    ViewOf(segment).ForEachAlive([&](const Record& record, uint32_t offset) {
+      visit(record, Location{segment, offset});
+    });
   }
 
-  // See SlotStore.
-  bool Export(uint64_t& position, size_t bytes_max, VersionRange versions, std::string& out) const;
+  // See SlotStore. With `listed`, the segments that it covers whole go there, unread.
+  bool Export(uint64_t& cursor, size_t bytes_max, VersionRange versions, std::string& out,
+              std::vector<SegmentView>* listed = nullptr) const;
+  // As a cursor.
+  uint64_t EndPosition() const { return origin_ + end_; }
+  // From now on any cursor of that log lies before all of this one.
+  void Succeed(const SlotLog& predecessor) { origin_ = predecessor.EndPosition(); }
+
   WallMs EarliestExpiry() const { return earliest_expiry_; }
   bool InRoundOfExpiry() const { return expiry_hand_ != 0; }
   void VisitExpired(WallMs now, absl::FunctionRef<void(const Record&)> visit);
@@ -153,7 +161,7 @@ class SlotLog {
     Block block;
     uint64_t position = 0;
     WallMs earliest_expiry = kNever;
-    Version newest{};
+    VersionBounds versions;
     uint32_t size = 0;
     uint32_t dead_bytes = 0;
     uint32_t tombstone_bytes = 0;
@@ -173,16 +181,21 @@ class SlotLog {
   // Drops some of the unused descriptors at the table's end, and accounts for those that are left.
   void SettleDescriptors();
   Footprint UsageOf(const Segment& segment) const;
-  size_t ExportSegment(uint32_t number, size_t from, size_t to, VersionRange versions,
-                       std::string& out) const;
+  SegmentView ViewOf(uint32_t number) const;
+  void MarkDead(Location at);
 
   PagedVector<Segment> segments_;
   Account& account_;
   uint32_t head_ = kNoSegment;
   uint32_t head_room_ = 0;
   uint64_t end_ = 0;
+  uint64_t overwritten_from_ = 0;
   uint64_t tombstones_from_ = kNoPosition;
   size_t tombstone_bytes_ = 0;
+  // The dead records that bear no mark yet; null while there are none.
+  std::unique_ptr<absl::btree_set<Location>> unmarked_;
+  // A cursor is a position plus this.
+  uint64_t origin_ = 0;
   // The lowest is taken first, so that the table can shrink from its end.
   absl::btree_set<uint32_t> unused_;
   absl::btree_map<uint64_t, uint32_t> by_position_;

@@ -18,8 +18,9 @@ constexpr size_t kRecordBytesMin = 128;
 
 }  // namespace
 
-bool SlotLog::Export(uint64_t& position, size_t bytes_max, VersionRange versions,
-                     std::string& out) const {
+bool SlotLog::Export(uint64_t& cursor, size_t bytes_max, VersionRange versions, std::string& out,
+                     std::vector<SegmentView>* listed) const {
+  const uint64_t position = cursor - std::min(cursor, origin_);
   auto next = by_position_.upper_bound(position);
   if (next != by_position_.begin()) --next;
   size_t bytes_left = std::max<size_t>(bytes_max, 1);
@@ -28,8 +29,8 @@ bool SlotLog::Export(uint64_t& position, size_t bytes_max, VersionRange versions
     const size_t size = segments_[number].size;
     const size_t from = position - std::min(position, start);
     if (from >= size) continue;
-    if (segments_[number].newest <= versions.after) {
-      position = start + size;
+    if (!segments_[number].versions.MayMeet(versions)) {
+      cursor = origin_ + start + size;
       if (bytes_left <= kSkippedSegmentBytes) return false;
       bytes_left -= kSkippedSegmentBytes;
       continue;
@@ -38,34 +39,17 @@ bool SlotLog::Export(uint64_t& position, size_t bytes_max, VersionRange versions
     if (size - from > bytes_left && bytes_left <= bytes_max / 2) return false;
     const size_t to = from + std::min(size - from, bytes_left);
     const size_t records = segments_[number].records * (to - from) / size;
-    const size_t resume_at = ExportSegment(number, from, to, versions, out);
-    position = start + resume_at;
+    size_t resume_at = size;
+    if (listed != nullptr && to - from == size) {
+      listed->push_back(ViewOf(number));
+    } else {
+      resume_at = ViewOf(number).AppendTo(out, versions, from, to);
+    }
+    cursor = origin_ + start + resume_at;
     bytes_left -= std::min(bytes_left, std::max(to - from, records * kRecordBytesMin));
     if (resume_at < size) return false;
   }
   return true;
-}
-
-// Exports the records that start in [from, to). So a cursor need not lie at the start of one.
-// Returns where the next live one starts, or a sweep would cross a large record in empty steps.
-size_t SlotLog::ExportSegment(uint32_t number, size_t from, size_t to, VersionRange versions,
-                              std::string& out) const {
-  const char* data = segments_[number].block.Data();
-  size_t run_start = 0;
-  size_t run_end = 0;
-  size_t resume_at = segments_[number].size;
-  ForEachAlive(number, [&](const Record& record, Location at) {
-    if (at.offset >= to) resume_at = std::min<size_t>(resume_at, at.offset);
-    if (at.offset < from || at.offset >= to) return;
-    if (!versions.Contains(record.version) || IsVoid(record, at)) return;
-    if (at.offset != run_end) {
-      out.append(data + run_start, run_end - run_start);
-      run_start = at.offset;
-    }
-    run_end = at.offset + EncodedRecord::SizeOf(record);
-  });
-  out.append(data + run_start, run_end - run_start);
-  return resume_at;
 }
 
 bool SlotLog::FindTombstones(Version through, Locations& found) {

@@ -6,8 +6,8 @@
 namespace gimbal {
 
 // Lets another thread read some slots' records. Until it is released, those records are not freed,
-// moved or overwritten. The pins of one arena must be released in the order in which they were
-// made, and the arena must outlive them.
+// moved or changed in any bit. The pins of one arena must be released in the order in which they
+// were made, and the arena must outlive them.
 class Pin {
  public:
   // For any thread.

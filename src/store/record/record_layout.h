@@ -5,12 +5,9 @@
 // A header is 64 bits of version and flags, then 40 bits of sizes. An expiry time may follow, and
 // then come the key and the value.
 
-#include <array>
-#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
-#include <string>
 #include <string_view>
 
 #include "store/record/record.h"
@@ -68,27 +65,10 @@ class EncodedRecord {
   }
 
   // The dead mark exists only inside segments: a record that bears it is malformed anywhere else.
-  // It is the only change to a pinned record, so its byte is shared between threads.
   static void MarkDead(char* bytes) {
-    std::atomic_ref(bytes[kDeadByte])
-        .store(static_cast<char>(bytes[kDeadByte] | kDeadBit), std::memory_order_relaxed);
+    bytes[kDeadByte] = static_cast<char>(bytes[kDeadByte] | kDeadBit);
   }
   bool IsDead() const { return (head_ >> kDeadShift & 1) != 0; }
-
-  // Appends a stored record if it is among `versions`, without the dead mark that it may get at any
-  // moment.
-  static void AppendAsAlive(const char* bytes, VersionRange versions, std::string& out) {
-    const char flags =
-        std::atomic_ref(const_cast<char&>(bytes[kDeadByte])).load(std::memory_order_relaxed);
-    std::array<char, kHeaderBytes> header{};
-    std::memcpy(header.data(), bytes, kDeadByte);
-    header[kDeadByte] = static_cast<char>(flags & ~kDeadBit);
-    std::memcpy(&header[kDeadByte + 1], bytes + kDeadByte + 1, kHeaderBytes - kDeadByte - 1);
-    const EncodedRecord record(header.data());
-    if (!versions.Contains(record.GetVersion())) return;
-    out.append(header.data(), kHeaderBytes);
-    out.append(bytes + kHeaderBytes, record.Size() - kHeaderBytes);
-  }
 
   size_t Size() const { return KeyOffset(Expires()) + KeySize() + ValueSize(); }
 

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "base/marks.h"
-#include "tablet/fill/least_fill_time.h"
 #include "tablet/fill/tombstone_bound.h"
 #include "wire/timing.h"
 
@@ -16,6 +15,8 @@ namespace {
 
 // Only reached when slots are nearly empty, or a donor has stopped answering.
 constexpr size_t kPullsInFlightMax = 16;
+// Pulling waits while so many slots are being finished. Only tiny ones can come that fast.
+constexpr size_t kSlotsBuiltMax = 256;
 // A capped fill asks for this much of its rate at a time.
 constexpr Duration kRateStep = 10ms;
 // After a chunk of this size, probes keep time. Those that only went along with pulls would always
@@ -74,7 +75,7 @@ void BulkPuller::Advance() {
     MaybeProbe(latest_donor_, now);
     wake_at_ = window_.NextProbeAt();
   }
-  while (pulls_.size() < kPullsInFlightMax) {
+  while (pulls_.size() < kPullsInFlightMax && built_.size() < kSlotsBuiltMax) {
     // A full server finishes one slot at a time, since only a complete slot gives memory back.
     const bool is_full = context_.pool.RoomForCopies() <= room_lacked_;
     if (is_full) fills_.NoteLackOfRoom(now);
@@ -141,12 +142,6 @@ bool BulkPuller::MayPull(Fill& fill, Instant now) {
   if ((awaits && !fill.is_pressed) || !Includes(tablet->members, context_.self)) {
     allowed = fill.began_at + kAbsenteeWait;
   }
-  if (window_.IsAmongRequests(now) && !IsUncapped(fill, now) &&
-      !context_.map.IsRestoring(*tablet)) {
-    const auto slots = static_cast<ptrdiff_t>(fill.tablet.slots.Size());
-    const ptrdiff_t begun = slots - std::ssize(fill.ready);
-    allowed = std::max(allowed, fill.began_at + LeastFillTime(*tablet) * begun / slots);
-  }
   allowed = std::max(allowed, fill.rests_until);
   if (allowed > now) wake_at_ = std::min(wake_at_, allowed);
   return allowed <= now;
@@ -195,7 +190,8 @@ void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) 
       skipped.push_back(std::move(task));
     } else {
       const Version shrunk_to = slots_[task.slot].copy->shrunk_to;
-      if (std::exchange(task.shrunk_to, shrunk_to) != shrunk_to) task.cursor = {};
+      if (std::exchange(task.shrunk_to, shrunk_to) != shrunk_to) task.BeginAgain();
+      ChooseWay(task);
       message.asks.push_back(AskFor(task));
       pull.tasks.push_back(std::move(task));
     }
@@ -226,7 +222,9 @@ SlotAsk BulkPuller::AskFor(const SlotTask& task) const {
           .cursor = task.cursor,
           .kept = fills_.KeptThrough(task.slot),
           .kept_through = kept == nullptr ? Version{} : kept->through,
-          .recovered = state.recovered};
+          .recovered = state.recovered,
+          .segment_bytes = static_cast<uint32_t>(
+              task.way == SlotTask::Way::kBuilt ? context_.chunk_bytes.segments : 0)};
 }
 
 void BulkPuller::Spend(Fill& fill, const Pull& pull, int64_t bytes) {
@@ -305,6 +303,7 @@ bool BulkPuller::MakeRoomBesideLoadedCopies(Fill& fill, Pull& pull, const SlotPa
   return false;
 }
 
+// Returns false if the rest of the pull is of no use.
 bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
   SlotTask& task = pull.tasks.front();
   if ((part.slot != task.slot || part.from != task.cursor) && !Planted("fill.mixes_two_sweeps")) {
@@ -324,6 +323,9 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
     pull.tasks.pop_front();
     return true;
   }
+  const bool begins = part.from.copy != part.next.copy || part.from.after != part.next.after;
+  if (begins) OnSweepBegun(task, part);
+  if (GivesUpIfOutrun(task)) return false;
   if (copy.older != nullptr && !MakeRoomBesideLoadedCopies(fill, pull, part)) return false;
   if (copy.older != nullptr && !AdmitBesideOldCopy(fill, pull, part)) {
     PutOff(fill, pull, part);
@@ -333,39 +335,61 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
     room_lacked_ = part.records.size();
     return false;
   }
-  const size_t needed_before = copy.records->NeededBytes();
-  copy.has_needless_tombstones = false;
-  copy.records->Expect(part.record_count);
-  if (part.surveyed != nullptr) {
-    copy.records->MergeBulk(*part.surveyed);
-  } else if (!copy.records->MergeBulk(part.records)) {
-    return false;
-  }
-  fill.NoteStored(copy, needed_before);
+  if (!TakeIn(fill, task, part)) return false;
   NoteProgress(context_, fill);
-  const bool ended = part.status == SlotPart::Status::kEnd;
-  if (ended && HasCaughtUp(task.slot, part.commit)) {
-    sizes_.erase(task.slot);
-    if (!task.lacks_tombstones || part.version == Version{}) {
-      fills_.Extend(fill, task.slot,
-                    Planted("fill.trusts_an_incomplete_donor") ? Version{} : part.version);
-    } else if (!fills_.TryToAbsorbOwnCopy(fill, task.slot, part.version)) {
-      fill.stuck.push_back({task.slot});
-    }
-    pull.tasks.pop_front();
+  task.donor = pull.donor;
+  task.cursor = part.next;
+  std::optional<SweepEnd> end;
+  if (part.status == SlotPart::Status::kEnd) end = {part.version, part.commit};
+  if (!end || task.builder != nullptr) fills_.SetLost(fill, task.slot, false);
+  if (task.builder != nullptr && (end || !HasRoomToBuild(task.slot))) {
+    Seal({fill.tablet, std::move(task), end});
+  } else if (end) {
+    EndSweep(fill, std::move(task), *end);
   } else {
-    fills_.SetLost(fill, task.slot, false);
-    task.donor = pull.donor;
-    task.cursor = part.next;
-    if (ended) {
-      if (++task.times_behind > kTimesBehindMax) {
-        fill.rests_until = context_.clock.Now() + kRestWhenBehind;
-      }
-      fill.ready.push_back(std::move(task));
-      pull.tasks.pop_front();
-    }
+    return true;
   }
+  pull.tasks.pop_front();
+  return end.has_value();
+}
+
+// Returns false if the records are malformed.
+bool BulkPuller::TakeIn(Fill& fill, SlotTask& task, const SlotPart& part) {
+  Copy& copy = *slots_[task.slot].copy;
+  BulkRun surveyed_here;
+  if (part.surveyed == nullptr && !surveyed_here.Survey(part.records, slots_.secret()))
+    return false;
+  BulkRun& run = part.surveyed != nullptr ? *part.surveyed : surveyed_here;
+  copy.has_needless_tombstones = false;
+  if (task.records_left) *task.records_left -= std::min(*task.records_left, run.RecordCount());
+  if (task.builder != nullptr) {
+    const size_t before = task.builder->NeededBytes();
+    task.builder->Add(run);
+    fill.NoteArrived(std::max(task.builder->NeededBytes(), before) - before);
+    return true;
+  }
+  const size_t before = copy.records->NeededBytes();
+  copy.records->Expect(part.record_count);
+  copy.records->MergeBulk(run);
+  fill.NoteStored(copy, before);
   return true;
+}
+
+void BulkPuller::EndSweep(Fill& fill, SlotTask task, SweepEnd end) {
+  if (!HasCaughtUp(task.slot, end.commit)) {
+    fills_.SetLost(fill, task.slot, false);
+    if (++task.times_behind > kTimesBehindMax) {
+      fill.rests_until = context_.clock.Now() + kRestWhenBehind;
+    }
+    return fill.ready.push_back(std::move(task));
+  }
+  sizes_.erase(task.slot);
+  if (!task.lacks_tombstones || end.version == Version{}) {
+    fills_.Extend(fill, task.slot,
+                  Planted("fill.trusts_an_incomplete_donor") ? Version{} : end.version);
+  } else if (!fills_.TryToAbsorbOwnCopy(fill, task.slot, end.version)) {
+    fill.stuck.push_back({task.slot});
+  }
 }
 
 // A sweep leaves out keys that have been rewritten. Until those writes have come by the log and
@@ -397,7 +421,7 @@ BulkPuller::Pulls::iterator BulkPuller::End(Pulls::iterator at, bool answered) {
     for (SlotTask& task : std::views::reverse(pull.tasks)) {
       if (!stays) {
         task.donor.reset();
-        task.cursor = {};
+        task.BeginAgain();
       }
       fill->ready.push_front(std::move(task));
     }

@@ -35,6 +35,10 @@ class BulkPuller {
   void Tick(Instant now);
   Instant NextDeadline() const { return wake_at_; }
 
+  // Background work: finishes the slots that have come as segments, a slice at a time.
+  bool HasWork() const;
+  void Work();
+
   // Its latest pull was for a tablet that lacks a copy.
   bool IsRepairing() const { return window_.repairing() && !pulls_.empty(); }
   // For how long it has gone on asking without getting a single chunk.
@@ -55,6 +59,18 @@ class BulkPuller {
   };
   using Pulls = std::map<uint64_t, Pull>;
 
+  // From the last part of a sweep; see SlotPart.
+  struct SweepEnd {
+    Version version{};
+    Version commit{};
+  };
+  // A builder that has yet to finish. Its sweep has ended, or else goes on by merging.
+  struct Built {
+    TabletRef tablet;
+    SlotTask task;
+    std::optional<SweepEnd> end;
+  };
+
   // The first of `next_fills_`, or null if no fill may pull now.
   Fill* NextFill(Instant now);
   bool MayPull(Fill& fill, Instant now);
@@ -73,6 +89,14 @@ class BulkPuller {
   bool AdmitBesideOldCopy(const Fill& fill, Pull& pull, const SlotPart& part);
   void PutOff(Fill& fill, Pull& pull, const SlotPart& part);
   bool Merge(Fill& fill, Pull& pull, const SlotPart& part);
+  bool TakeIn(Fill& fill, SlotTask& task, const SlotPart& part);
+  void ChooseWay(SlotTask& task) const;
+  void OnSweepBegun(SlotTask& task, const SlotPart& part);
+  bool HasRoomToBuild(Slot slot) const;
+  static bool GivesUpIfOutrun(SlotTask& task);
+  void Seal(Built built);
+  // All that the sweep has brought is in the copy.
+  void EndSweep(Fill& fill, SlotTask task, SweepEnd end);
   bool HasCaughtUp(Slot slot, Version donors_commit);
   // Puts back the tasks that it did not finish.
   Pulls::iterator End(Pulls::iterator pull, bool answered);
@@ -88,6 +112,8 @@ class BulkPuller {
   size_t bytes_to_come_ = 0;
   Pulls pulls_;
   uint64_t pulls_started_ = 0;
+  // In the order in which they will be finished.
+  std::deque<Built> built_;
   // Grows while slots turn out small, so that each chunk is full.
   size_t slots_per_pull_ = 4;
   // How much more than it asked for the last pull brought, since a record is never cut.

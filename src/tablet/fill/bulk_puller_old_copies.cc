@@ -67,7 +67,11 @@ size_t BulkPuller::BytesUntilReplaced(Slot slot) const {
   // The next may be only what an interrupted fill has left.
   const Copy* complete = copy->CompleteOlder();
   size_t whole = copy->older->NeededBytes();
-  if (complete != nullptr && !complete->loaded) whole = std::max(whole, complete->NeededBytes());
+  if (complete != nullptr && !complete->loaded) {
+    // Thinning has taken those records out of the old copy, but not out of the slot.
+    const size_t thinned = complete->IsThinned() ? complete->replacing_bytes.value_or(0) : 0;
+    whole = std::max(whole, complete->NeededBytes() + thinned);
+  }
   if (told != sizes_.end()) whole = told->second.bytes.value_or(whole);
   return whole - std::min(whole, copy->NeededBytes());
 }
@@ -171,7 +175,7 @@ void BulkPuller::PutOff(Fill& fill, Pull& pull, const SlotPart& part) {
     if (!Includes(task.passed_over, pull.donor)) {
       task.passed_over.push_back(pull.donor);
       task.donor.reset();
-      task.cursor = {};
+      task.BeginAgain();
       return fill.ready.push_back(std::move(task));
     }
     task = {task.slot};

@@ -25,6 +25,7 @@ constexpr size_t kChangeSweepsPerChunkMax = 8;
 // be a segment count several times, since they are copied one by one.
 constexpr size_t kRecordsPerChunkMax = 1024;
 constexpr size_t kCostOfCopyingARecord = 4;
+constexpr size_t kCostOfBuildingASlot = 64;
 
 // When the shard has to gather the records itself.
 constexpr size_t kGatheredChunkBytesMax = 32 * 1024;
@@ -37,6 +38,14 @@ bool ComesTooEarly(const SlotTable& slots, const auto& pull) {
     return (ask.recovered > state.recovered && !Planted("donor.needs_no_voids")) ||
            (slots.IsAbsorbing() && state.copy != nullptr && state.copy->absorbed != nullptr);
   });
+}
+
+// 0 if the filler needs the whole copy.
+Version ChangesSufficeAfter(const Copy& copy, const SlotAsk& ask) {
+  // An incomplete copy keeps every tombstone, so it too knows all that has changed.
+  const Version horizon = copy.IsComplete() ? copy.horizon : copy.since;
+  if (horizon == Version{} || horizon > ask.kept || horizon >= ask.since) return {};
+  return ask.kept_through < ask.since ? std::max(horizon, ask.kept_through) : horizon;
 }
 
 void AppendPath(const Context& context, const SlotStore& records, Record page, std::string goal,
@@ -118,6 +127,23 @@ void Donor::OnSlotPull(NodeId from, const SlotPull& pull) {
   repairing_ = tablet == nullptr || context_.map.IsRestoring(*tablet);
 }
 
+bool Donor::GoesAsSegments(const SlotAsk& ask) {
+  const Copy* copy = ask.segment_bytes == 0 ? nullptr : BestCopy(ask.slot, ask.since);
+  return copy != nullptr && copy->IsComplete() && ChangesSufficeAfter(*copy, ask) == Version{};
+}
+
+size_t Donor::NextChunkBytes(const Sweep& sweep, bool as_segments) const {
+  const SlotPull& pull = sweep.pull;
+  size_t most = context_.chunk_bytes.records;
+  if (as_segments) {
+    most = std::min<size_t>(context_.chunk_bytes.segments, pull.asks[sweep.next_ask].segment_bytes);
+  }
+  if (!context_.store.CanShare()) most = std::min(most, kGatheredChunkBytesMax);
+  // A small remainder would cut a segment, which the shard then has to read.
+  const bool is_last_but_one = as_segments && pull.bytes > most && pull.bytes < most + most / 2;
+  return is_last_but_one ? pull.bytes / 2 : std::min<size_t>(most, pull.bytes);
+}
+
 SlotPart Donor::NextPart(SlotAsk& ask, size_t bytes, GatherList& records) {
   const PullCursor from = ask.cursor;
   const Copy* copy = BestCopy(ask.slot, ask.since);
@@ -125,18 +151,16 @@ SlotPart Donor::NextPart(SlotAsk& ask, size_t bytes, GatherList& records) {
     Mark("donor.refused");
     return {.status = SlotPart::Status::kRefused, .slot = ask.slot, .from = from};
   }
-  // An incomplete copy keeps every tombstone, so it too knows all that has changed.
-  const Version horizon = copy->IsComplete() ? copy->horizon : copy->since;
-  const bool suffices = horizon != Version{} && horizon <= ask.kept && horizon < ask.since;
-  Version after = suffices ? horizon : Version{};
-  if (suffices && ask.kept_through < ask.since) after = std::max(after, ask.kept_through);
+  const Version after = ChangesSufficeAfter(*copy, ask);
   if (after != Version{}) Mark("donor.sent_only_changes");
   if (ask.cursor.copy != copy->id ||
       (ask.cursor.after != after && !Planted("donor.sweep_outlives_its_horizon"))) {
     ask.cursor = {.copy = copy->id, .after = after};
     // Only the log's order shows what a copy gains while it fills, and skips what has not changed.
     const bool any_order = copy->IsComplete() || Planted("donor.sweeps_by_hash_while_filling");
-    if (any_order && after == Version{}) ask.cursor.position = copy->records->StartOfSweepByHash();
+    if (any_order && after == Version{} && !GoesAsSegments(ask)) {
+      ask.cursor.position = copy->records->StartOfSweepByHash();
+    }
   }
   // The filler has later writes from the log. Sent again, they could keep a capped sweep from ever
   // reaching the end.
@@ -155,24 +179,25 @@ SlotPart Donor::NextPart(SlotAsk& ask, size_t bytes, GatherList& records) {
 void Donor::Work() {
   Sweep& sweep = sweeps_.front();
   SlotPull& pull = sweep.pull;
-  size_t bytes = std::min<size_t>(chunk_bytes_, pull.bytes);
-  if (!context_.store.CanShare()) bytes = std::min(bytes, kGatheredChunkBytesMax);
-
   // Looking for a copy can apply entries to any slot, which would spoil the lists made before it.
   for (const SlotAsk& ask : std::span(pull.asks).subspan(sweep.next_ask)) {
     BestCopy(ask.slot, ask.since);
   }
+  const bool as_segments = GoesAsSegments(pull.asks[sweep.next_ask]);
+  const size_t bytes = NextChunkBytes(sweep, as_segments);
   ListedChunk listed{{.id = pull.id, .index = sweep.chunks_sent++}};
   SlotChunk& chunk = listed.chunk;
   size_t bytes_listed = 0;
   size_t cost = 0;
   size_t change_sweeps = 0;
   while (sweep.next_ask < pull.asks.size() && bytes_listed < bytes && cost < kRecordsPerChunkMax) {
+    if (GoesAsSegments(pull.asks[sweep.next_ask]) != as_segments) break;
     GatherList& records = listed.records.emplace_back();
     chunk.parts.push_back(NextPart(pull.asks[sweep.next_ask], bytes - bytes_listed, records));
     bytes_listed += records.Bytes();
     cost += records.RecordCount() *
             (records.Bytes() < SlotLog::kTinySegmentBytes ? kCostOfCopyingARecord : 1);
+    if (as_segments && records.Bytes() > 0) cost += kCostOfBuildingASlot;
     if (chunk.parts.back().status == SlotPart::Status::kMore) break;
     ++sweep.next_ask;
     // An empty log costs nothing to search.

@@ -15,8 +15,7 @@ namespace gimbal {
 // committed records, and only from a copy that reaches the filler's `since`.
 class Donor {
  public:
-  Donor(Context& context, SlotTable& slots, size_t chunk_bytes)
-      : context_(context), slots_(slots), chunk_bytes_(chunk_bytes) {}
+  Donor(Context& context, SlotTable& slots) : context_(context), slots_(slots) {}
 
   // Answered at once: requests are waiting.
   void OnKeyPull(NodeId from, const KeyPull& pull);
@@ -25,7 +24,6 @@ class Donor {
   void OnSlotPull(NodeId from, const SlotPull& pull);
   bool HasWork() const { return !sweeps_.empty(); }
   void Work();
-  void SetChunkBytes(size_t bytes) { chunk_bytes_ = bytes; }
   // The latest pull was for a tablet that lacks a copy.
   bool IsRepairing() const { return repairing_ && HasWork(); }
 
@@ -40,11 +38,12 @@ class Donor {
   // The copy that takes a filler furthest back from `since`, if any does.
   Copy* BestCopy(Slot slot, Version since);
   bool Reaches(SlotState& state, Copy& copy, Version since);
+  bool GoesAsSegments(const SlotAsk& ask);
+  size_t NextChunkBytes(const Sweep& sweep, bool as_segments) const;
   SlotPart NextPart(SlotAsk& ask, size_t bytes, GatherList& records);
 
   Context& context_;
   SlotTable& slots_;
-  size_t chunk_bytes_;
   std::deque<Sweep> sweeps_;
   bool repairing_ = false;
   std::string scratch_;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <vector>
@@ -19,6 +20,16 @@ namespace gimbal {
 
 // The bulk pull of one incomplete slot, from its present `since`.
 struct SlotTask {
+  // How the sweep's records get into the copy.
+  enum class Way : uint8_t {
+    // One by one, as they come.
+    kMerged,
+    // As the segments of `builder`, which replaces the copy's records when the sweep has ended.
+    kBuilt,
+    // One by one and by hash, because the donor's cleaner has outrun a sweep of its segments.
+    kMergedForGood,
+  };
+
   Slot slot = 0;
   // The shard's own older copy has been tried, and did not complete it.
   bool tried_own_copy = false;
@@ -36,12 +47,26 @@ struct SlotTask {
   Version shrunk_to{};
   // Thinning has erased some that were pulled, so this sweep must not lower the copy's `since`.
   bool lacks_tombstones = false;
+
+  Way way = Way::kMerged;
+  // Only for kBuilt, from the first part. It has all that lies before `cursor`, so the two go
+  // together.
+  std::shared_ptr<SlotBuilder> builder;
+  // For a sweep that began as segments: how many more records it may bring.
+  std::optional<size_t> records_left;
+
+  void BeginAgain() {
+    cursor = {};
+    builder.reset();
+    records_left.reset();
+  }
 };
 
 // What one replica still lacks.
 struct Fill {
   TabletRef tablet;
-  // Every incomplete slot is in one of these, in a pull in flight, or absorbing its old copy.
+  // Every incomplete slot is in one of these, in a pull in flight, being built, or absorbing its
+  // old copy.
   std::deque<SlotTask> ready;
   // Every live donor has refused. They are tried again now and then.
   std::vector<SlotTask> stuck;
@@ -112,6 +137,9 @@ struct Fill {
   void NoteStored(Copy& copy, size_t before) {
     const size_t added = std::max(copy.records->NeededBytes(), before) - before;
     copy.pulled_bytes += added;
+    NoteArrived(added);
+  }
+  void NoteArrived(size_t added) {
     reservation->Consume(added);
     if (bytes_lacking) *bytes_lacking -= std::min(*bytes_lacking, added);
   }

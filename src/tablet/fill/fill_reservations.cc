@@ -76,7 +76,7 @@ uint64_t BytesFromTheLog(const SlotTable& table, SlotRange slots) {
     const Copy& copy = *table[slot].copy;
     // One that was never filled has no such part.
     if (copy.IsComplete() && copy.pulled_bytes == 0) continue;
-    const size_t others = copy.pulled_bytes + copy.records->TombstoneBytes();
+    const size_t others = copy.pulled_bytes + copy.ArrivingBytes() + copy.records->TombstoneBytes();
     bytes += copy.NeededBytes() - std::min(copy.NeededBytes(), others);
   }
   return bytes;

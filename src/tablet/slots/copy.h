@@ -11,6 +11,7 @@
 #include "base/ids.h"
 #include "base/proven_commit.h"
 #include "base/time.h"
+#include "store/slot_builder.h"
 #include "store/slot_store.h"
 #include "tablet/context.h"
 #include "wire/log_messages.h"
@@ -134,6 +135,9 @@ struct alignas(kCacheLineBytes) Copy {
   // For an unfinished copy that a newer one replaces: what it had pulled is erased up to here.
   LogCursor dropped_through{};
 
+  // The successor of `records`, while a sweep builds one. Here it only counts as memory.
+  std::weak_ptr<const SlotBuilder> arriving;
+
   bool IsComplete() const { return since == Version{}; }
   bool IsThinned() const { return thinned_through > through; }
   // It has writes that were given up, or was thinned for them, so it is no donor and is never
@@ -149,8 +153,10 @@ struct alignas(kCacheLineBytes) Copy {
     return record || absorbed == nullptr ? record : absorbed->Find(key);
   }
   size_t NeededBytes() const {
-    return records->NeededBytes() + (absorbed == nullptr ? 0 : absorbed->NeededBytes());
+    return records->NeededBytes() + (absorbed == nullptr ? 0 : absorbed->NeededBytes()) +
+           ArrivingBytes();
   }
+  size_t ArrivingBytes() const { return arriving.expired() ? 0 : arriving.lock()->NeededBytes(); }
 
   // The next copy that is complete and not void. Interrupted fills may have left others in between.
   Copy* CompleteOlder() const {

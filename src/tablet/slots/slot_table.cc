@@ -175,7 +175,7 @@ bool SlotTable::FitsBesideLoadedCopies(Slot slot) const {
   for (const Copy* older = copy.older.get(); older != nullptr; older = older->older.get()) {
     if (older->loaded) loaded_bytes = std::max(loaded_bytes, older->records->NeededBytes());
   }
-  return loaded_bytes <= copy.records->NeededBytes() + context_.pool.RoomForCopies();
+  return loaded_bytes <= copy.NeededBytes() + context_.pool.RoomForCopies();
 }
 
 bool SlotTable::MayGiveUpLoadedCopies(const Tablet& tablet) const {
