@@ -179,7 +179,8 @@ def random_commands(count):
                 [("HINCRBY", f"h{n}", f"c{i % 7}", amount)],
                 [("HSET", f"h{n}", "name", "text", "c1", amount)],
                 [("ZINCRBY", f"z{n}", amount, i % 5)],
-                [("RPUSH", f"l{n}", i)],
+                [("RPUSH", f"l{n}", i)] * (i % 3) + [("LPUSH", f"l{n}", j) for j in range(i % 4)],
+                [("SETBIT", f"b{n}", i % 100, i % 2)],
                 [("SADD", f"s{n}", i), ("PEXPIREAT", f"s{n}", 4_000_000_000_000 + i)],
                 [("APPEND", f"t{n}", i), ("DEL", f"h{n}")]
                 if i % 50 == 0
@@ -248,6 +249,11 @@ def test_no_write_runs_after_a_counter_that_fails(new_cluster, tmp_path):
         "INCR d\nSETEX d 100 x\nINCR d",
         "INCR m\nMSET {m}1 1 m x\nINCR m",
         "MSET one 1 other 2",
+        "SET p text\nPFADD p a",
+        "INCR q\nSETBIT q 0 1\nINCR q",
+        "SETBIT r 8388608 1",
+        "HSET s f v\nHEXPIRE s 999999999999 FIELDS 1 f",
+        "HSET s f v\nHEXPIRE s 100 FIELDS 2 f",
         "SET e x NX\nINCR e",
         "HINCRBY f n 1\nHSET f m 1 n x\nHINCRBY f n 1",
         "INCR g\nEVAL \"redis.call('set', '{g}2', 'x')\" 1 g\nINCR {g}2",

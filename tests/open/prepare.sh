@@ -48,4 +48,6 @@ gimbal 0.3.0 aa31933d72844217132f5b97b749f13df99a75d8 ||
   echo "Going on without Gimbal 0.3.0, which is built from the git history."
 conda peers redis-server=8.8.0 redis-py=7.4.0 ||
   echo "Going on without Redis 8.8 and redis-py 7.4, which micromamba installs."
+conda valkey valkey-server=9.1.0 ||
+  echo "Going on without Valkey 9.1, which micromamba installs."
 node_libraries || echo "Going on without the Node libraries, which npm installs."

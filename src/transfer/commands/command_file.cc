@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "command/request_check.h"
-#include "store/record/encoding.h"
 #include "transfer/file/input.h"
 
 namespace gimbal::transfer {
@@ -81,6 +80,10 @@ class CommandWriter {
       return absl::AbortedError(
           fmt::format("'{}' with those arguments is no write that Gimbal has{}", Excerpt(args[0]),
                       is_a_row ? "; for CSV or JSON Lines give --format" : ""));
+    }
+    if (!piece_.keeps_items()) {
+      piece_.steps().emplace_back();
+      return absl::OkStatus();
     }
     const std::optional<FormId> form = FormOf(*command, args);
     if (form && FormWith(*form).needs != KeyType::kUnknown) piece_.NoteItDependsOnKeys();
@@ -194,8 +197,15 @@ class CommandsReader final : public FileReader {
   const std::string_view file_;
 };
 
-std::string_view TakeItemWord(std::string_view& words) {
-  return collection::TakeBytes(collection::TakeVarint(words), words);
+// Items are this program's own, so their lengths are not checked.
+inline std::string_view TakeItemWord(const char*& at) {
+  size_t length = 0;
+  for (int shift = 0;; shift += 7) {
+    const auto byte = static_cast<uint8_t>(*at++);
+    length |= size_t{byte & 0x7fU} << shift;
+    if (byte < 0x80) break;
+  }
+  return {std::exchange(at, at + length), length};
 }
 
 }  // namespace
@@ -216,13 +226,18 @@ CommandItem CommandItem::Take(std::string_view& items) {
 }
 
 std::string_view CommandItem::Word(size_t i) const {
-  std::string_view rest = words;
-  for (; i > 0; --i) TakeItemWord(rest);
-  return TakeItemWord(rest);
+  const char* at = words.data();
+  for (; i > 0; --i) TakeItemWord(at);
+  return TakeItemWord(at);
 }
 
-void CommandItem::AppendWordsTo(std::vector<std::string_view>& out) const {
-  for (std::string_view rest = words; !rest.empty();) out.push_back(TakeItemWord(rest));
+void CommandItem::AppendWordsTo(std::vector<std::string_view>& out, size_t from) const {
+  const char* at = words.data();
+  for (; from > 0; --from) TakeItemWord(at);
+  while (at != words.end()) {
+    const std::string_view word = TakeItemWord(at);
+    out.emplace_back(word.data(), word.size());
+  }
 }
 
 }  // namespace gimbal::transfer

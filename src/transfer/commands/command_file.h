@@ -29,7 +29,7 @@ struct CommandItem {
   static CommandItem Take(std::string_view& items);
 
   std::string_view Word(size_t i) const;
-  void AppendWordsTo(std::vector<std::string_view>& out) const;
+  void AppendWordsTo(std::vector<std::string_view>& out, size_t from = 0) const;
 
   // Of its step, in its piece.
   uint32_t index = 0;

@@ -6,7 +6,7 @@
 #include <memory>
 #include <mutex>
 
-#include "command/multi/multi.h"
+#include "transfer/commands/batch.h"
 #include "transfer/commands/command_file.h"
 #include "transfer/commands/forecast.h"
 
@@ -35,7 +35,8 @@ class Forecasting final : public Errand {
   }
 
   std::unique_ptr<Forecast> Begin(Slot slot) {
-    auto forecast = std::make_unique<Forecast>();
+    constexpr size_t kUsualItemBytes = 64;
+    auto forecast = std::make_unique<Forecast>(BytesOf(window_, slot) / kUsualItemBytes);
     SlotItems walk;
     for (std::string_view items; !(items = walk.Peek(window_, slot)).empty();) {
       for (walk.Skip(items.size()); !items.empty();) {
@@ -192,22 +193,17 @@ absl::StatusOr<bool> WaveSender::MakeJob(Slot slot, size_t cost, Job& job) {
           .is_batch = next.command.carriage == kBatched && next.number > state.alone_through};
   job.repeats =
       next.command.carriage == kUnnamed ? client::Repeats::kNever : client::Repeats::kByName;
-  job.words.clear();
-  if (sent.is_batch) {
-    // One of the user's own keys, since the user may be confined to those.
-    const Command& first = *FindCommand(next.command.Word(0));
-    job.words = {"TRANSACT", next.command.Word(first.keys.first), kUntilError};
-  }
+  Batch batch(next.command, job);
   do {
-    if (sent.is_batch) job.words.push_back(next.command.count);
-    next.command.AppendWordsTo(job.words);
     sent.last = next.number;
     sent.bytes += next.command.words.size();
     sent.after = walk;
-    job.cost = sent.bytes + ++sent.commands * kCostOfARecord + job.words.size() * kCostOfAWord;
+    ++sent.commands;
+    batch.Add(next.command);
     if (!sent.is_batch || job.cost >= cost) break;
     next = TakeCommand(walk, slot);
   } while (next.number <= last_allowed && next.command.carriage == kBatched);
+  sent.is_batch ? batch.Finish() : batch.FinishAsItsOnlyCommand();
   return true;
 }
 
@@ -219,13 +215,17 @@ absl::Status WaveSender::OnReply(Slot slot, const RespValue& reply) {
                   state.sent.commands, state.sent.bytes);
     return absl::OkStatus();
   }
-  const auto have_run = static_cast<size_t>(reply.elements[0].integer);
-  if (have_run >= state.sent.commands)
-    return absl::InternalError("an unexpected reply to TRANSACT");
-  for (size_t i = 0; i < have_run; ++i) TakeCommand(state.unsent, slot);
+  // The reply counts commands that were joined as one.
   SlotItems walk = state.unsent;
-  NoteFailure(TakeCommand(walk, slot).number,
-              fmt::format("slot {}: {}", slot, reply.elements[1].text));
+  Numbered next = TakeCommand(walk, slot);
+  for (int64_t have_run = reply.elements[0].integer; have_run > 0;) {
+    if (next.number == state.sent.last)
+      return absl::InternalError("an unexpected reply to TRANSACT");
+    state.unsent = walk;
+    const Numbered before = std::exchange(next, TakeCommand(walk, slot));
+    if (!Batch::Joins(before.command, next.command)) --have_run;
+  }
+  NoteFailure(next.number, fmt::format("slot {}: {}", slot, reply.elements[1].text));
   return absl::OkStatus();
 }
 

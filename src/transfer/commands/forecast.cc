@@ -33,6 +33,14 @@ void Forecast::Number::Admit(Number other) {
   is_integer &= other.is_integer;
 }
 
+Forecast::Forecast(size_t commands) {
+  // A slot that has many commands mostly has few keys.
+  constexpr size_t kKeysExpectedMax = 4096;
+  uses_.reserve(commands);
+  keys_.reserve(std::min(commands, kKeysExpectedMax));
+  keys_by_name_.reserve(keys_.capacity());
+}
+
 void Forecast::Add(const CommandItem& command, Step& step) {
   Use& use = uses_.emplace_back(Use{command, &step});
   if (!command.form) return;
@@ -44,6 +52,7 @@ void Forecast::Add(const CommandItem& command, Step& step) {
   if (is_new && !form.ReplacesTheKey()) subjects_.push_back(use.key);
   if (!form.IsCounter()) return;
   const auto field = form.needs == KeyType::kHash ? std::optional(command.Word(2)) : std::nullopt;
+  if (counters_.empty()) counters_by_name_.reserve(keys_.capacity());
   const auto counter = counters_by_name_.try_emplace({use.key, field}, counters_.size());
   use.counter = counter.first->second;
   if (counter.second) counters_.push_back({use.key, field});
@@ -163,6 +172,8 @@ bool Forecast::Apply(const Use& use) {
   } else if (form.effect == kSetsNextWord || form.effect == kSetsLastWord) {
     Replace(key, KeyType::kString, {});
     if (key.has_counters) Admit(use.key, {}, form.effect == kSetsNextWord ? words_[2] : words_[3]);
+  } else if (form.effect == kChangesBytes) {
+    Replace(key, form.needs, Number::Unknown());
   } else if (form.effect == kSetsFields) {
     for (size_t i = 2; i < words_.size(); i += 2) Admit(use.key, words_[i], words_[i + 1]);
   } else if (form.IsCounter()) {

@@ -16,6 +16,9 @@ namespace gimbal::transfer {
 // writes. It asks the cluster about their keys, and follows those through the commands.
 class Forecast {
  public:
+  // For about so many commands.
+  explicit Forecast(size_t commands);
+
   // First, all the commands in their order. Their items must outlast the forecast.
   void Add(const CommandItem& command, Step& step);
   // Then the questions, as an Errand makes them. An answer that does not fit tells nothing.
@@ -63,6 +66,15 @@ class Forecast {
     uint32_t counter = 0;
   };
 
+  using CounterName = std::pair<uint32_t, std::optional<std::string_view>>;
+  // The keys are the user's own, so it need not withstand collisions.
+  struct NameHash {
+    size_t operator()(std::string_view key) const { return DigestOf(key); }
+    size_t operator()(const CounterName& name) const {
+      return absl::HashOf(name.first, DigestOf(name.second.value_or("")));
+    }
+  };
+
   // Most imports are of new keys, and then end after the first.
   enum class Question : uint8_t { kExistence, kTypes, kCounters, kNone };
 
@@ -75,10 +87,9 @@ class Forecast {
 
   std::vector<Use> uses_;
   std::vector<KnownKey> keys_;
-  absl::flat_hash_map<std::string_view, uint32_t> keys_by_name_;
+  absl::flat_hash_map<std::string_view, uint32_t, NameHash, std::equal_to<>> keys_by_name_;
   std::vector<Counter> counters_;
-  absl::flat_hash_map<std::pair<uint32_t, std::optional<std::string_view>>, uint32_t>
-      counters_by_name_;
+  absl::flat_hash_map<CounterName, uint32_t, NameHash> counters_by_name_;
 
   // The keys or counters that `question_` is for; how many have their answer, and are being asked.
   Question question_ = Question::kExistence;

@@ -41,6 +41,19 @@ bool EndsInAnInteger(Args args) { return ParseInteger(args.back()).has_value(); 
 bool EndsInAFloat(Args args) { return ParsePlainFloat(args.back()).has_value(); }
 bool HasAScore(Args args) { return ParsePlainFloat(args[2]).has_value(); }
 
+bool HasFieldsAndATime(Args args) {
+  return HasATime(args) && IsWord(args[3], "fields") &&
+         ParseInteger<size_t>(args[4]) == args.size() - 5;
+}
+
+// A field's deadline has 48 bits.
+bool HasFieldsAndSeconds(Args args) { return HasFieldsAndATime(args) && args[2].size() <= 11; }
+
+bool HasAPlaceAndABit(Args args) {
+  return ParseInteger<size_t>(args[2]).value_or(SIZE_MAX) < 8 * kValueBytesMax &&
+         (args[3] == "0" || args[3] == "1");
+}
+
 bool IsAtMostAnExpiry(Args words) {
   const auto is_the_option = [&](std::string_view word) { return IsWord(words[0], word); };
   return words.empty() ||
@@ -68,10 +81,11 @@ bool HasScoredMembers(Args args) {
 }
 
 using enum Form::Effect;
+constexpr bool kJoins = true;
 
 constexpr auto kForms = std::to_array<Form>({
     {"set", HasAtMostAnExpiry, kSetsNextWord},
-    {"hset", HasPairs, kSetsFields, KeyType::kHash},
+    {"hset", HasPairs, kSetsFields, KeyType::kHash, kJoins},
     {"hincrby", EndsInAnInteger, kAddsAnInteger, KeyType::kHash},
     {"incr", Always, kAddsAnInteger, KeyType::kString},
     {"incrby", EndsInAnInteger, kAddsAnInteger, KeyType::kString},
@@ -90,16 +104,22 @@ constexpr auto kForms = std::to_array<Form>({
     {"expireat", HasOnlyATime, kRemovesSome},
     {"pexpireat", HasOnlyATime, kRemovesSome},
     {"persist", Always, kRemovesSome},
-    {"hmset", HasPairs, kSetsFields, KeyType::kHash},
+    {"hmset", HasPairs, kSetsFields, KeyType::kHash, kJoins},
     {"hsetnx", Always, kSetsFields, KeyType::kHash},
     {"hdel", Always, kRemovesSome, KeyType::kHash},
-    {"lpush", Always, kAddsElements, KeyType::kList},
-    {"rpush", Always, kAddsElements, KeyType::kList},
-    {"sadd", Always, kAddsElements, KeyType::kSet},
+    {"lpush", Always, kAddsElements, KeyType::kList, kJoins},
+    {"rpush", Always, kAddsElements, KeyType::kList, kJoins},
+    {"sadd", Always, kAddsElements, KeyType::kSet, kJoins},
     {"srem", Always, kRemovesSome, KeyType::kSet},
-    {"zadd", HasScoredMembers, kAddsElements, KeyType::kSortedSet},
+    {"zadd", HasScoredMembers, kAddsElements, KeyType::kSortedSet, kJoins},
     {"zincrby", HasAScore, kAddsElements, KeyType::kSortedSet},
     {"zrem", Always, kRemovesSome, KeyType::kSortedSet},
+    {"hexpire", HasFieldsAndSeconds, kRemovesSome, KeyType::kHash},
+    {"hexpireat", HasFieldsAndSeconds, kRemovesSome, KeyType::kHash},
+    {"hpexpire", HasFieldsAndATime, kRemovesSome, KeyType::kHash},
+    {"hpexpireat", HasFieldsAndATime, kRemovesSome, KeyType::kHash},
+    {"setbit", HasAPlaceAndABit, kChangesBytes, KeyType::kString},
+    {"pfadd", Always, kChangesBytes, KeyType::kSketch, kJoins},
 });
 
 }  // namespace

@@ -10,7 +10,8 @@
 
 namespace gimbal::transfer {
 
-enum class KeyType : uint8_t { kUnknown, kAbsent, kString, kHash, kList, kSet, kSortedSet };
+// kSketch is a string that PFADD takes.
+enum class KeyType : uint8_t { kUnknown, kAbsent, kString, kHash, kList, kSet, kSortedSet, kSketch };
 
 // A write of one key, with arguments that no server refuses. Only what the key holds can make it
 // fail: its type, and for a counter its value.
@@ -26,6 +27,7 @@ struct Form {
     kRemovesSome,
     // These make the key if it is absent.
     kAddsElements,
+    kChangesBytes,
     kSetsFields,
     kAddsAnInteger,
     kAddsAFloat,
@@ -39,6 +41,8 @@ struct Form {
   Effect effect;
   // The type that the key must have if it exists; unknown for any.
   KeyType needs = KeyType::kUnknown;
+  // Two of one key do what one does that has the words after the key of both.
+  bool joins = false;
 };
 
 // Forms are kept by these numbers.

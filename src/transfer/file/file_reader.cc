@@ -1,7 +1,6 @@
 #include "transfer/file/file_reader.h"
 
 #include <algorithm>
-#include <deque>
 #include <future>
 #include <mutex>
 
@@ -27,43 +26,42 @@ Windows::Windows(const FileReader& reader, size_t file_bytes, size_t threads, Pr
       threads_(std::min(threads, file_bytes / piece_bytes_ + 1)),
       progress_(progress) {}
 
-absl::StatusOr<Windows::Window> Windows::ReadFrom(FileReader::Place from, Reach reach) {
+absl::StatusOr<std::vector<Piece>> Windows::ReadFrom(size_t first, Reach reach) {
   std::mutex mutex;
-  FileReader::Place next = from;
-  Window window{.end = from};
+  size_t next = first;
+  std::vector<Piece> window;
   size_t kept_bytes = 0;
   std::pair<size_t, absl::Status> first_failure{SIZE_MAX, {}};
 
   RunOnThreads(threads_, [&](size_t /*thread*/) {
     PieceBuilder builder;
     std::unique_lock lock(mutex);
-    while (next.offset < file_bytes_ && first_failure.second.ok()) {
+    while (places_[next].offset < file_bytes_ && first_failure.second.ok()) {
       const bool keeps = kept_bytes < window_bytes_;
       if (!keeps && reach == Reach::kTheWindow) break;
-      const FileReader::Place begin = std::exchange(next, reader_.Skip(next, piece_bytes_));
-      const size_t end = next.offset;
-      const size_t index = window.pieces.size();
+      const size_t index = next++;
+      const FileReader::Place begin = places_[index];
+      if (next == places_.size()) places_.push_back(reader_.Skip(begin, piece_bytes_));
+      const size_t bytes = places_[next].offset - begin.offset;
       if (keeps) {
-        window.pieces.emplace_back();
-        window.end = next;
+        window.emplace_back();
+        kept_bytes += bytes;
       }
       lock.unlock();
 
-      const absl::Status read = reader_.Read(begin, end, builder);
+      builder.Begin(keeps);
+      const absl::Status read = reader_.Read(begin, begin.offset + bytes, builder);
       Piece piece = keeps ? builder.Finish() : Piece{};
-      builder.Clear();
-      piece.file_bytes = end - begin.offset;
+      piece.file_bytes = bytes;
       piece.first_number = begin.context + 1;
-      if (reach == Reach::kTheWholeFile) {
-        progress_.Add(kShareOfReading * static_cast<double>(piece.file_bytes) /
-                      static_cast<double>(file_bytes_));
-      }
+      if (reach == Reach::kTheWholeFile) progress_.Add(kShareOfReading * ShareOf(bytes));
 
       lock.lock();
-      if (!read.ok() && begin.offset < first_failure.first) first_failure = {begin.offset, read};
+      if (!read.ok() && index < first_failure.first) first_failure = {index, read};
       if (!keeps) continue;
-      kept_bytes += std::max(piece.items.size(), piece.file_bytes);
-      window.pieces[index] = std::move(piece);
+      // What was compressed in the file is larger now.
+      kept_bytes += std::max(piece.items.size(), bytes) - bytes;
+      window[index - first] = std::move(piece);
     }
   });
   if (!first_failure.second.ok()) return first_failure.second;
@@ -71,22 +69,25 @@ absl::StatusOr<Windows::Window> Windows::ReadFrom(FileReader::Place from, Reach 
 }
 
 absl::Status Windows::Check() {
-  absl::StatusOr<Window> first = ReadFrom(reader_.Start(), Reach::kTheWholeFile);
+  places_ = {reader_.Start()};
+  absl::StatusOr<std::vector<Piece>> first = ReadFrom(0, Reach::kTheWholeFile);
   if (!first.ok()) return first.status();
-  first_ = *std::move(first);
+  first_window_ = *std::move(first);
   return absl::OkStatus();
 }
 
 // Each window is read while the one before it is stored.
 absl::Status Windows::StoreEach(Store store) {
-  for (Window window = std::move(first_); !window.pieces.empty();) {
+  size_t pieces_read = 0;
+  for (std::vector<Piece> window = std::move(first_window_); !window.empty();) {
+    pieces_read += window.size();
     auto reading =
-        std::async(std::launch::async, &Windows::ReadFrom, this, window.end, Reach::kTheWindow);
-    double bytes = 0;
-    for (const Piece& piece : window.pieces) bytes += static_cast<double>(piece.file_bytes);
-    const double share = (1 - kShareOfReading) * bytes / static_cast<double>(file_bytes_);
-    if (absl::Status stored = store(window.pieces, share); !stored.ok()) return stored;
-    absl::StatusOr<Window> next = reading.get();
+        std::async(std::launch::async, &Windows::ReadFrom, this, pieces_read, Reach::kTheWindow);
+    size_t bytes = 0;
+    for (const Piece& piece : window) bytes += piece.file_bytes;
+    if (absl::Status stored = store(window, (1 - kShareOfReading) * ShareOf(bytes)); !stored.ok())
+      return stored;
+    absl::StatusOr<std::vector<Piece>> next = reading.get();
     if (!next.ok()) return At("the file has changed since it was checked", next.status());
     window = *std::move(next);
   }

@@ -6,6 +6,7 @@
 #include <memory>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "transfer/file/piece.h"
 #include "transfer/progress.h"
@@ -54,13 +55,13 @@ class Windows {
   absl::Status StoreEach(Store store);
 
  private:
-  struct Window {
-    std::vector<Piece> pieces;
-    FileReader::Place end;
-  };
   enum class Reach : uint8_t { kTheWindow, kTheWholeFile };
 
-  absl::StatusOr<Window> ReadFrom(FileReader::Place from, Reach reach);
+  // The window that begins with the piece of that number.
+  absl::StatusOr<std::vector<Piece>> ReadFrom(size_t first, Reach reach);
+  double ShareOf(size_t bytes) const {
+    return static_cast<double>(bytes) / static_cast<double>(file_bytes_);
+  }
 
   const FileReader& reader_;
   const size_t file_bytes_;
@@ -68,7 +69,9 @@ class Windows {
   const size_t piece_bytes_;
   const size_t threads_;
   Progress& progress_;
-  Window first_;
+  // Where each piece begins, as far as that is known, and then where the last ends.
+  std::vector<FileReader::Place> places_;
+  std::vector<Piece> first_window_;
 };
 
 }  // namespace gimbal::transfer

@@ -10,6 +10,7 @@
 namespace gimbal::transfer {
 
 void PieceBuilder::Add(const Record& record) {
+  if (!keeps_items_) return;
   AppendRecord(record, arrived_);
   EndItem(SlotOfKey(record.key.bytes));
   piece_.tally.Count(record);
@@ -33,12 +34,11 @@ Piece PieceBuilder::Finish() {
     at += end.offset - begin;
     begin = end.offset;
   }
-  Piece piece = std::move(piece_);
-  Clear();
-  return piece;
+  return std::move(piece_);
 }
 
-void PieceBuilder::Clear() {
+void PieceBuilder::Begin(bool keeps_items) {
+  keeps_items_ = keeps_items;
   arrived_.clear();
   ends_.clear();
   piece_ = {};
@@ -54,10 +54,16 @@ std::string_view SlotItems::Peek(std::span<const Piece> pieces, Slot slot) {
       PrefetchLines(&pieces[piece_ + 2 * kAhead].offsets[slot], 1);
     if (piece_ + kAhead < pieces.size()) {
       const std::string_view later = pieces[piece_ + kAhead].Of(slot);
-      PrefetchLines(later.data(), std::min<size_t>(later.size() / kCacheLineBytes + 2, 8));
+      PrefetchLines(later.data(), std::min<size_t>(later.size() / kCacheLineBytes + 2, 12));
     }
   }
   return {};
+}
+
+size_t BytesOf(std::span<const Piece> pieces, Slot slot) {
+  size_t bytes = 0;
+  for (const Piece& piece : pieces) bytes += piece.Of(slot).size();
+  return bytes;
 }
 
 std::vector<Slot> SlotsIn(std::span<const Piece> pieces) {

@@ -52,6 +52,10 @@ struct Piece {
 // of arrival, and sorts them at the end.
 class PieceBuilder {
  public:
+  // Empties it. A piece that is only checked need not be given items.
+  void Begin(bool keeps_items);
+  bool keeps_items() const { return keeps_items_; }
+
   // Takes a string, or a collection as collection::PartWriter gives it.
   void Add(const Record& record);
   // Any other item is appended to text(), and then ended.
@@ -62,9 +66,7 @@ class PieceBuilder {
   void NoteItDependsOnKeys() { piece_.depends_on_keys = true; }
   std::vector<Step>& steps() { return piece_.steps; }
 
-  // Each of these two leaves it empty.
   Piece Finish();
-  void Clear();
 
  private:
   struct End {
@@ -72,6 +74,7 @@ class PieceBuilder {
     size_t slot : 16;
   };
 
+  bool keeps_items_ = true;
   std::string arrived_;
   std::vector<End> ends_;
   Piece piece_;
@@ -90,6 +93,8 @@ class SlotItems {
   size_t piece_ = 0;
   size_t taken_ = 0;
 };
+
+size_t BytesOf(std::span<const Piece> pieces, Slot slot);
 
 // Those that have any items.
 std::vector<Slot> SlotsIn(std::span<const Piece> pieces);
