@@ -33,7 +33,7 @@ void EncodeWords(Words words, std::optional<WriteName> name, std::string& out) {
     AppendName(*name, out);
     AppendArgument(name->since, out);
   }
-  for (const std::string_view word : words) AppendArgument(word, out);
+  AppendArguments(words, out);
 }
 
 void EncodeWrite(const Operation& write, std::optional<WriteName> name, std::string& out) {

@@ -13,6 +13,8 @@ namespace gimbal {
 void AppendCommandHeader(size_t argument_count, std::string& out);
 void AppendArgument(std::string_view argument, std::string& out);
 void AppendArgument(uint64_t argument, std::string& out);
+// Faster than one by one, for many.
+void AppendArguments(std::span<const std::string_view> arguments, std::string& out);
 
 void AppendCommand(std::initializer_list<std::string_view> arguments, std::string& out);
 

@@ -106,7 +106,7 @@ class CommandWriter {
       size_t length = word.size();
       for (; length >= 0x80; length >>= 7) *end++ = static_cast<char>(length | 0x80);
       *end++ = static_cast<char>(length);
-      end = std::ranges::copy(word, end).out;
+      end = std::copy_n(word.data(), word.size(), end);
     }
     ItemHead head{.index = static_cast<uint32_t>(piece_.steps().size()),
                   .word_bytes = static_cast<uint32_t>(end - words),

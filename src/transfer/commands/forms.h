@@ -11,7 +11,16 @@
 namespace gimbal::transfer {
 
 // kSketch is a string that PFADD takes.
-enum class KeyType : uint8_t { kUnknown, kAbsent, kString, kHash, kList, kSet, kSortedSet, kSketch };
+enum class KeyType : uint8_t {
+  kUnknown,
+  kAbsent,
+  kString,
+  kHash,
+  kList,
+  kSet,
+  kSortedSet,
+  kSketch
+};
 
 // A write of one key, with arguments that no server refuses. Only what the key holds can make it
 // fail: its type, and for a counter its value.

@@ -1,5 +1,8 @@
 #include "transfer/file/piece.h"
 
+#include <sys/mman.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <cstring>
 #include <numeric>
@@ -8,6 +11,17 @@
 #include "base/prefetch.h"
 
 namespace gimbal::transfer {
+namespace {
+
+// One call for all the pages is cheaper than a fault for each. An old kernel refuses it.
+void ResizeAtOnce(size_t bytes, std::string& text) {
+  text.reserve(bytes);
+  const size_t in_the_page = reinterpret_cast<uintptr_t>(text.data()) % getpagesize();
+  madvise(text.data() - in_the_page, in_the_page + bytes, MADV_POPULATE_WRITE);
+  text.resize(bytes);
+}
+
+}  // namespace
 
 void PieceBuilder::Add(const Record& record) {
   if (!keeps_items_) return;
@@ -26,7 +40,7 @@ Piece PieceBuilder::Finish() {
     begin = end.offset;
   }
   std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
-  piece_.items.resize(arrived_.size());
+  ResizeAtOnce(arrived_.size(), piece_.items);
   begin = 0;
   for (const End end : ends_) {
     size_t& at = offsets[end.slot + 1];
