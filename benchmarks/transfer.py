@@ -170,6 +170,8 @@ def run(args: argparse.Namespace, folder: Path) -> list[Row]:
             args, cores, folder, cluster["s1"].address, "--keys", AUCTIONS_KEYS, connections=16
         )
         traffic = ("--client", "gimbal", "--auction", 40, "--rate", args.rate * generator.shards)
+        # A restore of this would undo the auctions' own writes.
+        words["backup"] = ["backup", folder / "backup of the auctions"]
         for name in args.beside:
             if words[name][0] in ("import", "restore"):
                 timed(tool("flush"))
@@ -188,6 +190,6 @@ def run(args: argparse.Namespace, folder: Path) -> list[Row]:
                 "p99 before / during, us": (before, during),
                 "ratio": during / before,
             }
-    backup.unlink(missing_ok=True)
-    rdb.unlink(missing_ok=True)
+    for file in (backup, rdb, words["backup"][1]):
+        file.unlink(missing_ok=True)
     return list(rows.values())

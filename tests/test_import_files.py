@@ -44,6 +44,7 @@ def test_rows_become_hashes_however_the_file_was_saved(new_cluster, tmp_path):
         "tabs.tsv": semicolons.replace(";", "\t"),
         "spaced.csv": 'id, name , code\nu1, "Ann, ""A""", 007\nu2, "two\nlines", 1.10\n'
         'u3, " padded ", \n',
+        "turned.csv": 'name,ID,code\n"Ann, ""A""",u1,007\n"two\nlines",u2,1.10\n padded ,u3,\n',
         "unended.csv": CLEAN[:-1],
         "two-members.csv.gz": gzip.compress(CLEAN[:20].encode())
         + gzip.compress(CLEAN[20:].encode()),
@@ -121,6 +122,8 @@ BAD_FILES = [
     ("a.csv", b"id,a\n" + b'k,"1\n2"\n' * 200_000 + b"k\nk\n" * 200_000, "line 400002: it has 1"),
     ("a.csv.gz", gzip.compress(b"id,a\nk,1\n")[:-1], "gzip, and is cut short"),
     ("a.csv.gz", gzip.compress(b"id,a\nk,1\n")[:-8] + bytes(8), "gzip, and is damaged"),
+    ("a.csv", b"id,key\n1,2\n", "give --key"),
+    ("a.jsonl", b'{"name":"a","b":1}\n', "line 1: it has no 'id' or 'key'"),
     ("a.csv.zst", b"x", "only gzip"),
     ("a.jsonl", b"\n\n", "it is empty"),
     ("a.txt", b"SET a 1\n\n" * 200_000 + b"GET a\n", "line 400001, command 200001: 'GET'"),
@@ -161,9 +164,10 @@ def test_every_row_arrives_through_a_move_and_a_crash(new_cluster, tmp_path, kin
             csv.writer(out).writerows([rows[0].keys(), *(row.values() for row in rows)])
         else:
             out.writelines(json.dumps(row) + "\n" for row in rows)
-    assert through_a_move_and_a_crash(cluster, "import", "--file", file)["records"] == len(rows)
+    result = through_a_move_and_a_crash(cluster, "import", "--file", file)
     expected = {row["id"]: ("hash", [("n", row["n"]), ("note", row["note"])], -1) for row in rows}
     assert everything_in(cluster) == expected
+    assert (result["records"], result["repeated_keys"]) == (len(rows), len(rows) - len(expected))
 
 
 def random_commands(count):

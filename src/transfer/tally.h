@@ -18,6 +18,8 @@ struct Tally {
   std::vector<std::string> left_out_examples;
   // Keys of the source that are not in its database 0.
   uint64_t in_other_databases = 0;
+  // At least so many rows of a file had the key of an earlier row.
+  uint64_t repeated_keys = 0;
   // Why more may be missing, though all that was found has been copied.
   std::string doubt;
 

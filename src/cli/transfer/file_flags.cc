@@ -25,7 +25,8 @@ void AddFileFlags(CLI::App& app, transfer::FileOrder& order) {
   for (CLI::Option* option : {
            app.add_option_function<std::string>("--format", set_format, "[by the name's ending]")
                ->transform(CLI::IsMember(kFormats, CLI::ignore_case)),
-           app.add_option("--key", rows.key, "The column that has the key [the first]")
+           app.add_option("--key", rows.key,
+                          "The column that has the key [id or key; else the first of CSV]")
                ->type_name("COLUMN"),
            app.add_option("--key-prefix", rows.key_prefix, "Put this before each row's key"),
            app.add_option("--value", rows.value,

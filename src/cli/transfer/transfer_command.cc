@@ -88,9 +88,16 @@ absl::Status TransferFlags::Run(
                     {"bytes", tally->bytes},
                     {"unsupported", tally->left_out},
                     {"in_other_databases", tally->in_other_databases},
+                    {"repeated_keys", tally->repeated_keys},
                     {"seconds", seconds}};
   fmt::print("{}\n", json ? result.dump()
                           : fmt::format("{} {}, in {}.", verb, Show(*tally), ShowSeconds(seconds)));
+  if (tally->repeated_keys > 0) {
+    fmt::print(
+        stderr,
+        "At least {} rows had the key of an earlier row. Each key has only one of its rows.\n",
+        tally->repeated_keys);
+  }
   return WhatWasLeftOut(*tally);
 }
 

@@ -119,17 +119,20 @@ absl::Status CsvReader::CheckNames() {
         "header, or give --delimiter",
         Excerpt(names[0], 40)));
   }
+  for (std::string& name : names) absl::StripAsciiWhitespace(&name);
+  if (layout_.key.empty()) {
+    const auto key = KeyByItsName(std::vector<std::string_view>(names.begin(), names.end()));
+    if (!key.ok()) return key.status();
+    layout_.key = key->value_or(names[0]);
+  }
   std::vector<collection::Pair> row;
-  for (std::string& name : names) {
-    absl::StripAsciiWhitespace(&name);
-    // Data frames save their index with no name.
-    const bool is_key = row.empty() && layout_.key.empty();
+  for (const std::string& name : names) {
     row.push_back({name, {}});
-    if (name.empty() && !is_key) {
+    // Data frames save their index with no name, and that may be the key.
+    if (name.empty() && !layout_.key.empty()) {
       return absl::AbortedError(fmt::format("column {} of the header has no name", row.size()));
     }
   }
-  if (layout_.key.empty()) layout_.key = names[0];
   return CheckNamesDiffer(row);
 }
 

@@ -1,11 +1,14 @@
 #include "transfer/file/import_file.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 
+#include "command/collection/parts.h"
 #include "transfer/cluster/record_loader.h"
 #include "transfer/commands/command_file.h"
 #include "transfer/commands/command_sender.h"
@@ -68,14 +71,31 @@ class RecordsOfAWindow final : public RecordSource {
     share_of_a_byte_ = share / std::max(bytes, 1.0);
   }
 
+  uint64_t repeated_keys() const { return repeated_keys_; }
+
  private:
+  struct SlotState {
+    SlotItems unread;
+    std::vector<uint64_t> key_digests;
+  };
+
   absl::Status NextRun(Slot slot, std::string& run) override {
+    SlotState& state = slots_[slot];
     constexpr size_t kRunBytes = 256 * 1024;
     while (run.size() < kRunBytes) {
-      const std::string_view records = slots_[slot].Peek(window_, slot);
+      const std::string_view records = state.unread.Peek(window_, slot);
       if (records.empty()) break;
       run += records;
-      slots_[slot].Skip(records.size());
+      state.unread.Skip(records.size());
+    }
+    for (std::string_view rest = run; const std::optional<Record> record = TakeRecord(rest);) {
+      if (collection::IsLastPartOrWhole(*record))
+        state.key_digests.push_back(DigestOf(record->key.bytes));
+    }
+    if (run.empty()) {
+      const std::vector<uint64_t> digests = std::move(state.key_digests);
+      repeated_keys_ +=
+          digests.size() - absl::flat_hash_set<uint64_t>(digests.begin(), digests.end()).size();
     }
     return absl::OkStatus();
   }
@@ -86,7 +106,8 @@ class RecordsOfAWindow final : public RecordSource {
   const std::span<const Piece> window_;
   Progress& progress_;
   double share_of_a_byte_ = 0;
-  std::vector<SlotItems> slots_{kSlotCount};
+  std::vector<SlotState> slots_{kSlotCount};
+  std::atomic<uint64_t> repeated_keys_ = 0;
 };
 
 absl::StatusOr<Tally> StoreRecords(const Options& options, Windows& windows, Progress& progress) {
@@ -95,7 +116,9 @@ absl::StatusOr<Tally> StoreRecords(const Options& options, Windows& windows, Pro
   absl::Status status = windows.StoreEach([&](std::span<Piece> window, double share) {
     for (const Piece& piece : window) tally.Add(piece.tally);
     RecordsOfAWindow records(window, share, progress);
-    return loader.Load(SlotsIn(window), records);
+    absl::Status loaded = loader.Load(SlotsIn(window), records);
+    tally.repeated_keys += records.repeated_keys();
+    return loaded;
   });
   if (status.ok()) status = loader.courier().CheckNoneWasUndone();
   if (status.ok()) return tally;

@@ -13,7 +13,7 @@ enum class ImportFormat : uint8_t { kCsv, kJsonLines, kCommands, kRdb };
 
 // How the rows of CSV or JSON Lines become records.
 struct RowLayout {
-  // The column that has the key; if empty, the first.
+  // The column that has the key; if empty, that named `id` or `key`, or else the first of CSV.
   std::string key;
   std::string key_prefix;
   // If set, a record is a string from this column, and not a hash of all the others.

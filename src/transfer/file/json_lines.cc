@@ -68,9 +68,6 @@ class JsonRows {
     return decoded.ok() ? absl::AbortedError(why) : decoded;
   }
 
-  // Of the last row, even if its value was null.
-  std::string_view first_name() const { return first_name_; }
-
   absl::Status AtLine(std::string_view line, const absl::Status& failure) const {
     return At(fmt::format("line {}", LineOf(line.data(), file_)), failure);
   }
@@ -85,10 +82,8 @@ class JsonRows {
     }
     ondemand::document line = parser_.iterate(padded, text.size(), capacity);
     row_.clear();
-    first_name_ = {};
     for (ondemand::field field : line.get_object()) {
       const std::string_view name = field.unescaped_key();
-      if (first_name_.data() == nullptr) first_name_ = name;
       if (const auto value = TextOf(field.value(), line, 1)) row_.push_back({name, *value});
     }
     if (!line.current_location().error()) return absl::AbortedError("it goes on after its object");
@@ -101,8 +96,18 @@ class JsonRows {
   ondemand::parser parser_;
   std::string last_line_;
   std::vector<collection::Pair> row_;
-  std::string_view first_name_;
 };
+
+// The order of an object's names means nothing, so the first is not taken for the key.
+absl::StatusOr<std::string> KeyIn(Row row, const RowLayout& layout) {
+  if (!layout.key.empty()) return layout.key;
+  std::vector<std::string_view> names;
+  for (const collection::Pair& cell : row) names.push_back(cell.key);
+  const auto key = KeyByItsName(names);
+  if (!key.ok()) return key.status();
+  if (!*key) return absl::AbortedError("it has no 'id' or 'key'; name the key with --key");
+  return std::string(**key);
+}
 
 class JsonLinesReader final : public FileReader {
  public:
@@ -141,9 +146,11 @@ OpenedReader OpenJsonLines(std::string_view file, const RowLayout& layout) {
   while (IsBlankLine(line) && !rest.empty()) line = TakeLine(rest);
   if (IsBlankLine(line)) return absl::AbortedError("it is empty");
   JsonRows rows(file);
-  if (const auto row = rows.Parse(line); !row.ok()) return rows.AtLine(line, row.status());
+  const absl::StatusOr<Row> row = rows.Parse(line);
+  const absl::StatusOr<std::string> key = row.ok() ? KeyIn(*row, layout) : row.status();
+  if (!key.ok()) return rows.AtLine(line, key.status());
   RowLayout chosen = layout;
-  if (chosen.key.empty()) chosen.key = rows.first_name();
+  chosen.key = *key;
   return std::make_unique<JsonLinesReader>(file, std::move(chosen));
 }
 

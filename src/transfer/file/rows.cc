@@ -33,6 +33,19 @@ absl::Status CheckNamesDiffer(Row row) {
   return absl::AbortedError(fmt::format("it has the name '{}' twice", Excerpt(*twice)));
 }
 
+absl::StatusOr<std::optional<std::string_view>> KeyByItsName(
+    std::span<const std::string_view> names) {
+  std::optional<std::string_view> key;
+  for (const std::string_view name : names) {
+    if (!IsWord(name, "id") && !IsWord(name, "key")) continue;
+    if (key) {
+      return absl::AbortedError(fmt::format("'{}' or '{}' may be the key; give --key", *key, name));
+    }
+    key = name;
+  }
+  return key;
+}
+
 absl::Status RowWriter::Add(Row row) {
   const auto key = std::ranges::find(row, std::string_view(layout_.key), &collection::Pair::key);
   if (key == row.end() || key->value.empty()) return NothingIn(layout_.key, "key");

@@ -2,6 +2,7 @@
 
 // Files with a row for each record.
 
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -19,6 +20,10 @@ OpenedReader OpenJsonLines(std::string_view file, const RowLayout& layout);
 using Row = std::span<const collection::Pair>;
 
 absl::Status CheckNamesDiffer(Row row);
+
+// The name that is `id` or `key`, in any case; or nothing. It fails if there are several.
+absl::StatusOr<std::optional<std::string_view>> KeyByItsName(
+    std::span<const std::string_view> names);
 
 // Makes rows into records.
 class RowWriter {
