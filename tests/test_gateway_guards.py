@@ -27,8 +27,13 @@ def start(new_cluster, folder, has_secret=True):
     (folder / "users").write_text(USERS)
     (folder / "secret").write_text(SECRET)
     secret = ["--secret-file", folder / "secret"] if has_secret else []
-    return new_cluster(servers=4, disks=False, gateways=True, coordinator_flags=secret,
-                       server_flags=["--users-file", folder / "users", *secret])
+    return new_cluster(
+        servers=4,
+        disks=False,
+        gateways=True,
+        coordinator_flags=secret,
+        server_flags=["--users-file", folder / "users", *secret],
+    )
 
 
 def log_in(connection, user):
@@ -37,8 +42,17 @@ def log_in(connection, user):
 
 
 def batch_requests(cluster):
-    pages = "".join(get(cluster.http_port(server.name), "/metrics").text for server in cluster.servers)
-    return sum(map(float, re.findall(r'^gimbal_class_requests_total.*class="batch".* (\S+)$', pages, re.MULTILINE)))
+    pages = "".join(
+        get(cluster.http_port(server.name), "/metrics").text for server in cluster.servers
+    )
+    return sum(
+        map(
+            float,
+            re.findall(
+                r'^gimbal_class_requests_total.*class="batch".* (\S+)$', pages, re.MULTILINE
+            ),
+        )
+    )
 
 
 @pytest.mark.parametrize("entry", ["gateway", "gateway without a secret", "proxy"])
@@ -46,7 +60,9 @@ def test_every_guard_holds(new_cluster, tmp_path, entry):
     cluster = start(new_cluster, tmp_path, has_secret=entry != "gateway without a secret")
     if entry == "proxy":
         (tmp_path / "password").write_text("pw-default")
-        cluster.add_proxy("--users-file", tmp_path / "users", "--cluster-password-file", tmp_path / "password")
+        cluster.add_proxy(
+            "--users-file", tmp_path / "users", "--cluster-password-file", tmp_path / "password"
+        )
     connect = (lambda: cluster.connect("p1")) if entry == "proxy" else cluster.connect_gateway
 
     stranger = connect()
@@ -54,7 +70,9 @@ def test_every_guard_holds(new_cluster, tmp_path, entry):
     assert stranger.call("GIMBAL", "PROVE", "0").code == "ERR"
     assert stranger.call("GET", "k").code == "NOAUTH"
     owner = log_in(connect(), "default")
-    assert owner.call("MSET", *(word for key in KEYS for word in (key, key)), "ads:1", "mine") == "OK"
+    assert (
+        owner.call("MSET", *(word for key in KEYS for word in (key, key)), "ads:1", "mine") == "OK"
+    )
 
     reader = log_in(connect(), "reader")
     assert reader.call("MGET", *KEYS) == KEYS
@@ -64,13 +82,19 @@ def test_every_guard_holds(new_cluster, tmp_path, entry):
     ads = log_in(connect(), "ads")
     assert ads.call("MGET", "ads:1", "ads:2") == ["mine", None]
     assert ads.call("MGET", "ads:1", KEYS[0]).code == "NOPERM"
-    assert isinstance(ads.call("EVAL", "return redis.call('set', '{ads:1}other', 1)", 1, "ads:1"), Error)
+    assert isinstance(
+        ads.call("EVAL", "return redis.call('set', '{ads:1}other', 1)", 1, "ads:1"), Error
+    )
     assert ads.scan() == ["ads:1"]
 
     metered = log_in(connect(), "metered")
     replies = metered.pipeline([("INCR", "count")] * 50)
     ran = sum(isinstance(reply, int) for reply in replies)
-    assert 0 < ran < 50 and all("TRYAGAIN" in reply for reply in replies[ran:]) and "max-rate" in replies[ran]
+    assert (
+        0 < ran < 50
+        and all("TRYAGAIN" in reply for reply in replies[ran:])
+        and "max-rate" in replies[ran]
+    )
     assert owner.call("GET", "count") == str(ran)
 
     cheap = log_in(connect(), "cheap")
@@ -84,7 +108,14 @@ def test_every_guard_holds(new_cluster, tmp_path, entry):
     assert batch_requests(cluster) > 0
 
     bidder = log_in(connect(), "bidder")
-    assert bidder.call("GIMBAL", "OPTIONS") == ["read-deadline-ms", "8", "split-multi", "no", "ordered", "yes"]
+    assert bidder.call("GIMBAL", "OPTIONS") == [
+        "read-deadline-ms",
+        "8",
+        "split-multi",
+        "no",
+        "ordered",
+        "yes",
+    ]
 
 
 def test_a_gateway_with_no_users_opens_no_door_to_servers_that_have_some(new_cluster, tmp_path):
@@ -95,7 +126,9 @@ def test_a_gateway_with_no_users_opens_no_door_to_servers_that_have_some(new_clu
     assert isinstance(gateway.call("GET", "k"), Error)
 
 
-def test_a_server_signs_only_for_its_own_address_and_admits_only_the_right_signature(new_cluster, tmp_path):
+def test_a_server_signs_only_for_its_own_address_and_admits_only_the_right_signature(
+    new_cluster, tmp_path
+):
     cluster = start(new_cluster, tmp_path)
     port, nonce = cluster["s1"].port, "ab" * 16
 
@@ -112,8 +145,13 @@ def test_a_server_signs_only_for_its_own_address_and_admits_only_the_right_signa
     first, first_nonce, signature = challenge()
     assert signature == sign("gimbal gateway's server", first_nonce)
     assert first.call("DBSIZE").code == "NOAUTH"
-    assert first.pipeline([("GIMBAL", "PROVE", sign("gimbal gateway", first_nonce)), ("DBSIZE",)]) == ["OK", 0]
-    assert challenge()[0].call("GIMBAL", "PROVE", sign("gimbal gateway", first_nonce)).code == "WRONGPASS"
+    assert first.pipeline(
+        [("GIMBAL", "PROVE", sign("gimbal gateway", first_nonce)), ("DBSIZE",)]
+    ) == ["OK", 0]
+    assert (
+        challenge()[0].call("GIMBAL", "PROVE", sign("gimbal gateway", first_nonce)).code
+        == "WRONGPASS"
+    )
     echo, _, signature = challenge()
     assert echo.call("GIMBAL", "PROVE", signature).code == "WRONGPASS"
 
@@ -132,7 +170,9 @@ def test_whoever_has_a_dead_servers_address_gets_no_password_and_no_request(new_
             heard = caller.recv(4096)
             caller.sendall(b"+" + b"0" * 32 + b" " + b"0" * 64 + b"\r\n")
             heard += caller.makefile("rb").read()
-    assert re.fullmatch(rb"\*5\r\n\$6\r\nGIMBAL\r\n\$9\r\nCHALLENGE\r\n(\$\d+\r\n[\w.]+\r\n){3}", heard), heard
+    assert re.fullmatch(
+        rb"\*5\r\n\$6\r\nGIMBAL\r\n\$9\r\nCHALLENGE\r\n(\$\d+\r\n[\w.]+\r\n){3}", heard
+    ), heard
 
 
 def test_tls_and_a_reload_of_the_users_reach_the_gateway(new_cluster):
@@ -142,7 +182,9 @@ def test_tls_and_a_reload_of_the_users_reach_the_gateway(new_cluster):
     assert gateway.call("GET", "k").code == "NOAUTH"
     assert gateway.call("AUTH", secrets.values["password"]) == "OK"
     assert gateway.pipeline([("SET", key, key) for key in KEYS] + [("MGET", *KEYS)])[-1] == KEYS
-    with socket.create_connection(("127.0.0.1", cluster["s1"].gateway_port)) as plain, suppress(ConnectionResetError):
+    with socket.create_connection(("127.0.0.1", cluster["s1"].gateway_port)) as plain, suppress(
+        ConnectionResetError
+    ):
         plain.sendall(encode("PING"))
         assert b"PONG" not in plain.recv(100)
 

@@ -23,6 +23,7 @@ def cluster(new_cluster):
 
 def pool_of(ports):
     """As with a name that has several addresses: it dials the first that listens."""
+
     class Connection(redis.Connection):
         def _connect(self):
             for port in ports:
@@ -57,7 +58,11 @@ def test_a_pool_dials_again_between_two_requests(cluster):
 
     def wait_for_progress():
         before = list(done)
-        wait_until(lambda: all(now > then + 10 for now, then in zip(done, before)), "more requests", timeout=20)
+        wait_until(
+            lambda: all(now > then + 10 for now, then in zip(done, before)),
+            "more requests",
+            timeout=20,
+        )
 
     clients[2].set("watched", 0)
     with repeating(plain, pipelined, watched):
@@ -68,8 +73,13 @@ def test_a_pool_dials_again_between_two_requests(cluster):
 
 @pytest.mark.usefixtures("node_modules")
 def test_node_redis_follows_a_whole_round_of_restarts_from_one_address(cluster):
-    with subprocess.Popen(["node", HERE / "counting.mjs", str(cluster["s1"].gateway_port)], text=True,
-                          stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as client:
+    with subprocess.Popen(
+        ["node", HERE / "counting.mjs", str(cluster["s1"].gateway_port)],
+        text=True,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+    ) as client:
         try:
             assert client.stdout.readline() == "counting\n"
             for server in cluster.servers:
@@ -78,7 +88,9 @@ def test_node_redis_follows_a_whole_round_of_restarts_from_one_address(cluster):
         finally:
             client.kill()
     assert (client.returncode, errors) == (0, "")
-    assert sum(map(int, cluster.connect_gateway().call("MGET", *(f"count:{i}" for i in range(8))))) == int(count)
+    assert sum(
+        map(int, cluster.connect_gateway().call("MGET", *(f"count:{i}" for i in range(8))))
+    ) == int(count)
 
 
 def test_a_silent_connection_does_not_keep_a_server_from_stopping(cluster):

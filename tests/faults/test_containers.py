@@ -101,7 +101,8 @@ def test_the_compose_file_makes_a_cluster(network):
     assert network.processes["init"].wait(180) == 0
     written = network.hosts["init"].run("redis-cli", "-c", "-h", "s1", "-p", 7000, "SET", "a", 1)
     assert written.stdout.split()[-1] == "OK"
-    assert network.hosts["init"].run("redis-cli", "-h", "s2", "-p", 6379, "GET", "a").stdout == "1\n"
+    read = network.hosts["init"].run("redis-cli", "-h", "s2", "-p", 6379, "GET", "a")
+    assert read.stdout == "1\n"
     with network.connect("c1", 7400) as browser:
         browser.sendall(b"GET /v1/status HTTP/1.1\r\nHost: 127.0.0.1:7400\r\n\r\n")
         assert b" 200 " in browser.recv(64)
