@@ -27,7 +27,8 @@ def follow(tmp_path):
     first = ports.first
 
     def run(lines):
-        script = re.sub(r"\b7([04]\d\d)\b", lambda port: str(first + int(port[1])), "\n".join(lines))
+        script = re.sub(r"\b7([04]\d\d)\b", lambda port: str(first + int(port[1])),
+                        "\n".join(lines))
         script = script.replace("/tmp/gimbal", str(folder))
         script = script.replace("sleep 1;", "sleep 3;")  # A person who types is slower still.
         script = script.replace("local up", f"local up --port {first}")
