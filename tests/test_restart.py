@@ -117,6 +117,27 @@ def test_a_server_in_maintenance_is_waited_for_until_that_is_ended(new_cluster):
     assert set(read_all(cluster.client())) == {"new"}
 
 
+def test_a_restart_passes_over_a_server_whose_tablets_lack_a_copy(new_cluster):
+    cluster = new_cluster(servers=24, disks=True)
+    write_all(cluster.client(), "v")
+    cluster.wait_healthy()
+    cluster.admin("maintenance", "s1")
+    assert cluster["s1"].kill(signal.SIGTERM) == 0
+    waiting = [tablet for tablet in cluster.status()["tablets"] if "s1" in tablet["absentees"]]
+    neighbour = waiting[0]["owner"]
+    near = {name for tablet in waiting for name in members(tablet)} | {"s1"}
+    first, second, *_ = sorted(set(incarnations(cluster)) - near)
+    before = incarnations(cluster)
+
+    with ThreadPoolExecutor() as pool:
+        command = pool.submit(cluster.admin, "restart", first, neighbour, second)
+        wait_until(lambda: incarnations(cluster)[second] != before[second], "the last to restart")
+        assert incarnations(cluster)[neighbour] == before[neighbour] and not command.done()
+        cluster["s1"].start()
+        assert command.result() == {"restarted": [first, second, neighbour]}
+    assert set(read_all(cluster.client())) == {"v"}
+
+
 def test_what_cannot_be_planned_is_refused(new_cluster):
     cluster = new_cluster(servers=3)
     for words, code, reason in [(["restart", "s1"], 1, "three servers"),

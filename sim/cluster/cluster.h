@@ -16,6 +16,8 @@ namespace gimbal::sim {
 
 struct Shape {
   size_t servers = 7;
+  // The last so many of them are down when the cluster is formed.
+  size_t spare_servers = 0;
   uint16_t shards = 1;
   uint16_t coordinators = 2;
   size_t zones = 1;

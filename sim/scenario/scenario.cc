@@ -12,7 +12,9 @@ Scenario::Scenario(World& world, const Shape& shape, const TrafficOptions& traff
       traffic(world, cluster, traffic_options),
       console(world, cluster),
       faults(world, cluster) {
-  const auto init = [&](Admin& admin, Admin::Done done) { admin.Init(shape.servers, done); };
+  const size_t founders = shape.servers - shape.spare_servers;
+  for (ServerNumber spare = founders; spare < shape.servers; ++spare) cluster.server(spare).Crash();
+  const auto init = [&](Admin& admin, Admin::Done done) { admin.Init(founders, done); };
   Expect(Insist(init).ok(), "init was refused");
   const auto calm = [](Admin& admin, Admin::Done done) { admin.SetBalancer(false, done); };
   Expect(Insist(calm).ok(), "the balancer would not stop");

@@ -91,6 +91,8 @@ struct TabletStatus {
   // Those that copy nothing, because the servers that they replace are expected back.
   std::vector<std::string> stand_ins;
   std::vector<std::string> donors;
+  // Those of `donors` that may get their seats back.
+  std::vector<std::string> absentees;
   TabletState state = TabletState::kOk;
   std::optional<OperationId> operation;
   // It waits for its wave.
@@ -211,9 +213,11 @@ struct OperationStatus {
   MoveRequest request;
   OperationState state = OperationState::kRunning;
   Phase phase = Phase::kWaiting;
-  // For kOvertaken and kCancelled, what happened. For kDone it is empty, unless a later move took
-  // over or a donor was too busy to free its memory in time.
+  // For kOvertaken and kCancelled, what happened. For kDone it is empty, unless a fault held it up,
+  // a later move took over or a donor was too busy to free its memory in time.
   std::string why;
+  // Why some slots of an operator's move cannot go on now.
+  std::string waits_for;
   // Those that have not arrived.
   uint32_t tablets = 0;
   uint32_t waves = 0;

@@ -197,6 +197,7 @@ TabletStatus DescribeTablet(const Context& context, const Tablet& tablet) {
       .filling = context.Names(tablet.filling),
       .stand_ins = context.Names(tablet.stand_ins),
       .donors = context.Names(tablet.donors),
+      .absentees = context.Names(tablet.absentees),
       .state = StateOf(context, tablet),
       .queued = tablet.IsQueued(),
       .started = tablet.started,

@@ -14,7 +14,7 @@ namespace {
 
 // Under shifting load there may always be something to gain.
 constexpr int kRoundsMax = 100;
-// Longer than the balancer rests after a fault.
+// Longer than the balancer leaves a repair's servers alone after it.
 constexpr Duration kStallMax = 10s;
 constexpr Duration kRetryGap = 100ms;
 
@@ -59,6 +59,10 @@ absl::StatusOr<Json> AwaitMoves(AdminClient& client, ProgressLine& line, size_t 
 
 bool IsSameEpoch(const Json& a, const Json& b) {
   return a["slots"] == b["slots"] && a["epoch"] == b["epoch"];
+}
+
+bool IsAsFar(const Json& a, const Json& b) {
+  return a["progress"] == b["progress"] && a["state"] == b["state"];
 }
 
 SlotRange SlotsOf(const Json& json) { return {json["slots"][0], json["slots"][1]}; }
@@ -126,13 +130,13 @@ absl::StatusOr<Json> Rebalance(const Flags& flags) {
     const absl::StatusOr<Json> after = AwaitMoves(client, line, left, most);
     if (!after.ok()) return after.status();
     const bool has_changed = !std::ranges::equal(tablets, after->at("tablets"), IsSameEpoch);
+    // The steps that are left may be waiting for a repair on their servers.
+    const bool has_advanced = !std::ranges::equal(tablets, after->at("tablets"), IsAsFar);
     tablets = after->at("tablets");
     if (left == 0 || (has_changed && ++round == kRoundsMax)) break;
-    if (has_changed) {
-      changed_at = clock.Now();
-    } else if (clock.Now() - changed_at < kStallMax) {
-      std::this_thread::sleep_for(kRetryGap);
-    } else {
+    if (has_changed || has_advanced) changed_at = clock.Now();
+    if (!has_changed) std::this_thread::sleep_for(kRetryGap);
+    if (clock.Now() - changed_at >= kStallMax) {
       return absl::AbortedError(fmt::format(
           "{} moves cannot begin, such as that of slots {} ({}); `gimbal status` shows what is "
           "paused or away",

@@ -2,20 +2,91 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
+#include <thread>
 
 #include "cli/admin/admin_command.h"
 #include "cli/display.h"
 #include "cli/subcommand.h"
 #include "coordinator/admin.h"
 #include "coordinator/restart_time.h"
+#include "coordinator/restart_turns.h"
 #include "io/system_clock.h"
 
 namespace gimbal::restart_command {
 namespace {
 
+constexpr Duration kRefusedAgainAfter = 200ms;
+
 struct Flags : AdminFlags {
   std::vector<std::string> names;
 };
+
+// As much of them as a RestartTurn looks at.
+std::vector<TabletStatus> TabletsIn(const Json& status) {
+  const auto is_at_rest = [](const Json& one) { return one["state"] == NameOf(TabletState::kOk); };
+  // Then the coordinator has heard no server yet, and has only the map's word.
+  const bool is_unknown = !status["replicated"] && std::all_of(status["tablets"].begin(),
+                                                               status["tablets"].end(), is_at_rest);
+  std::vector<TabletStatus> tablets;
+  for (const Json& tablet : status["tablets"]) {
+    if (is_at_rest(tablet) && !is_unknown) continue;
+    const bool moves = tablet["state"] == NameOf(TabletState::kMoving);
+    tablets.push_back({.owner = tablet["owner"],
+                       .backups = tablet["backups"],
+                       .filling = tablet["filling"],
+                       .stand_ins = tablet["stand_ins"],
+                       .donors = tablet["donors"],
+                       .absentees = tablet.value("absentees", tablet["donors"]),
+                       .state = moves ? TabletState::kMoving : TabletState::kRepairing,
+                       .started = tablet["started"],
+                       .copies_missing = tablet["copies_missing"]});
+  }
+  return tablets;
+}
+
+// A server's name comes before a zone's, as at the coordinator.
+RestartTurn TurnOf(const Json& status, const std::string& name) {
+  std::set<std::string> in_zone;
+  for (const Json& server : status["servers"]) {
+    if (server["name"] == name) return RestartTurn({name});
+    if (server["zone"] == name) in_zone.insert(server["name"]);
+  }
+  return RestartTurn(std::move(in_zone));
+}
+
+// The first of `names` whose tablets all have three copies.
+std::optional<std::string> FindReady(const Json& status, const std::vector<std::string>& names) {
+  const std::vector<TabletStatus> tablets = TabletsIn(status);
+  const auto ready = std::ranges::find_if(names, [&](const std::string& name) {
+    const RestartTurn turn = TurnOf(status, name);
+    return std::ranges::none_of(tablets, [&](const auto& one) { return turn.MustWaitFor(one); });
+  });
+  return ready == names.end() ? std::nullopt : std::optional(*ready);
+}
+
+// Then a refusal will pass: a fault has come since the last look, or it stands in for a server that
+// is in maintenance.
+bool IsInARepair(AdminClient& client, const std::string& name) {
+  const auto status = client.Get("/v1/status");
+  if (!status.ok()) return false;
+  const RestartTurn turn = TurnOf(*status, name);
+  return std::ranges::any_of(TabletsIn(*status), [&](const auto& one) { return turn.IsIn(one); });
+}
+
+absl::StatusOr<std::string> AwaitNextTurn(AdminClient& client,
+                                          const std::vector<std::string>& names) {
+  SayIfInterrupted("Interrupted. No more servers are restarted.");
+  ProgressLine line;
+  const auto status = Follow(client, "/v1/status", [&](const Json& now) {
+    if (FindReady(now, names)) return true;
+    line.Show(0, fmt::format("{} waits for its tablets to have three copies{}", names.front(),
+                             FirstObstacleIn(now)));
+    return false;
+  });
+  if (!status.ok()) return status.status();
+  return *FindReady(*status, names);
+}
 
 // A server that stalled may have missed the order, whose plan ended when it fell silent. A refusal
 // is left to the next look.
@@ -62,9 +133,11 @@ absl::Status AwaitReturn(AdminClient& client, const std::string& name, Json earl
         OrderAgain(client, its_name, earlier);
       }
     }
-    const size_t lacking = CountLackingCopies(now);
+    const RestartTurn turn = TurnOf(now, name);
+    const size_t lacking = std::ranges::count_if(
+        TabletsIn(now), [&](const TabletStatus& tablet) { return turn.IsUnfinishedIn(tablet); });
     line.Show(1.0 * back / (earlier.size() + 1),
-              fmt::format("restarting {}; {} tablets lack a copy{}", name, lacking,
+              fmt::format("restarting {}; {} of its tablets lack a copy{}", name, lacking,
                           FirstObstacleIn(now)));
     return !failure.ok() || (back == earlier.size() && lacking == 0);
   });
@@ -74,16 +147,24 @@ absl::Status AwaitReturn(AdminClient& client, const std::string& name, Json earl
 absl::Status Run(const Flags& flags) {
   AdminClient client = flags.Client();
   Json restarted = Json::array();
-  for (const std::string& name : flags.names) {
-    const auto order = client.Post("/v1/restart", Json::object({{"name", name}}));
-    if (!order.ok()) return order.status();
-    absl::Status returned = AwaitReturn(client, name, order->at("incarnations"));
+  for (std::vector<std::string> names = flags.names; !names.empty();) {
+    // The first is left to the coordinator, which refuses at once what cannot be done.
+    const auto name = restarted.empty() ? names.front() : AwaitNextTurn(client, names);
+    if (!name.ok()) return name.status();
+    const auto order = client.Post("/v1/restart", Json::object({{"name", *name}}));
+    names.erase(std::ranges::find(names, *name));
+    if (!order.ok()) {
+      if (restarted.empty() || !IsInARepair(client, *name)) return order.status();
+      names.push_back(*name);
+      std::this_thread::sleep_for(kRefusedAgainAfter);
+      continue;
+    }
+    absl::Status returned = AwaitReturn(client, *name, order->at("incarnations"));
     if (!returned.ok()) return returned;
     for (const Json& server : order->at("servers")) restarted.push_back(server);
   }
   return flags.Print(Json::object({{"restarted", restarted}}), [&](const Json&) {
-    return fmt::format("Restarted {}. Every tablet has three complete copies.",
-                       ShowNames(restarted));
+    return fmt::format("Restarted {}.", ShowNames(restarted));
   });
 }
 
@@ -93,7 +174,8 @@ Action Define(CLI::App& app) {
   flags->AddTo(app);
   app.footer(
       "A server runs its program and reads its settings anew, so this also upgrades it. With a\n"
-      "--data-dir it copies only the writes that it missed. A zone's servers restart together.\n\n"
+      "--data-dir it copies only the writes that it missed. A zone's servers restart together.\n"
+      "A server whose tablets are being repaired is passed over until they have three copies.\n\n"
       "Examples:\n  gimbal restart s3\n  gimbal restart zone-a zone-b zone-c");
   return [flags] { return Run(*flags); };
 }

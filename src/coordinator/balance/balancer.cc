@@ -18,14 +18,12 @@ constexpr Duration kRestMin = 20ms;
 constexpr Duration kRestPerTablet = 50us;
 // A shorter burst would be over before a move could help.
 constexpr Duration kUnevenFor = 3s;
-// Faults come in groups, and a move across a cut that nobody has noticed yet stalls its slots. So
-// even an operator's rebalance that is under way waits this long after a repair.
+// Faults come in groups, and a copy across a cut that nobody has noticed yet stalls its slots. So
+// the servers of a repair are left alone for this long after it.
 constexpr Duration kCalmFor = 3s;
 
 // Clients that never stop scanning must not keep the cluster uneven for good.
 constexpr Duration kScanWaitMax = 10min;
-// An absence makes the cluster uneven only until it ends, but some server may always be absent.
-constexpr Duration kAbsenceWaitMax = 10min;
 // A real shift of the load is not followed meanwhile.
 constexpr Duration kRatesHeldMax = 30s;
 
@@ -39,10 +37,11 @@ bool AwaitsADial(const Context& context) {
 
 }  // namespace
 
-void Balancer::Trigger::Observe(const Levels& levels, Instant now) {
-  std::erase_if(pulled, [&](NodeId id) { return !levels.IsOff(id); });
+void Balancer::Trigger::Observe(const Levels& levels, Levels::Concern counts, Instant now) {
+  std::erase_if(pulled, [&](NodeId id) { return !levels.IsOff(id) || !counts(id); });
   const std::map<NodeId, Instant> earlier = std::exchange(uneven_since, {});
   for (const NodeId id : levels.Outliers()) {
+    if (!counts(id)) continue;
     const auto found = earlier.find(id);
     uneven_since[id] = found == earlier.end() ? now : found->second;
     if (now - uneven_since[id] >= kUnevenFor) pulled.insert(id);
@@ -71,10 +70,7 @@ void Balancer::RelieveOfHotKeys() {
 void Balancer::Review() {
   RelieveOfHotKeys();
   const Instant now = context_.clock.Now();
-  // At every call: a small repair can begin and end between two rounds.
-  const bool is_disrupted = context_.detector.network() >= NetworkState::kDisrupted;
-  const bool repairing = is_disrupted || MustYieldToRepair();
-  if (repairing) calm_at_ = now + kCalmFor;
+  NoteRepairs();
   if (now >= held_until_) held_load_.reset();
   const size_t moving = CountMoving();
   if (moving < std::exchange(moving_, moving)) {
@@ -85,25 +81,23 @@ void Balancer::Review() {
   last_round_ = now;
   drain_obstacle_.clear();
   next_round_ = now + kRoundInterval;
-  const auto has_stand_ins = [](const Tablet& tablet) { return !tablet.stand_ins.empty(); };
-  if (std::ranges::none_of(context_.draft.Unsettled(), has_stand_ins)) all_present_at_ = now;
-  const bool awaits_absentees = all_present_at_ < now && now - all_present_at_ < kAbsenceWaitMax;
-  const bool on =
-      ((context_.map().balancer_on() && !awaits_absentees) || asked_) && now >= calm_at_;
+  const bool on = context_.map().balancer_on() || asked_;
   // A copy that is on its way out is not yet off its server's account, so one step waits for the
   // last.
-  const bool makes_room = now >= calm_at_ && HasARepairThatWaitsForMemory() && !IsMoving();
-  const bool gives_room_back = now >= calm_at_ && HasRoomToGiveBack(context_);
-  if (repairing || (!on && !HasCopiesToDrain() && !makes_room && !gives_room_back &&
-                    !HasCopiesToPart(context_))) {
+  const bool makes_room = HasARepairThatWaitsForMemory() && !IsMoving();
+  const bool gives_room_back = HasRoomToGiveBack(context_);
+  const bool has_goals =
+      on || HasCopiesToDrain() || makes_room || gives_room_back || HasCopiesToPart(context_);
+  // In a disruption the verdicts on servers and links are put off, so none is known to be sound.
+  if (!has_goals || context_.detector.network() >= NetworkState::kDisrupted) {
     memory_ = work_ = owners_work_ = shards_ = {};
     overloaded_since_.clear();
-    if (!is_disrupted && HasCopiesToDrain()) DrainBesideRepairs();
     return;
   }
 
   const Context planned = ContextForPlans();
   Plan plan(planned, context_.operations->Pinned(), Plan::Pace::kLimited);
+  for (const auto& [server, until] : repairing_until_) plan.LeaveToRepairs(server);
   hot_key_relief_.KeepFreeIn(plan);
   if (makes_room) PlanRoomForRepairs(plan);
   PlanParting(plan);
@@ -118,7 +112,7 @@ void Balancer::Review() {
     PlanSeparation(plan);
     PlanLevels(plan);
   }
-  if (on && plan.steps().empty() && !IsMoving()) {
+  if (on && plan.steps().empty() && !plan.has_put_off_a_copy() && !IsMoving()) {
     memory_.pulled = work_.pulled = owners_work_.pulled = shards_.pulled = {};
     asked_ = false;
     plan.RenewSomeEffort();
@@ -127,12 +121,19 @@ void Balancer::Review() {
   plan.CarryOut(moves_);
 }
 
-// Among many servers some tablet is always under repair. The plan counts the repairs' copies
-// against its limits for each shard, so a drain gives way on the shards that they keep busy.
-void Balancer::DrainBesideRepairs() {
-  Plan plan(context_, context_.operations->Pinned(), Plan::Pace::kLimited);
-  PlanUnpausedDrains(plan);
-  plan.CarryOut(moves_);
+// At every review, since a small repair can begin and end between two rounds. One that waits for
+// lost copies does not count, as that may take days; nor does one that waits for memory, since
+// moving other tablets may make the room.
+void Balancer::NoteRepairs() {
+  const Instant now = context_.clock.Now();
+  std::erase_if(repairing_until_, [&](const auto& entry) { return now >= entry.second; });
+  for (const Tablet& tablet : context_.Troubled()) {
+    const bool refilling = context_.IsCopying(tablet) && context_.map().IsRestoring(tablet);
+    const bool broken =
+        !context_.AllLive(tablet.members) || context_.detector.AnyBroken(tablet.members);
+    if ((!refilling && !broken) || context_.IsUnavailable(tablet)) continue;
+    for (const NodeId member : tablet.members) repairing_until_[member.server] = now + kCalmFor;
+  }
 }
 
 // No later goal gets the tablets of the paused ones.
@@ -158,10 +159,15 @@ void Balancer::PlanLevels(Plan& plan) {
            !plan.census().Of(entry.first).peers.empty();
   });
   const Instant now = context_.clock.Now();
-  work_.Observe(LevelsOfServers(plan, kWork), now);
-  owners_work_.Observe(LevelsOfServers(plan, kOwnersWork), now);
-  memory_.Observe(LevelsOfServers(plan, kData), now);
-  shards_.Observe(LevelsOfShards(plan, plan.willing(), kWork), now);
+  // What a server does for an absent neighbour is no reason to move its other slots.
+  const auto counts = [&](NodeId id) {
+    return !plan.IsBesideAnAbsence(id.server) || plan.census().IsOverloaded(id);
+  };
+  const auto anyone = [](NodeId) { return true; };
+  work_.Observe(LevelsOfServers(plan, kWork), counts, now);
+  owners_work_.Observe(LevelsOfServers(plan, kOwnersWork), counts, now);
+  memory_.Observe(LevelsOfServers(plan, kData), anyone, now);
+  shards_.Observe(LevelsOfShards(plan, plan.willing(), kWork), counts, now);
   const auto pulled_by = [&](const Trigger& trigger) {
     return [&](NodeId id) { return asked_ || trigger.pulled.contains(id); };
   };
@@ -207,7 +213,6 @@ absl::StatusOr<std::vector<PlannedMove>> Balancer::Rebalance(bool dry_run) {
   if (context_.map().tablets().empty()) {
     return Refusal("there are no tablets before `gimbal init`");
   }
-  if (MustYieldToRepair()) return Refusal("tablets are being repaired");
   const Context planned = ContextForPlans();
   Plan plan(planned, context_.operations->Pinned(), Plan::Pace::kUnlimited);
   PlanParting(plan);
@@ -228,7 +233,7 @@ absl::StatusOr<std::vector<PlannedMove>> Balancer::Rebalance(bool dry_run) {
     }
     context_.events.Add("balancer", "rebalancing: an operator asked");
     asked_ = true;
-    calm_at_ = next_round_ = context_.clock.Now();
+    next_round_ = context_.clock.Now();
     Review();
   }
   return steps;
@@ -311,17 +316,6 @@ std::set<Slot> Balancer::HandoversThatWait() const {
 bool Balancer::WaitsForAScan() const {
   const std::optional<Duration> scanned_for = context_.reports.ScannedFor();
   return scanned_for && *scanned_for < kScanWaitMax && !asked_ && !HasCopiesToDrain();
-}
-
-// Not to one that has to wait for lost copies, which may take days; nor to one that waits for
-// memory, since moving other tablets may make the room.
-bool Balancer::MustYieldToRepair() const {
-  return std::ranges::any_of(context_.Troubled(), [&](const Tablet& tablet) {
-    const bool refilling = context_.IsCopying(tablet) && context_.map().IsRestoring(tablet);
-    const bool broken =
-        !context_.AllLive(tablet.members) || context_.detector.AnyBroken(tablet.members);
-    return (refilling || broken) && !context_.IsUnavailable(tablet);
-  });
 }
 
 bool Balancer::HasARepairThatWaitsForMemory() const {

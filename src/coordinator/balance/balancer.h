@@ -17,7 +17,8 @@
 
 namespace gimbal::coordination {
 
-// Decides when to pursue which of the goals in goals.h. See journal/balancing.md.
+// Decides when to pursue which of the goals in goals.h. It never waits for the whole cluster to be
+// at rest: a repair holds up only the copies of its own servers. See journal/balancing.md.
 class Balancer {
  public:
   Balancer(const Context& context, Roster& roster, Moves& moves)
@@ -43,12 +44,12 @@ class Balancer {
     std::map<NodeId, Instant> uneven_since;
     std::set<NodeId> pulled;
 
-    void Observe(const Levels& levels, Instant now);
+    void Observe(const Levels& levels, Levels::Concern counts, Instant now);
   };
 
   Context ContextForPlans();
   void RelieveOfHotKeys();
-  void DrainBesideRepairs();
+  void NoteRepairs();
   void PlanUnpausedDrains(Plan& plan);
   void PlanLevels(Plan& plan);
   void PlanOnlyRelief(Plan& plan);
@@ -56,7 +57,6 @@ class Balancer {
   // A client that scans one node after another would miss slots that changed owner meanwhile.
   bool WaitsForAScan() const;
   bool StaysOverloaded(NodeId shard) const;
-  bool MustYieldToRepair() const;
   bool HasARepairThatWaitsForMemory() const;
   // The tablets of its steps and of drains.
   size_t CountMoving() const;
@@ -71,9 +71,8 @@ class Balancer {
   Instant next_round_;
   // CountMoving(), as of the last call of Review().
   size_t moving_ = 0;
-  // When no tablet last had a stand-in.
-  Instant all_present_at_ = context_.clock.Now();
-  Instant calm_at_ = Instant::min();
+  // The members of tablets that are being repaired, or have just been.
+  std::map<ServerId, Instant> repairing_until_;
   Trigger memory_;
   Trigger work_;
   Trigger owners_work_;

@@ -47,7 +47,7 @@ Shedding ChooseShedding(Plan& plan, ServerId giver, const Nodes& avoid) {
           plan.placement().Complete(tablet, *slots, kept, Placement::Need::kRelief, avoid);
       if (!members || IsOnFewerMachines(plan.context(), *members, tablet.members)) continue;
       // The fills that wait would otherwise use up the copies that the giver may take part in.
-      if (!plan.MayBeginACopy(stock, *members, /*urgent=*/true)) break;
+      if (!plan.MayBeginACopy(stock, *members, Plan::Errand::kSafety)) break;
       const bool has_slack = memory.FitsWithin(kFullnessWithSlack, members->back().server, *slots);
       const Shedding step{has_slack, freed, &stock, *slots, *members};
       if (step.IsBetterThan(best)) best = step;
@@ -197,7 +197,7 @@ void PlanParting(Plan& plan) {
     if (!parting) continue;
     if (!plan.MayStep() || ++searches > kSearchesPerRoundMax) return;
     const std::optional<Nodes> members = MembersApart(plan, tablet, *parting);
-    if (members && plan.MayBeginACopy(stock, *members, /*urgent=*/true)) {
+    if (members && plan.MayBeginACopy(stock, *members, Plan::Errand::kSafety)) {
       plan.Step(stock, parting->slots, *members, "copies share a host");
     }
   }
@@ -237,7 +237,7 @@ void PlanSeparation(Plan& plan) {
       if (!members || Crowding(context, *members) >= crowding) continue;
       // The repair would take the copy off it again at once.
       if (context.AnyLimps(NotIn(old, *members))) continue;
-      if (plan.MayCopy(stock, stock.slots, *members, /*urgent=*/false)) {
+      if (plan.MayCopy(stock, stock.slots, *members, Plan::Errand::kEvenness)) {
         plan.Step(stock, stock.slots, *members, "copies share a zone or a host");
       }
       break;

@@ -75,7 +75,7 @@ class Drains {
     while (!stock.used_up && plan_.MayStep()) {
       std::optional<Target> step = FindWhatFits(stock, leavers);
       if (!step || !plan_.HasMemoryFor(stock, step->slots, step->members) ||
-          !(is_idle_ || plan_.MayBeginACopy(stock, step->members, /*urgent=*/false))) {
+          !(is_idle_ || plan_.MayBeginACopy(stock, step->members, Plan::Errand::kDrain))) {
         return;
       }
       is_idle_ = false;

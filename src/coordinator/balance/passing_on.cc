@@ -36,7 +36,7 @@ Shedding ChooseLargestToPassOn(Plan& plan, ServerId giver, const std::vector<Pla
     if (!memory.WouldAccept(part->taker, part->slots, kCopies) ||
         context.detector.IsAccused(part->taker) || context.detector.IsLimping(part->taker) ||
         context.detector.AnyBroken(members) ||
-        !plan.MayBeginACopy(*stock, members, /*urgent=*/true)) {
+        !plan.MayBeginACopy(*stock, members, Plan::Errand::kSafety)) {
       continue;
     }
     best = {true, memory.SizeOf(part->slots), stock, part->slots, members};

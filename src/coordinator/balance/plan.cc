@@ -22,6 +22,9 @@ constexpr int kFillingPerShardMax = 2;
 // donor none for a burst of requests.
 constexpr int kCopyingPerShardMax = 2;
 
+// A server in maintenance can be away for a day, and its neighbours' work must be evened out.
+constexpr Duration kAbsenceDiscountedFor = 10min;
+
 // Of one more range or tablet: in a map that has not grown, and in one that has used its allowance.
 constexpr double kCostOfGrowthMin = 0.004;
 constexpr double kCostOfGrowthAtAllowance = 0.6;
@@ -66,6 +69,28 @@ Plan::Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pa
     for (const NodeId member : tablet.members) {
       stocks_by_server_[member.server].push_back(&stocks_.back());
     }
+  }
+  DiscountAbsences();
+}
+
+// The census counts a stand-in's seat for the absentee, which is expected to get it back. Otherwise
+// the one would seem too full and the other empty, and their other slots would move there and back.
+void Plan::DiscountAbsences() {
+  for (const Tablet& tablet : context_.draft.Unsettled()) {
+    if (tablet.IsMoving() || (tablet.absentees.empty() && tablet.returned.empty())) continue;
+    if (context_.draft.Age(tablet) < kAbsenceDiscountedFor) {
+      for (const NodeId member : tablet.members) beside_absences_.insert(member.server);
+    }
+    Tablet expected = tablet;
+    for (size_t i = 0; i < std::min(tablet.stand_ins.size(), tablet.absentees.size()); ++i) {
+      const NodeId absentee = tablet.absentees[i];
+      std::ranges::replace(expected.members, tablet.stand_ins[i], absentee);
+      const ServerId present = context_.FindByName(context_.Server(absentee.server).name)->id;
+      beside_absences_.insert(present);
+      KeepFree(present);
+    }
+    placement_.census().Remove(tablet);
+    placement_.census().Add(expected);
   }
 }
 
@@ -124,8 +149,8 @@ bool Plan::MayStep() const {
          effort_ < kEffortPerRoundMax;
 }
 
-bool Plan::MayCopy(const Stock& stock, SlotRange slots, const Nodes& members, bool urgent) const {
-  return HasMemoryFor(stock, slots, members) && MayBeginACopy(stock, members, urgent);
+bool Plan::MayCopy(const Stock& stock, SlotRange slots, const Nodes& members, Errand errand) {
+  return HasMemoryFor(stock, slots, members) && MayBeginACopy(stock, members, errand);
 }
 
 bool Plan::HasMemoryFor(const Stock& stock, SlotRange slots, const Nodes& members) const {
@@ -135,11 +160,18 @@ bool Plan::HasMemoryFor(const Stock& stock, SlotRange slots, const Nodes& member
   return std::ranges::none_of(NotIn(stock.tablet->members, members), lacks_room);
 }
 
-bool Plan::MayBeginACopy(const Stock& stock, const Nodes& members, bool urgent) const {
+bool Plan::MayBeginACopy(const Stock& stock, const Nodes& members, Errand errand) {
   const Nodes& old = stock.tablet->members;
   const Nodes newcomers = NotIn(old, members);
   if (newcomers.empty() || pace_ == Pace::kUnlimited) return true;
 
+  const auto repairs = [&](NodeId node) { return repairing_.contains(node.server); };
+  if (errand != Errand::kDrain &&
+      (std::ranges::any_of(newcomers, repairs) || std::ranges::any_of(old, repairs))) {
+    has_put_off_a_copy_ = true;
+    return false;
+  }
+  const bool urgent = errand == Errand::kRelief || errand == Errand::kSafety;
   const auto fills_enough = [&](NodeId node) {
     const Share& share = census().Of(node.server);
     return share.tablets_filling >= kFillingPerShardMax * std::ssize(share.shards);

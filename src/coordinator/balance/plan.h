@@ -44,6 +44,18 @@ class Plan {
     kUnlimited,
   };
 
+  // What a copy is for, which decides what it must wait for.
+  enum class Errand {
+    // Evenness, zones, or a smaller map.
+    kEvenness,
+    // Taking work off an overloaded shard, however many copies its donors are giving.
+    kRelief,
+    // The same for memory that a repair needs, or for a third machine.
+    kSafety,
+    // It alone shares its servers with repairs.
+    kDrain,
+  };
+
   Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pace);
 
   const Context& context() const { return context_; }
@@ -80,12 +92,19 @@ class Plan {
   // From now on the server is given nothing for the sake of evenness.
   void KeepFree(ServerId server) { kept_free_.insert(server); }
   bool MayTakeMore(ServerId server) const;
-  // Whether a step may give these slots those members. False if a newcomer would not have the
-  // memory.
-  bool MayCopy(const Stock& stock, SlotRange slots, const Nodes& members, bool urgent) const;
-  // Its two halves. The second is whether few enough copies are under way.
+  // From now on the server takes part in no copy but a drain's.
+  void LeaveToRepairs(ServerId server) { repairing_.insert(server); }
+  // A copy was refused for that reason, so the plan is not all that there is to do.
+  bool has_put_off_a_copy() const { return has_put_off_a_copy_; }
+  // It is in a tablet that has lost a member for now, and may own that tablet only meanwhile.
+  bool IsBesideAnAbsence(ServerId server) const { return beside_absences_.contains(server); }
+
+  // Whether a step may give these slots those members: the newcomers have the memory, and few
+  // enough copies are under way.
+  bool MayCopy(const Stock& stock, SlotRange slots, const Nodes& members, Errand errand);
+  // Its two halves.
   bool HasMemoryFor(const Stock& stock, SlotRange slots, const Nodes& members) const;
-  bool MayBeginACopy(const Stock& stock, const Nodes& members, bool urgent) const;
+  bool MayBeginACopy(const Stock& stock, const Nodes& members, Errand errand);
 
   // `slots` are at one end of the stock. The step chooses its way as an operator's move does.
   void Step(Stock& stock, SlotRange slots, const Nodes& members, std::string reason);
@@ -95,6 +114,7 @@ class Plan {
   void CarryOut(Moves& moves) const;
 
  private:
+  void DiscountAbsences();
   void CountBorder(const Nodes& one, const Nodes& other, int sign);
 
   const Context& context_;
@@ -102,6 +122,9 @@ class Plan {
   Placement placement_;
   std::vector<const ServerInfo*> willing_;
   std::set<ServerId> kept_free_;
+  std::set<ServerId> repairing_;
+  std::set<ServerId> beside_absences_;
+  bool has_put_off_a_copy_ = false;
   std::deque<Stock> stocks_;
   std::map<ServerId, std::vector<Stock*>> stocks_by_server_;
   std::map<Slot, size_t> target_ending_at_;

@@ -386,7 +386,7 @@ bool StepSearch::Take(const Candidate& candidate) {
   }
   const auto may_copy = [&](const Target& target) {
     return plan_.MayCopy(*plan_.FreeStockAt(target.slots.first), target.slots, target.members,
-                         is_urgent);
+                         is_urgent ? Plan::Errand::kRelief : Plan::Errand::kEvenness);
   };
   if (!std::ranges::all_of(targets, may_copy)) return false;
   if (within_ != nullptr) Mark("coordinator.dealt_within_a_server");

@@ -244,9 +244,11 @@ Nodes Absentees::ChooseStandIns(const Tablet& tablet) {
 std::optional<Tablet> Absentees::ReviewWaits(const Tablet& tablet) {
   const Nodes stand_ins = ChooseStandIns(tablet);
   const auto has_ended = [&](NodeId node) { return context_.reports.HasHungUp(node.server); };
-  const bool one_has_just_ended = stand_ins.size() < tablet.stand_ins.size() &&
-                                  std::ranges::any_of(tablet.absentees, has_ended);
-  const bool awaits = tablet.awaits_absentee && !one_has_just_ended && IsWorthAwaiting(tablet);
+  const auto drains = [&](NodeId node) { return context_.Server(node.server).drains_but_stays; };
+  const bool must_copy = stand_ins.size() < tablet.stand_ins.size() &&
+                         (std::ranges::any_of(tablet.absentees, has_ended) ||
+                          std::ranges::any_of(tablet.members, drains));
+  const bool awaits = tablet.awaits_absentee && !must_copy && IsWorthAwaiting(tablet);
   if (stand_ins == tablet.stand_ins && awaits == tablet.awaits_absentee) return std::nullopt;
   Tablet next = tablet;
   next.stand_ins = stand_ins;
