@@ -21,6 +21,10 @@ constexpr int kFillingPerShardMax = 2;
 // Each filler paces itself, and takes whatever time its donors have to spare. Several would leave a
 // donor none for a burst of requests.
 constexpr int kCopyingPerShardMax = 2;
+// An auction meets most servers, and is late if any of them is. So among requests the balancer has
+// one copy under way for so many shards. See journal/few-copies-at-a-time.md.
+constexpr size_t kShardsPerGentleCopy = 16;
+constexpr size_t kGentleCopiesMin = 4;
 
 // A server in maintenance can be away for a day, and its neighbours' work must be evened out.
 constexpr Duration kAbsenceDiscountedFor = 10min;
@@ -52,6 +56,10 @@ Plan::Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pa
                 [&](const ServerInfo* server) { return context.detector.IsLimping(server->id); });
   for (const ServerInfo* server : willing_) {
     shards_ += server->shards;
+    // Enough to fill one new server with all its shards.
+    gentle_copies_max_ =
+        std::max({gentle_copies_max_, kGentleCopiesMin, shards_ / kShardsPerGentleCopy,
+                  size_t{kFillingPerShardMax} * server->shards});
     if (context.reports.LatelyGotNoData(server->id)) KeepFree(server->id);
   }
   if (!willing_.empty()) {
@@ -62,7 +70,10 @@ Plan::Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pa
   }
   for (const Tablet& tablet : context.map().tablets()) {
     if (tablet.slots.first > 0) CountBorder(FinalMembers(*(&tablet - 1)), FinalMembers(tablet), 1);
-    if (context.IsCopying(tablet) && !IsCapped(tablet)) ++copying_;
+    if (context.IsCopying(tablet) && !IsCapped(tablet)) {
+      ++copying_;
+      if (tablet.cause == Cause::kBalancer) ++copying_to_balance_;
+    }
     if (!context.IsAtRest(tablet)) continue;
     const auto overlaps = [&](SlotRange slots) { return slots.Overlaps(tablet.slots); };
     stocks_.push_back({&tablet, tablet.slots, std::ranges::any_of(pinned, overlaps)});
@@ -171,6 +182,11 @@ bool Plan::MayBeginACopy(const Stock& stock, const Nodes& members, Errand errand
     has_put_off_a_copy_ = true;
     return false;
   }
+  if (errand <= Errand::kRelief && census().HasRequests()) {
+    // Relief has room of its own, or it would wait for a whole zone to be filled.
+    const size_t extra = errand == Errand::kRelief ? gentle_copies_max_ / 2 : 0;
+    if (copying_to_balance_ >= gentle_copies_max_ + extra) return false;
+  }
   const bool urgent = errand == Errand::kRelief || errand == Errand::kSafety;
   const auto fills_enough = [&](NodeId node) {
     const Share& share = census().Of(node.server);
@@ -206,7 +222,10 @@ void Plan::Step(Stock& stock, SlotRange slots, const Nodes& members, std::string
   ++steps_counted_;
 
   const size_t newcomers = NotIn(old.members, members).size();
-  if (newcomers > 0) ++copying_;
+  if (newcomers > 0) {
+    ++copying_;
+    ++copying_to_balance_;
+  }
 
   Tablet rest{.slots = stock.slots, .members = old.members};
   placement_.census().Remove(rest);

@@ -135,6 +135,8 @@ class Plan {
   Growth ranges_;
   Growth tablets_;
   size_t copying_ = 0;
+  size_t copying_to_balance_ = 0;
+  size_t gentle_copies_max_ = 0;
   size_t steps_counted_ = 0;
   size_t effort_ = 0;
 

@@ -84,6 +84,7 @@ class Census {
   double weight_of_a_shard() const { return weight_of_a_shard_; }
   // By how much a second's work differs from that rate by chance, as a standard deviation.
   double DeviationOf(double work) const;
+  bool HasRequests() const { return credence_ > 0; }
   // In a cluster at half of its capacity, a shard with that much work is saturated.
   bool IsOverload(double work) const;
   bool IsOverloaded(NodeId id) const { return IsOverload(Of(id.server).shards[id.shard].work); }

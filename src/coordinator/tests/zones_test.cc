@@ -174,5 +174,29 @@ TEST_F(Zones, WithoutAnyNoTenNeighboursHaveEveryCopyOfATablet) {
   EXPECT_GT(NarrowestTablet(), 10);
 }
 
+// The zone's servers never finish a copy, so the number under way is the balancer's limit.
+TEST_F(Zones, AmongRequestsOneThatReturnsIsFilledAFewCopiesAtATime) {
+  zones_ = 3;
+  requests_ = [](Slot) { return 10; };
+  Form(30);
+  SwitchOn();
+  for (auto& [id, server] : servers_) server.running = server.info.zone != "z0";
+  Run(10s);
+  ASSERT_TRUE(Healthy());
+  for (auto& [id, server] : servers_) server.fills = std::exchange(server.running, true);
+  const auto count_copies = [&] {
+    Run(10s);
+    return std::ranges::count_if(map().tablets(),
+                                 [](const Tablet& tablet) { return !tablet.filling.empty(); });
+  };
+  EXPECT_THAT(count_copies(), testing::AllOf(testing::Ge(4), testing::Le(6)));
+  requests_ = [](Slot) { return 0; };
+  EXPECT_GE(count_copies(), 10);
+
+  for (auto& [id, server] : servers_) server.fills = true;
+  Run(30s);
+  EXPECT_TRUE(ZonesAreApart());
+}
+
 }  // namespace
 }  // namespace gimbal::coordination
