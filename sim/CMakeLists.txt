@@ -31,7 +31,7 @@ if(GIMBAL_PLANTED_BUGS)
 elseif(GIMBAL_SANITIZE)
   sim_test(campaign --cases story/,swarm:160,swarm-compound:160)
 else()
-  sim_test(campaign --marks-in ${PROJECT_SOURCE_DIR}/src --cases story/ aimed/ pair/ large crowd/
+  sim_test(campaign --marks-in ${PROJECT_SOURCE_DIR}/src --cases story/ aimed/ pair/ large noise crowd/
            swarm:3000)
   # The other swarms, each with its number of seeds. Their marks do not count.
   foreach(swarm

@@ -88,6 +88,8 @@ std::vector<Case> AllCases() {
   std::ranges::move(AimedCrashes(), std::back_inserter(all));
   std::ranges::move(PairsOfOrders(), std::back_inserter(all));
   std::ranges::move(Crowds(), std::back_inserter(all));
+  all.push_back({"noise", [](World& w) { return RunAmidNoise(w, 200); }, 600});
+  all.push_back({"noise-among-1000", [](World& w) { return RunAmidNoise(w, 1000); }, 3600});
   all.push_back({.name = "large", .run = RunLargeCluster, .seconds_max = 600});
   return all;
 }

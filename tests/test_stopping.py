@@ -55,6 +55,12 @@ def stop_in_mid_move(cluster, stop):
     stop(cluster)
 
     def check():
+        # The move outlasts the stop. Once all else is at rest, its cap is lifted.
+        cluster.wait_for(lambda status: all(
+            tablet["state"] in ("ok", "moving") and tablet["copies_missing"] == 0
+            for tablet in status["tablets"]), "the repairs to end")
+        cluster.wait_admitted()
+        cluster.admin("move", "0-4000", "--to", "s5")
         cluster.wait_settled()
         for now, acknowledged in zip(counters.read(cluster), acknowledged_before):
             assert now >= acknowledged

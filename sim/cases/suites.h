@@ -83,4 +83,7 @@ std::vector<Case> Crowds();
 // A thousand servers form a cluster, serve, move a tablet and recover from a crash.
 Tally RunLargeCluster(World& world);
 
+// A move, drains, restarts, a hot server and growth, with and without servers that limp in turn.
+Tally RunAmidNoise(World& world, size_t servers);
+
 }  // namespace gimbal::sim

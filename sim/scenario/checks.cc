@@ -1,5 +1,7 @@
 #include "sim/scenario/checks.h"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 #include <map>
 #include <set>
@@ -158,6 +160,25 @@ void ExpectNoOrphanedPages(Scenario& scenario) {
   }
 }
 
+// With every fault mended, only a lack of memory may keep a move, or its repeat, from its goal.
+void AwaitTheGoalsOfMoves(Scenario& scenario) {
+  const auto is_due = [](const OperationStatus& move) {
+    const auto says = [&](const char* words) { return absl::StrContains(move.waits_for, words); };
+    const bool lacks_room =
+        says("too full") || says("out of memory") || says("no two other servers");
+    return !move.waits_for.empty() && !lacks_room && !says("left to a later move");
+  };
+  const Instant deadline = scenario.world.now() + 30s;
+  for (;; scenario.RunFor(20ms)) {
+    CoordinatorProcess* active = scenario.cluster.ActiveCoordinator();
+    if (active == nullptr) return;
+    const std::vector<OperationStatus> moves = active->admin()->Moves();
+    const auto due = std::ranges::find_if(moves, is_due);
+    if (due == moves.end()) return;
+    Expect(scenario.world.now() < deadline, "a move still waits: {}", due->waits_for);
+  }
+}
+
 }  // namespace
 
 void ExpectPromisesKept(Scenario& scenario, Losses losses, bool ends_with_read_back) {
@@ -270,6 +291,7 @@ Tally Conclude(Scenario& scenario, Losses losses) {
     CoordinatorProcess* active = scenario.cluster.ActiveCoordinator();
     return active != nullptr && scenario.cluster.IsSettled() && active->admin()->Status().healthy;
   });
+  AwaitTheGoalsOfMoves(scenario);
   // Until the pages of deleted collections are gone, the owner goes on changing its copy.
   if (scenario.HasReached("collection.moved_into_pages")) ExpectNoOrphanedPages(scenario);
   ExpectEqualCopies(scenario);

@@ -193,7 +193,7 @@ void ACappedMoveUsesItsWholeCap(Story& s) {
       "the move to end", [&] { return s.cluster.IsSettled(); }, 3s);
 }
 
-void AnOvertakenCappedMoveStillEnds(Story& s) {
+void ACappedMoveThatIsSetBackStillEnds(Story& s) {
   const Slot last = FillLastSlot(s);
   auto bulk = s.Lose<SlotPull>();
   const Tablet next = s.cluster.TabletOf(last + 1);
@@ -201,7 +201,7 @@ void AnOvertakenCappedMoveStillEnds(Story& s) {
   while (std::ranges::count(next.members, target, NumberOf) > 0) target = s.Outsider();
   s.Move({.slots = {last, next.slots.last}, .to = NameOf(target), .rate_max = 100'000});
   s.Crash(next.members.back());
-  s.AwaitMark("coordinator.move_overtaken");
+  s.AwaitMark("coordinator.move_set_back");
   bulk.Lift();
   s.Await(
       "the other piece", [&] { return s.cluster.TabletOf(last).IsSettled(); }, 3s);
@@ -317,7 +317,7 @@ std::vector<Script> CoordinatorStories() {
       {"the-map-is-asked-of-another-peer", TheMapIsAskedOfAnotherPeer},
       {"a-name-stays-with-its-holder", ANameStaysWithItsHolder},
       {"a-server-with-no-peers-is-missed", AServerWithNoPeersIsMissed},
-      {"an-overtaken-capped-move-still-ends", AnOvertakenCappedMoveStillEnds},
+      {"a-capped-move-that-is-set-back-still-ends", ACappedMoveThatIsSetBackStillEnds},
       {"a-rebalance-waits-for-calm-after-a-repair", ARebalanceWaitsForCalmAfterARepair},
       {"a-lost-machine-takes-one-copy", ALostMachineTakesOneCopy, {.servers_per_machine = 3}},
       {"a-rebooted-machine-is-ready-only-with-its-copies",

@@ -21,6 +21,7 @@ std::vector<Script> ClockStories();
 std::vector<Script> DealingStories();
 std::vector<Script> EvidenceStories();
 std::vector<Script> GapStories();
+std::vector<Script> GoalStories();
 std::vector<Script> VoidStories();
 std::vector<Script> LuaStories();
 std::vector<Script> CollectionStories();
@@ -71,6 +72,7 @@ std::vector<Case> Stories() {
     for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
   }
   for (const Script& script : ClaimStories()) cases.push_back(CaseOf("story", script));
+  for (const Script& script : GoalStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : RerunStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : ClientStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : PlacingStories()) cases.push_back(CaseOf("story", script));

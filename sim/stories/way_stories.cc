@@ -224,12 +224,16 @@ void QueuedWavesStayWhenTheirTargetDies(Story& s) {
   const ServerNumber target = s.Outsider();
   s.Move({.slots = Story::kSlots, .to = NameOf(target), .waves = 4, .paused = true});
   s.faults.Crash(s.cluster.server(target));
-  Expect(AwaitEnd(s).state == OperationState::kOvertaken, "the move was not overtaken");
+  s.Await("the move to wait",
+          [&] { return s.LastMove().waits_for == NameOf(target) + " is down"; });
   s.AwaitSettled();
   for (const Tablet& tablet : MovingTablets(s)) {
     Expect(tablet.members == before.members && !tablet.IsMoving(), "{}", Describe(tablet));
   }
   s.See("GET k", "old");
+  s.cluster.StartServer(target);
+  s.OrderWaves(std::nullopt);
+  ExpectArrival(s, target, Way::kOwnershipFirst);
 }
 
 void ADrainDoesNotWaitForAPausedMove(Story& s) {

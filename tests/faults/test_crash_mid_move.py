@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from harness import WITHIN_2_S, Ballast, members, tablet_at
+from harness import WITHIN_2_S, Ballast, members, tablet_at, wait_until
 
 
 PARTIES = ["source", "target", "backup", "coordinator", "etcd"]
@@ -118,14 +118,20 @@ def test_crash(cluster, kind, victims, silently):
     move.assert_promises_kept(*WITHIN_2_S)
 
 
-@pytest.mark.parametrize("victim, exit_code", [("target", 1), ("coordinator", 0)])
-def test_waiting_command_tells_whether_the_move_survived(cluster, victim, exit_code):
+@pytest.mark.parametrize("victim", ["target", "source", "backup", "coordinator"])
+def test_a_waiting_command_outlasts_a_crash(cluster, victim):
     move = Move(cluster, "default")
     command = cluster.network.start(
         "move", cluster.program, "move", move.range, "--to", move.parties["target"], "--max-rate", "1M",
         *FLAGS["default"], *cluster.admin_flags, "--json", host=cluster.network.router)
     move.wait_until_midway()
     cluster.faults.kill(move.parties[victim])
-    assert command.wait(60) == exit_code, command.log()
+    target = move.parties["target"]
     if victim == "target":
-        assert move.parties["target"] in command.log().splitlines()[-1]
+        wait_until(lambda: f"waiting: {target} is down" in command.log(), "the command to say why")
+        cluster.faults.restart(target)
+    assert command.wait(60) == 0, command.log()
+    status = cluster.wait_for(bool, "a coordinator")
+    for slot in move.slots:
+        tablet = tablet_at(status, slot)
+        assert (tablet["owner"], tablet["filling"]) == (target, []), tablet

@@ -28,6 +28,9 @@ void ShowProgress(ProgressLine& line, const Json& move) {
   std::string left = "starting";
   if (bytes > 0) left = bytes < total ? ShowSeconds((total - bytes) / rate) + " left" : "finishing";
   if (move["phase"] == NameOf(Phase::kPaused)) left = "paused";
+  if (const std::string why = move.value("waits_for", ""); !why.empty()) {
+    left = fmt::format("waiting: {} (`gimbal cancel {}` ends the move)", why, move["id"].dump());
+  }
   line.Show(bytes / std::max(total, 1.0), fmt::format("{} of {}  {}/s  {}", ShowBytes(bytes),
                                                       ShowBytes(total), ShowBytes(rate), left));
 }
@@ -155,7 +158,7 @@ Action Define(CLI::App& app) {
       "The range moves in up to 16 waves, each of which changes its owner just before its data\n"
       "comes. A small range that stock clients read is copied first instead. A named way takes\n"
       "the whole range at once. The command returns when all three copies are complete.\n"
-      "Interrupting it does not stop the move.\n\n"
+      "It waits out faults, and says what it waits for. Interrupting it does not stop the move.\n\n"
       "Examples:\n"
       "  gimbal move 0-4095 --to s5\n"
       "  gimbal move 866 --to s2 --max-rate 50M --no-wait");

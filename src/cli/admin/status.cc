@@ -203,6 +203,8 @@ std::string ShowOperations(const Json& operations) {
       what =
           fmt::format("{} to {}: {}", ShowSlots(one["slots"]), one["to"].get<std::string>(), what);
     }
+    if (const std::string why = one.value("waits_for", ""); !why.empty())
+      what += "; waiting: " + why;
     rows.push_back(
         {one["id"].dump(), one["cause"], one["phase"],
          one["waves"] == 0 ? "-" : one["waves_done"].dump() + " of " + one["waves"].dump(),

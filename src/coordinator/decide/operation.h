@@ -87,6 +87,8 @@ struct Operation {
   std::optional<Duration> copy_time;
   std::optional<Duration> elapsed;
   MoveLatency p99;
+  // What some of its slots are waiting for. It is worked out in each round, and is not stored.
+  std::string obstacle;
   GIMBAL_FIELDS(id, cause, server, request, stage, state, cancelled, waves_allowed, legs, steps,
                 waves, donors, settled_in, reason, remark, way, why_this_way, changes_of_way,
                 began_at, filled, handover, handed_over, copy_time, elapsed, p99)
@@ -96,6 +98,10 @@ struct Operation {
            state <= OperationState::kCancelled && way <= Way::kThroughBackups;
   }
   const Leg* LegAt(Slot slot) const;
+  // It is an operator's move that goes on through faults: see move/goal.h.
+  bool IsAGoal() const {
+    return cause == Cause::kOperator && state == OperationState::kRunning && !cancelled && server;
+  }
   // It is a later move of an operator to the same server, and so finishes what it takes from that.
   bool Repeats(const Operation& earlier) const {
     return cause == Cause::kOperator && earlier.cause == cause && id > earlier.id &&

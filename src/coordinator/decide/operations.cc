@@ -116,8 +116,8 @@ void Operations::Account(const Change& change, const Tablet& old, const Tablet& 
     if (operation.state == OperationState::kRunning) operation.remark = change.reason;
     return;
   }
-  OvertakeRepeated(operation, old.slots.Intersect(next.slots), change.reason);
-  Overtake(operation, change.reason);
+  next.cause == Cause::kOperator ? Overtake(operation, change.reason)
+                                 : SetBack(operation, change.reason);
 }
 
 Operation Operations::Prepare(Cause cause, std::string_view reason) const {
@@ -181,11 +181,11 @@ std::vector<SlotRange> Operations::Pinned() const {
   return pinned;
 }
 
-bool Operations::IsRepeated(const Operation& operation) const {
-  return std::ranges::any_of(
-      context_.map().Overlapping(operation.request.slots), [&](const Tablet& tablet) {
-        return tablet.IsMoving() && operations_.at(tablet.operation).Repeats(operation);
-      });
+void Operations::SetBack(Operation& operation, std::string_view why) {
+  if (!operation.IsAGoal()) return Overtake(operation, why);
+  Mark("coordinator.move_set_back");
+  const std::string remark = fmt::format("it was held up: {}", why);
+  if (std::exchange(operation.remark, remark) != remark) Save(operation);
 }
 
 void Operations::Overtake(Operation& operation, std::string_view why) {
@@ -208,7 +208,7 @@ void Operations::OvertakeRepeated(const Operation& repeat, SlotRange slots, std:
 }
 
 void Operations::SetStage(Operation& operation, Stage stage) {
-  CHECK(stage > operation.stage && tablets_.at(operation.id).empty());
+  CHECK(operation.stage != Stage::kEnded && tablets_.at(operation.id).empty());
   operation.stage = stage;
   Save(operation);
   if (stage != Stage::kEnded) return;

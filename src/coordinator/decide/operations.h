@@ -40,9 +40,9 @@ class Operations {
   std::vector<const Tablet*> TabletsOf(const Operation& operation) const;
   // The ranges that operators have placed lately, which the balancer leaves alone.
   std::vector<SlotRange> Pinned() const;
-  // A later move to the same server still has some of its slots.
-  bool IsRepeated(const Operation& operation) const;
 
+  // A fault has taken some of its tablets. A goal waits to get them back; any other is overtaken.
+  void SetBack(Operation& operation, std::string_view why);
   // Tells a move that it will not get all of its slots to its target. The rest of them go on. Any
   // other operation has no fixed slots, and stays as it is.
   void Overtake(Operation& operation, std::string_view why);

@@ -10,6 +10,9 @@
 namespace gimbal::coordination {
 namespace {
 
+// Longer than it takes to find that a server which has come back still has a broken link.
+constexpr Duration kSteadyFor = 300ms;
+
 size_t DivideUp(size_t a, size_t b) { return (a + b - 1) / b; }
 
 absl::Status CheckTarget(const Context& context, const MoveRequest& request) {
@@ -83,14 +86,67 @@ class Planner {
         continue;
       if (absl::Status status = PlanTablet(old); !status.ok()) return status;
     }
-    if (target_bytes_ > target_room_) {
-      return Refusal("{} is too full: it has memory for {:.1f} MB more, and would get {:.1f} MB",
-                     target_.name, target_room_ / 1e6, target_bytes_ / 1e6);
-    }
+    if (absl::Status status = CheckRoom(); !status.ok()) return status;
     return std::move(legs_);
   }
 
+  absl::StatusOr<Leg> PlanAgain(Leg leg) {
+    const Tablet& old = *context_.map().FindTablet(leg.slots.first);
+    if (absl::Status status = CheckTablet(context_, old); !status.ok()) return status;
+    const bool is_repaired = HasOnlyCompleteCopies(old);
+    if (!is_repaired && !MayTakeFromItsRepair(old, leg)) {
+      return Refusal("{} are being repaired", Describe(leg.slots));
+    }
+    const double bytes_before = target_bytes_;
+    const absl::StatusOr<Tablet> piece =
+        is_repaired ? PlanPiece(old, leg.slots, leg.to) : CheckPiece(old, leg.slots, leg.to);
+    absl::Status status = piece.ok() ? CheckRoom() : piece.status();
+    if (status.ok()) status = CheckSteady(piece->members);
+    if (!status.ok()) {
+      target_bytes_ = bytes_before;
+      return status;
+    }
+    placement_.census().Add(*piece);
+    if (!leg.from.empty()) leg.origin = leg.Home();
+    leg.to = piece->members;
+    // The repair's own recruits are dropped, since some ways keep all of `from` to the end.
+    leg.from = NotIn(NotIn(leg.to, old.filling), old.members);
+    std::ranges::copy(NotIn(leg.from, leg.to), std::back_inserter(leg.from));
+    leg.from = BestThree(context_.map(), leg.from);
+    return leg;
+  }
+
  private:
+  // The move's own members can take the place of the repair's, if no copy is lost and none of them
+  // is away. So a source that limps holds nothing up, and the target keeps what it has copied.
+  bool MayTakeFromItsRepair(const Tablet& old, const Leg& leg) const {
+    const auto may_sit = [&](NodeId node) {
+      if (Includes(old.members, node)) return context_.IsWilling(node.server);
+      return context_.map().IsLive(node.server) && context_.IsWilling(node.server) &&
+             !NodeOn(AllInTheLog(old), node.server) && !NodeOn(old.absentees, node.server) &&
+             NodeOn(old.donors, node.server).value_or(node) == node &&
+             placement_.census().memory().RoomAfter(node.server, leg.slots) >= 0;
+    };
+    return !leg.to.empty() && !old.IsRecovering() && !old.frozen && context_.AllLive(old.donors) &&
+           std::ranges::all_of(leg.to, may_sit) && !context_.AnyLimps(leg.to);
+  }
+
+  absl::Status CheckSteady(const Nodes& members) const {
+    for (const NodeId member : members) {
+      if (!context_.reports.Hears(member.server) ||
+          context_.clock.Now() - context_.reports.Find(member.server)->steady_since < kSteadyFor) {
+        return Refusal("{} is not answering", context_.Server(member.server).name);
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status CheckRoom() const {
+    if (target_bytes_ <= target_room_) return absl::OkStatus();
+    return Refusal("{} is too full: it has memory for {:.1f} MB more, and would get {:.1f} MB",
+                   target_.name, target_room_ / 1e6, target_bytes_ / 1e6);
+  }
+
   absl::Status PlanTablet(const Tablet& old) {
     const SlotRange slots = old.slots.Intersect(request_.slots);
     const bool has_shard = NodeOn(AllInTheLog(old), target_.id) || NodeOn(old.donors, target_.id);
@@ -106,27 +162,31 @@ class Planner {
     return absl::OkStatus();
   }
 
-  // As it is to end up.
-  absl::StatusOr<Tablet> PlanPiece(const Tablet& old, SlotRange slots) {
-    const NodeId owner = ChooseOwner(old, slots);
+  // As it is to end up. `earlier` is where a stray was going.
+  absl::StatusOr<Tablet> PlanPiece(const Tablet& old, SlotRange slots, const Nodes& earlier = {}) {
+    const NodeId owner = ChooseOwner(old, slots, NodeOn(earlier, target_.id));
     const std::optional<Nodes> members =
         request_.new_backups
             ? placement_.Complete(old, slots, {owner}, Placement::Need::kOptional, old.members)
             : placement_.HandOver(old, owner);
     if (!members) return Refusal("no two other servers can take copies of {}", Describe(slots));
-    if (IsOnFewerMachines(context_, *members, old.members)) {
+    return CheckPiece(old, slots, *members);
+  }
+
+  absl::StatusOr<Tablet> CheckPiece(const Tablet& old, SlotRange slots, const Nodes& members) {
+    if (IsOnFewerMachines(context_, members, old.members)) {
       return Refusal("copies of {} would share a machine, on {}", Describe(slots),
-                     context_.List(*members));
+                     context_.List(members));
     }
-    if (context_.AnyLimps(NotIn(old.members, *members))) {
+    if (context_.AnyLimps(NotIn(old.members, members))) {
       return Refusal("copies of {} would go to {}, of which one is limping", Describe(slots),
-                     context_.List(*members));
+                     context_.List(members));
     }
-    if (!Includes(old.members, owner)) {
+    if (!Includes(old.members, members.front())) {
       target_bytes_ += placement_.census().memory().Lacking(target_.id, slots);
     }
 
-    Tablet piece = Propose(old, slots, *members);
+    Tablet piece = Propose(old, slots, members);
     if (context_.detector.AnyBroken(piece.members)) {
       return Refusal("a link is broken among {}", context_.List(piece.members));
     }
@@ -137,12 +197,13 @@ class Planner {
   }
 
   // The move is spread over the target's shards, whatever else they have: it may be hot.
-  NodeId ChooseOwner(const Tablet& old, SlotRange slots) {
+  NodeId ChooseOwner(const Tablet& old, SlotRange slots, std::optional<NodeId> earlier) {
     NodeId owner = placement_.OwnerShard(target_.id, old);
     slots_given_.resize(target_.shards);
     const auto least = std::ranges::min_element(slots_given_);
     const bool free = !Includes(AllInTheLog(old), owner) && !Includes(old.donors, owner);
     if (free && *least < slots_given_[owner.shard]) owner.shard = least - slots_given_.begin();
+    if (free && earlier) owner = *earlier;
     slots_given_[owner.shard] += slots.Size();
     return owner;
   }
@@ -193,6 +254,22 @@ void ChooseWay(const Context& context, Way wanted, uint32_t waves, std::vector<L
 absl::StatusOr<std::vector<Leg>> PlanMove(const Context& context, const MoveRequest& request) {
   if (absl::Status status = CheckTarget(context, request); !status.ok()) return status;
   return Planner(context, request).Plan();
+}
+
+Replan PlanAgain(const Context& context, const MoveRequest& request,
+                 const std::vector<Leg>& strays) {
+  if (context.FindByName(request.to) == nullptr) return {.refusal = request.to + " is down"};
+  Replan plan{.refusal = std::string(CheckTarget(context, request).message())};
+  if (!plan.refusal.empty() || strays.empty()) return plan;
+  Planner planner(context, request);
+  for (const Leg& stray : strays) {
+    if (absl::StatusOr<Leg> leg = planner.PlanAgain(stray); leg.ok()) {
+      plan.legs.push_back(*std::move(leg));
+    } else {
+      plan.refusal = std::string(leg.status().message());
+    }
+  }
+  return plan;
 }
 
 }  // namespace gimbal::coordination

@@ -2,7 +2,7 @@
 
 #include <absl/status/statusor.h>
 
-#include <string_view>
+#include <string>
 #include <vector>
 
 #include "coordinator/admin.h"
@@ -14,6 +14,15 @@ namespace gimbal::coordination {
 // Where each part of an operator's range is to go; empty if the target has it already. Changes
 // nothing. kUnavailable if the tablets are changing hands, which is soon over.
 absl::StatusOr<std::vector<Leg>> PlanMove(const Context& context, const MoveRequest& request);
+
+struct Replan {
+  std::vector<Leg> legs;
+  // Why the target, or one of the strays, is not ready.
+  std::string refusal;
+};
+// New legs for those strays (see goal.h) that can go on now, in the waves that they were in.
+Replan PlanAgain(const Context& context, const MoveRequest& request,
+                 const std::vector<Leg>& strays);
 
 // Gives the legs their way, which is `wanted` unless that is Way::kAuto, and tells the operation.
 void ChooseWay(const Context& context, Way wanted, uint32_t waves, std::vector<Leg>& legs,

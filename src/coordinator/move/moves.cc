@@ -11,13 +11,13 @@
 #include "coordinator/decide/proposal.h"
 #include "coordinator/move/progress.h"
 #include "coordinator/move/waves.h"
-#include "wire/memory_limits.h"
 
 namespace gimbal::coordination {
 namespace {
 
-// A server that only the coordinator cannot hear is never declared down, and gets no new tablets.
-constexpr Duration kTargetUnheardMax = 2s;
+// Between two plans for a move's strays. Many moves that wait must not keep the coordinator busy.
+constexpr Duration kPlansApartMin = 50ms;
+constexpr Duration kPlansApartPerMove = 25ms;
 
 // A move is not done until its donors have their memory back. But they free it in idle time, and a
 // saturated one has none.
@@ -50,59 +50,6 @@ void DivideRate(const Context& context, uint64_t rate_max, const std::vector<Tab
                          (1 - by_bytes) * tablet->slots.Size() / slots;
     tablet->rate_max = static_cast<uint64_t>(std::clamp(share * rate_max, 1.0, 1e18));
   }
-}
-
-// Why a queued tablet can no longer go where it was to go.
-std::optional<std::string> FindObstacle(const Context& context, const Tablet& tablet) {
-  const auto size = static_cast<double>(context.load.Of(tablet.slots).memory_bytes);
-  for (const NodeId newcomer : NotIn(tablet.members, tablet.next_members)) {
-    const ServerInfo& server = context.Server(newcomer.server);
-    if (server.state != ServerState::kUp) {
-      return fmt::format("{} is {}", server.name, NameOf(server.state));
-    }
-    if (context.detector.IsLimping(server.id)) return server.name + " is limping";
-    if (context.detector.IsUnreachable(server.id) ||
-        (context.reports.Unheard(server.id) > kTargetUnheardMax &&
-         context.reports.Hears(tablet.Owner().server))) {
-      return server.name + " cannot be reached";
-    }
-    const Reports::Server* heard = context.reports.Find(server.id);
-    if (heard != nullptr &&
-        heard->memory_committed + size > kFullnessToFinish * server.memory_budget) {
-      return server.name + " has run out of memory";
-    }
-  }
-  if (context.detector.AnyBroken(tablet.next_members)) {
-    return "a link is broken among " + context.List(tablet.next_members);
-  }
-  // The tablet would take no write until the promises of those that cannot be sealed had run out.
-  for (const NodeId member : tablet.members) {
-    const Nodes ends = {tablet.next_members.front(), member};
-    if (context.detector.AnyBroken(ends)) return "a link is broken among " + context.List(ends);
-  }
-  return std::nullopt;
-}
-
-// A fault that repair can do nothing about.
-std::optional<std::string> FindDeadEnd(const Context& context, const Tablet& tablet) {
-  if (context.IsUnavailable(tablet)) return Describe(tablet.slots) + " are unavailable";
-  if (context.AllLive(tablet.members)) return std::nullopt;
-  return "a member of " + Describe(tablet.slots) + " is down, and cannot be replaced";
-}
-
-// Tablets that have arrived name no operation, so nothing tells their move what befalls them.
-std::optional<std::string> FindUndone(const Context& context, const Operation& move) {
-  const ClusterMap& map = context.map();
-  if (move.cancelled || !move.server) return std::nullopt;
-  for (const Tablet& tablet : map.Overlapping(move.request.slots)) {
-    const std::string slots = Describe(tablet.slots.Intersect(move.request.slots));
-    const std::string& owner = context.Server(tablet.Owner().server).name;
-    if (owner != move.request.to) return fmt::format("{} have gone on to {}", slots, owner);
-    if (map.CountCompleteCopies(tablet) < kCopies && map.IsRestoring(tablet)) {
-      return slots + " have lost a copy since they arrived";
-    }
-  }
-  return std::nullopt;
 }
 
 // One shard for each server.
@@ -239,9 +186,7 @@ void Moves::DropUnreachableTargets(Operation& operation) {
       if (leg == nullptr || leg->to != tablet->next_members) why = "its plan was not recorded";
       if (why) dropped.push_back(Dequeued(*tablet));
     }
-    if (!why) continue;
-    operations_.OvertakeRepeated(operation, tablet->slots, *why);
-    operations_.Overtake(operation, *why);
+    if (why) operations_.SetBack(operation, *why);
   }
   if (!dropped.empty()) Mark("move.dropped_queued_tablets");
   operations_.Write({std::move(dropped)});
@@ -268,6 +213,7 @@ void Moves::KeepOnCourse(const Operation& operation) {
 std::set<Slot> Moves::HeldBack() const {
   std::set<Slot> held;
   for (const Operation* operation : operations_.Unended()) {
+    for (const Slot slot : PartialCopiesOf(context_, *operation)) held.insert(slot);
     if (operation->legs.empty()) continue;
     std::vector<std::pair<const Tablet*, const Leg*>> moving;
     std::set<uint32_t> copying;
@@ -297,9 +243,7 @@ std::set<Slot> Moves::HeldBack() const {
 void Moves::Review(MapVersion recorded, std::set<Slot> held) {
   held_ = std::move(held);
   for (Operation* operation : operations_.Unended()) {
-    if (operation->cause == Cause::kOperator && !watches_.contains(operation->id)) {
-      watches_.emplace(operation->id, Watch{{context_, *operation}});
-    }
+    if (operation->cause == Cause::kOperator) Pursue(*operation);
     if (operation->stage != Stage::kActive) continue;
     if (!IsRemedy(operation->cause)) Advance(*operation);
     NoteArrival(*operation);
@@ -320,6 +264,18 @@ void Moves::Review(MapVersion recorded, std::set<Slot> held) {
   });
 }
 
+void Moves::Pursue(Operation& move) {
+  if (move.stage == Stage::kReleasing && FindShortfall(context_, move)) {
+    operations_.SetStage(move, Stage::kActive);
+    watches_.erase(move.id);
+  }
+  if (!watches_.contains(move.id))
+    watches_.emplace(move.id, Watch{{context_, move}, Goal(context_)});
+  const Duration plans_apart = std::max(kPlansApartMin, kPlansApartPerMove * std::ssize(watches_));
+  std::vector<Tablet> resumed = watches_.at(move.id).goal.Pursue(move, plans_apart);
+  if (!resumed.empty()) Write(move, {std::move(resumed), Urgency::kOptional, Cause::kOperator});
+}
+
 void Moves::NoteArrival(Operation& operation) {
   const std::vector<const Tablet*> tablets = operations_.TabletsOf(operation);
   const bool is_an_order = operation.cause == Cause::kOperator;
@@ -328,7 +284,8 @@ void Moves::NoteArrival(Operation& operation) {
     const auto has_copied = [&](const Tablet* tablet) {
       return !tablet->IsQueued() && !IsFilling(context_, *tablet);
     };
-    if (!operation.copy_time && std::ranges::all_of(tablets, has_copied)) {
+    if (!operation.copy_time && std::ranges::all_of(tablets, has_copied) &&
+        !FindShortfall(context_, operation)) {
       operation.copy_time = AgeOf(context_, operation);
     }
   }
@@ -339,7 +296,7 @@ void Moves::NoteArrival(Operation& operation) {
 
 bool Moves::ExpectsTablets(Operation& operation) {
   if (operation.state != OperationState::kRunning || operation.cancelled) return false;
-  if (operation.cause == Cause::kOperator) return operations_.IsRepeated(operation);
+  if (operation.cause == Cause::kOperator) return FindShortfall(context_, operation).has_value();
   if (operation.cause != Cause::kDrain || !operation.server) return false;
   const ServerId id = *operation.server;
   const auto holds = [&](const Tablet& tablet) { return NodeOn(tablet.members, id).has_value(); };
@@ -360,7 +317,6 @@ void Moves::AwaitRelease(Operation& move, Watch& watch) {
     }
     move.handed_over = !move.cancelled;
     if (move.changes_of_way > 0 && !move.cancelled) MakeUpCounts(context_, move);
-    if (const auto why = FindUndone(context_, move)) operations_.Overtake(move, *why);
   }
   operations_.SetStage(move, Stage::kEnded);
 }

@@ -8,6 +8,7 @@
 
 #include "coordinator/decide/operations.h"
 #include "coordinator/decide/placement.h"
+#include "coordinator/move/goal.h"
 #include "coordinator/move/latency_watch.h"
 
 namespace gimbal::coordination {
@@ -36,9 +37,11 @@ class Moves {
   // Of an operator's move. A new coordinator measures and waits afresh.
   struct Watch {
     LatencyWatch latency;
+    Goal goal;
     std::optional<Instant> freed_by;
   };
 
+  void Pursue(Operation& move);
   void DropUnreachableTargets(Operation& operation);
   void KeepOnCourse(const Operation& operation);
   void NoteArrival(Operation& operation);

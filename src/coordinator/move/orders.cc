@@ -250,12 +250,14 @@ absl::Status Orders::Cancel(OperationId id) {
   Operation& move = **found;
   if (move.cancelled && move.state != OperationState::kOvertaken) return absl::OkStatus();
   if (absl::Status status = CheckCancel(move); !status.ok()) return status;
-  if (!IsUnderWay(operations_, move) && move.cause != Cause::kDrain) return absl::OkStatus();
+  const bool is_under_way = IsUnderWay(operations_, move);
+  if (!is_under_way && !FindShortfall(context_, move) && move.cause != Cause::kDrain) {
+    return absl::OkStatus();
+  }
 
   Mark("move.cancelled");
-  move.remark =
-      fmt::format("an operator cancelled it{}{}",
-                  move.remark.empty() ? "" : "; some slots had left it before: ", move.remark);
+  move.remark = fmt::format("an operator cancelled it{}{}",
+                            move.remark.empty() ? "" : "; before that, ", move.remark);
   move.state = OperationState::kRunning;
   move.copy_time = move.elapsed = std::nullopt;
   move.waves_allowed.reset();
@@ -267,12 +269,16 @@ absl::Status Orders::Cancel(OperationId id) {
   // It was overtaken on its way back.
   if (move.cancelled) return absl::OkStatus();
 
+  constexpr std::string_view kRepeatCancelled = "a later move took over, and was cancelled";
+  for (const Leg& stray : StraysOf(context_, move)) {
+    operations_.OvertakeRepeated(move, stray.slots, kRepeatCancelled);
+  }
   std::vector<Tablet> dequeued;
   for (const Tablet* tablet : operations_.TabletsOf(move)) {
     if (tablet->IsQueued()) dequeued.push_back(Dequeued(*tablet));
     const Leg* leg = move.LegAt(tablet->slots.first);
     if (leg != nullptr && leg->Home().front().server == move.server) continue;
-    operations_.OvertakeRepeated(move, tablet->slots, "a later move took over, and was cancelled");
+    operations_.OvertakeRepeated(move, tablet->slots, kRepeatCancelled);
   }
   move.cancelled = true;
   operations_.Write({std::move(dequeued)});
@@ -280,7 +286,9 @@ absl::Status Orders::Cancel(OperationId id) {
     leg.from = std::exchange(leg.to, leg.Home());
     leg.turned_back = true;
   }
-  if (move.cause == Cause::kOperator && move.waves > 1) SendArrivedWavesBack(move);
+  if (move.cause == Cause::kOperator && (move.waves > 1 || !is_under_way)) {
+    SendArrivedWavesBack(move);
+  }
   moves_.Advance(move);
   return absl::OkStatus();
 }

@@ -6,6 +6,7 @@
 
 #include "coordinator/decide/operations.h"
 #include "coordinator/decide/proposal.h"
+#include "coordinator/move/goal.h"
 #include "coordinator/move/waves.h"
 
 namespace gimbal::coordination {
@@ -47,6 +48,7 @@ OperationStatus DescribeOperation(const Context& context, const Operation& opera
                          .state = operation.state,
                          .phase = PhaseOf(context, operation, tablets),
                          .why = operation.remark,
+                         .waits_for = operation.obstacle,
                          .tablets = static_cast<uint32_t>(tablets.size()),
                          .waves = operation.waves,
                          .handed_over = operation.handed_over,
@@ -64,6 +66,10 @@ OperationStatus DescribeOperation(const Context& context, const Operation& opera
     AddCounts(context, *tablet, status.filled, status.handover);
     left += BytesLeft(context, *tablet);
     if (const Leg* leg = operation.LegAt(tablet->slots.first)) unfinished.insert(leg->wave);
+  }
+  for (const Leg& stray : StraysOf(context, operation)) {
+    left += static_cast<double>(context.load.Of(stray.slots).key_value_bytes);
+    unfinished.insert(stray.wave);
   }
   status.bytes_total = status.filled.bytes + std::llround(left);
   status.waves_done = status.waves - std::min<size_t>(status.waves, unfinished.size());

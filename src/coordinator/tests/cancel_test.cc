@@ -57,7 +57,7 @@ class Cancels : public Rig {
   }
 
   // A move of two tablets, of which a crash touches only the first.
-  OperationId StartAndOvertake() {
+  OperationId StartAndSetBack() {
     for (Slot slot = 0; slot < kSlotCount - 1; slot = TabletAt(slot).slots.last + 1) {
       const Slot last = TabletAt(slot).slots.last;
       const Nodes second = map().FindTablet(last + 1)->members;
@@ -70,7 +70,8 @@ class Cancels : public Rig {
         before_ = TabletAt(untouched_);
         const OperationId id = Start({last, untouched_}, target_);
         Kill(backup);
-        EXPECT_EQ(EndOf(id).state, OperationState::kOvertaken);
+        EXPECT_TRUE(RunUntil([&] { return map().FindTablet(last)->cause == Cause::kRepair; }));
+        EXPECT_EQ(admin().MoveProgress(id)->state, OperationState::kRunning);
         EXPECT_EQ(TabletAt(untouched_).state, TabletState::kMoving);
         return id;
       }
@@ -204,8 +205,8 @@ TEST_F(Cancels, OneThatARepeatUndoesDoesNotSayThatTheSlotsAreBack) {
   EXPECT_EQ(EndOf(first).state, OperationState::kOvertaken);
 }
 
-TEST_F(Cancels, WhatGoesOnOfAnOvertakenMoveGoesBackEvenMuchLater) {
-  const OperationId id = StartAndOvertake();
+TEST_F(Cancels, WhatGoesOnOfAMoveThatWasSetBackGoesBackEvenMuchLater) {
+  const OperationId id = StartAndSetBack();
   // The newest record is kept in any case.
   EndOf(*StartMove({{16383, 16383}, TabletAt(16383).owner}));
   Run(11min);
@@ -217,8 +218,8 @@ TEST_F(Cancels, WhatGoesOnOfAnOvertakenMoveGoesBackEvenMuchLater) {
   ExpectBack(untouched_);
 }
 
-TEST_F(Cancels, ARepeatOfAnOvertakenMoveGoesBack) {
-  StartAndOvertake();
+TEST_F(Cancels, ARepeatOfAMoveThatWasSetBackGoesBack) {
+  StartAndSetBack();
   const OperationId repeat = Start({untouched_, untouched_}, target_);
   ASSERT_TRUE(Cancel(repeat).ok());
   EXPECT_EQ(EndOf(repeat).state, OperationState::kCancelled);

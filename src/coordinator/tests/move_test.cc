@@ -153,28 +153,37 @@ TEST_F(Move, ThereAndBackBeforeTheFirstHasFinishedAndThenTheTabletIsWholeAgain) 
   EXPECT_EQ(TabletAt(100).epoch, Epoch{4});
 }
 
-TEST_F(Move, IsOvertakenWhenTheTargetDies) {
+TEST_F(Move, WaitsForATargetThatHasDied) {
   Form(5);
   const std::string target = Outsider(100);
   server(target).fills = false;
   const OperationId id = *StartMove({kRange, target});
   Run(200ms);
   server(target).running = false;
-  EXPECT_EQ(EndOf(id).state, OperationState::kOvertaken);
-  EXPECT_EQ(EndOf(id).why, target + " is down");
+  Run(1s);
   EXPECT_TRUE(Heals());
+  EXPECT_EQ(admin().MoveProgress(id)->state, OperationState::kRunning);
+  EXPECT_EQ(admin().MoveProgress(id)->waits_for, target + " is down");
+  server(target).running = server(target).fills = true;
+  EXPECT_EQ(EndOf(id).state, OperationState::kDone);
+  EXPECT_EQ(TabletAt(100).owner, target);
 }
 
-TEST_F(Move, ThatWasRepeatedIsOvertakenToo) {
+TEST_F(Move, ThatWasRepeatedWaitsToo) {
   Form(5);
   const std::string target = Outsider(100);
   server(target).fills = false;
   const OperationId first = *StartMove({kRange, target});
   const OperationId second = *StartMove({kRange, target});
   Kill(target);
-  EXPECT_EQ(EndOf(second).state, OperationState::kOvertaken);
-  EXPECT_EQ(EndOf(first).state, OperationState::kOvertaken);
-  EXPECT_EQ(EndOf(first).why, target + " is down");
+  Run(1s);
+  for (const OperationId id : {first, second}) {
+    EXPECT_EQ(admin().MoveProgress(id)->waits_for, target + " is down");
+  }
+  AddServer(target);
+  ASSERT_TRUE(RunUntil([&] { return TabletAt(100).owner == target; }));
+  EXPECT_EQ(TabletAt(100).operation, second);
+  for (const OperationId id : {first, second}) EXPECT_EQ(EndOf(id).state, OperationState::kDone);
 }
 
 TEST_F(Move, IsNotDoneIfItsRepeatIsCancelledBeforeTheHandover) {

@@ -209,7 +209,11 @@ TEST_F(OneWaveHasArrived, TheMoveIsNotDoneWhileItLacksACopy) {
   Kill(backup_);
   Run(1s);
   ASSERT_TRUE(Allow(id_, std::nullopt).ok());
-  EXPECT_EQ(EndOf(id_).state, OperationState::kOvertaken);
+  Run(10s);
+  EXPECT_EQ(Progress(id_).state, OperationState::kRunning);
+  EXPECT_THAT(Progress(id_).waits_for, HasSubstr("are being repaired"));
+  for (auto& [id, one] : servers_) one.fills = true;
+  EXPECT_EQ(EndOf(id_).state, OperationState::kDone);
 }
 
 TEST_F(OneWaveHasArrived, ACancelSendsItBackThoughABackupHasChanged) {
@@ -287,10 +291,11 @@ TEST_F(Waves, ThoseThatHaveNotBegunStayWhenTheTargetDies) {
   server("new").fills = false;
   const OperationId id = *StartMove({kRange, "new"});
   Kill("new");
-  EXPECT_EQ(EndOf(id).why, "new is down");
+  EXPECT_TRUE(RunUntil([&] { return Progress(id).waits_for == "new is down"; }));
   ASSERT_TRUE(Heals());
   EXPECT_EQ(TabletAt(kRange.last).owner, before_.owner);
   EXPECT_EQ(TabletAt(kRange.last).state, TabletState::kOk);
+  ASSERT_TRUE(Cancel(id).ok());
   EXPECT_TRUE(RunUntil([&] { return admin().Operations(/*with_ended=*/false).empty(); }));
 }
 

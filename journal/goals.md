@@ -1,0 +1,66 @@
+# Operations are goals, and wait only for their own servers
+
+**Problem.** In a large cluster some server is always slow. Among 105 machines with no fault, some tablet was under repair in 419 of 420 seconds, and a third of a move was dropped because its source limped.
+At aa31933d a pause of half a second at any member ended a move. Any stand-in stopped the balancer for ten minutes, and any repair for as long as it copied. `gimbal restart` waited for every tablet of the cluster.
+
+## A move
+
+A move's record already had its range and its target. So the goal needed no new field: a slot has *strayed* if it is in no move and has another owner, and the move has ended when none has and no copy is missing.
+`move/goal.cc` plans strays again, into the waves that they were in.
+
+| option | verdict |
+|---|---|
+| The tablet stays in its move through the repair | Not built. Stand-ins, recalls and caps all go by a tablet's cause, and a repair must never wait for a move. |
+| Wait until the repair has settled, and give the order again | It is the general case. Alone, it waits 18 s or more for a source that limps, and settling frees the target's partial copy. |
+| Take every stray at once | A tablet under repair cannot be queued, so all waves would begin together, even in a pause. |
+| **Take a stray from its repair when its wave is due, if the move's own members are fit and no copy is lost** | Chosen. Settling waits up to 3 s for a target that has a partial copy. |
+
+The target is often the emptiest server, so it is also the likeliest stand-in. That it has a seat therefore does not show that a wave had begun.
+
+A coordinator of 0.3.0 that takes over finds a running move with no tablets, and ends it as `overtaken`, as it would have at the fault. No record has changed.
+
+## The balancer
+
+A repair now holds up only the copies of its own servers, and no handover. Leaving out every server near a stand-in was not enough, since four limping servers touch half of sixty.
+Instead the census counts a stand-in's seat for its absentee, so that neither seems uneven, and the work of their neighbours starts no step short of an overload.
+
+## A restart
+
+It looks at the tablets of the server that it has restarted and of the next, and passes over a server whose tablets lack a copy.
+**Wrong at first:** a server that was only a stand-in counted too, and under steady noise every idle server is one. That restarted 1 of 5 in 90 s, as before.
+
+The list of servers is still kept by the command, and only each one's restart by the coordinator. So an interrupted command restarts no more of them, which is what an operator who sees a bad upgrade wants.
+
+## Figures
+
+Real processes on four CPUs of a busy machine, one run each. Every 6 s another of 60 servers is slow for 5 s.
+
+| | aa31933d | now |
+|---|---|---|
+| a hot server is relieved | not in 650 s | 2 s |
+| 30 new servers are filled | not in 45 s | 23 s, with [few copies at a time](few-copies-at-a-time.md) |
+| five servers are restarted | one in 90 s | 27 s; 26 s at aa31933d without noise |
+| a backup stands still for 1 s in a move, among six servers | 14 to 17% of the slots arrive | all do |
+
+In the simulator, `--cases noise --trace 1` prints these times in seconds, without noise and with it.
+
+| | 200 servers |
+|---|---|
+| a move | 11.2; 11.0 |
+| five drains | 1.8; 1.5 |
+| twenty restarts | 27.4; 28.8 |
+| relief of a hot server | 4.4; 4.8 |
+| growth by half | 5.2; 5.3 |
+
+The drains first took 8.1 s. A draining member ends its tablet's stand-ins, and the copy then waited 3 s for the absentee once more.
+
+## What was deleted
+
+The balancer's wait for stand-ins, its calm for the whole cluster, its separate plan for drains beside repairs, and the refusal of `rebalance` in a repair; a move's checks for repeats and for slots that were undone.
+Planning strays again took more lines than that.
+
+## What is left
+
+- An operation whose own tablet has a limping backup waits for it: 18 s or more. A short one can then take far more than twice its time.
+- A fault still ends a cancel as `overtaken`, and a step of a drain or of the balancer loses its partial copy.
+- A disrupted network, a scan, a server that has not been dialled yet and, for the evening out of data, a drain still hold up the whole balancer.
