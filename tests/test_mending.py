@@ -1,41 +1,32 @@
 """The documented steps that find and mend copies that differ, as they are written."""
 
-import ctypes
+import json
 import os
 import re
-import struct
 import subprocess
 from pathlib import Path
 
-from harness import GIMBAL, key_in, members, wait_until
+from harness import GIMBAL, key_in, members, repeating
+from harness.wrong_copies import spoil_copies
 
 PAGE = (Path(__file__).parent.parent / "docs" / "operations.md").read_text()
-FIND, MEND = re.findall(r"```sh\n(.*?)```", PAGE.partition("## Finding and mending")[2], re.S)[:2]
-FRAME_HEAD = struct.Struct("<4sIIQ")
-
-
-def replace_in_frames(path, old, new):
-    """Leaves the file sound, so that its server loads a wrong copy."""
-    xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
-    xxh3.argtypes = [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64]
-    xxh3.restype = ctypes.c_uint64
-    data, at = bytearray(path.read_bytes().replace(old, new)), 0
-    while data[at:at + 4] == b"GMLG":
-        kind, number, size, _ = FRAME_HEAD.unpack_from(data, at)
-        payload = bytes(data[at + FRAME_HEAD.size:at + FRAME_HEAD.size + size])
-        FRAME_HEAD.pack_into(data, at, kind, number, size, xxh3(payload, size, number))
-        at += FRAME_HEAD.size + size
-    path.write_bytes(data)
+MEND = re.findall(r"```sh\n(.*?)```", PAGE.partition("## Finding and mending")[2], re.S)[0]
 
 
 def follow(steps, cluster, code=0, **variables):
-    addresses = [server.address for server in cluster.servers]
     variables.update(PATH=f"{Path(GIMBAL).resolve().parent}:{os.environ['PATH']}",
-                     GIMBAL_AT=cluster.at, SERVERS=" ".join(addresses))
+                     GIMBAL_AT=cluster.at)
     result = subprocess.run(["sh", "-c", steps], cwd=cluster.folder, env=os.environ | variables,
                             capture_output=True, text=True, timeout=300)
     assert result.returncode == code, result.stderr
     return result.stdout
+
+
+def differing(cluster):
+    result = cluster.gimbal("compare", "--json")
+    found = json.loads(result.stdout)["differing"]
+    assert result.returncode == (1 if found else 0), result.stderr
+    return found
 
 
 def test_a_copy_that_differs_is_found_and_mended(new_cluster):
@@ -43,18 +34,11 @@ def test_a_copy_that_differs_is_found_and_mended(new_cluster):
     stored = {key_in(7, "changed"): "value-now", key_in(7, "a key-now"): "v", key_in(8): "v"}
     assert cluster.client().pipeline([("SET", *pair) for pair in stored.items()]) == ["OK"] * 3
     cluster.assert_copies_identical()
-    assert follow(FIND, cluster) == ""
+    assert differing(cluster) == []
     tablet = cluster.tablet(7)
-    cluster.admin("shutdown")
-    for server in cluster.servers:
-        server.wait()
-    for path in (cluster.folder / tablet["owner"]).glob("*/*.log"):
-        replace_in_frames(path, b"-now", b"-old")
-    for server in cluster.servers:
-        server.start()
-    cluster.wait_admitted()
-    cluster.wait_settled()
-    wait_until(lambda: follow(FIND, cluster) == "7\n", "the slot to be found")
+    spoil_copies(cluster, tablet["owner"], b"-now", b"-old")
+    [found] = differing(cluster)
+    assert (found["slot"], found["keys"], found["key"]) == (7, 3, key_in(7, "changed"))
 
     now = cluster.tablet(7)
     names = set(members(now))
@@ -62,7 +46,7 @@ def test_a_copy_that_differs_is_found_and_mended(new_cluster):
     follow(MEND, cluster, SLOT="7", RIGHT=right, OTHERS=" ".join(names - {right}),
            SEED=cluster[cluster.outsiders(now)[0]].address)
     cluster.assert_copies_identical()
-    assert follow(FIND, cluster) == ""
+    assert differing(cluster) == []
     reads = [("GET", key) for key in [*stored, key_in(7, "a key-old")]]
     assert cluster.client().pipeline(reads) == [*stored.values(), None]
 
@@ -82,3 +66,22 @@ def test_mending_goes_on_after_it_stopped_with_the_slot_empty(new_cluster):
     assert cluster.client().call("SET", key_in(7), "later") == "OK"
     follow(MEND, cluster, **variables)
     assert cluster.client().call("GET", key_in(7)) == "later"
+
+
+def test_writes_and_expiry_neither_make_nor_hide_a_difference(new_cluster):
+    cluster = new_cluster(servers=4, threads=2)
+    # Enough that no digest of these slots is taken between two writes.
+    slots = (7, 9000)
+    ballast = [("SET", key_in(slot, f"ballast{i}"), "v") for slot in slots for i in range(30000)]
+    assert set(cluster.client().pipeline([*ballast, ("SET", key_in(7), "value-now")])) == {"OK"}
+    spoil_copies(cluster, cluster.tablet(7)["backups"][0], b"-now", b"-old")
+
+    def writer(slot):
+        client = cluster.client()
+        return lambda: client.pipeline([command for i in range(20) for command in (
+            ("INCR", key_in(slot, f"count{i}")), ("SET", key_in(slot, f"brief{i}"), "v", "PX", 1),
+            ("SET", key_in(slot, f"gone{i}"), "v"), ("DEL", key_in(slot, f"gone{i}")))])
+
+    with repeating(*map(writer, slots)):
+        assert [(one["slot"], one["keys"], one["key"]) for one in differing(cluster)] == [
+            (7, 1, key_in(7))]

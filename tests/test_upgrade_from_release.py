@@ -11,9 +11,10 @@ from pathlib import Path
 
 import pytest
 
-from harness import (GIMBAL, Cluster, Connection, SecureCluster, assert_holds, load, members,
-                     repeating, wait_until)
+from harness import (GIMBAL, Cluster, Connection, SecureCluster, assert_holds, key_in, load,
+                     members, repeating, wait_until)
 from harness.process import PATIENCE
+from harness.wrong_copies import spoil_copies
 
 RELEASE = "0.3.0"
 MOVED = (0, 299)
@@ -79,18 +80,53 @@ def test_an_upgrade_rolls_under_load(new_cluster, released, tmp_path, kind, disk
                           program=installed)
     sweep(cluster, "--load", "--duration", 0)
     names = [server.name for server in cluster.servers]
+    login = ["--server-password-file", cluster.secrets["password"]] if kind is SecureCluster else []
     with checked(cluster, released):
         for program in [GIMBAL, released] if rolls_back else [GIMBAL]:
             install(program, installed)
             restart_coordinators(cluster)
             for name in names:
-                cluster.admin("restart", name)
+                cluster.admin("restart", name, *login)
                 if not disks:
                     cluster.admin("rebalance")
             assert servers_of_the_release(cluster) == set(names if program == released else [])
     sweep(cluster, "--verify")
     if kind is Cluster:
         cluster.assert_copies_identical()
+
+
+def test_an_upgrade_does_not_begin_while_copies_differ(new_cluster, released, tmp_path):
+    installed = tmp_path / "gimbal"
+    install(released, installed)
+    cluster = new_cluster(servers=4, threads=2, program=installed)
+    assert cluster.client().call("SET", key_in(7), "value-now") == "OK"
+    spoil_copies(cluster, cluster.tablet(7)["backups"][0], b"-now", b"-old")
+    install(GIMBAL, installed)
+    restart_coordinators(cluster)
+    refused = cluster.gimbal("restart", "s1", "s2")
+    assert refused.returncode == 1 and "the copies of 1 slots differ (7)" in refused.stderr
+    assert len(servers_of_the_release(cluster)) == 4 and not cluster.events("being restarted")
+
+    cluster.admin("restart", "s1", "--no-compare")
+    # It has begun, so nothing is compared again.
+    assert "comparing" not in cluster.gimbal("restart", "s2").stderr
+    assert servers_of_the_release(cluster) == {"s3", "s4"}
+
+
+def test_nor_if_they_cannot_be_compared(new_cluster, released):
+    cluster = new_cluster(servers=4, kind=SecureCluster, disks=False, program=released)
+    cluster.program = GIMBAL
+    refused = cluster.gimbal("restart", "s1")
+    assert refused.returncode == 1 and "--server-password-file" in refused.stderr
+    assert cluster.server_status("s1")["absence"] is None
+
+
+def test_a_released_server_that_has_no_heir_saves_its_copies_and_exits(new_cluster, released):
+    cluster = new_cluster(servers=5, machines=3, program=released)
+    cluster["c1"].command[0] = str(GIMBAL)
+    restart_coordinators(cluster)
+    assert cluster["s3"].kill(signal.SIGTERM) == 0
+    assert cluster.events("s3 keeps its copies") and "saves its tablets" in cluster["s3"].log()
 
 
 @pytest.mark.parametrize("coordinator", ["released", "new"])

@@ -126,30 +126,11 @@ class SlotFragments {
   std::map<CollectionId, Encoded> copy_;
 };
 
-// A cursor is the id of a copy, a dot, and a position, which is 0 where that copy begins.
-absl::Status Dump(AskShard ask, const Endpoint& shard, Slot slot, Version after,
-                  absl::FunctionRef<void(std::string_view run, bool ends_a_copy)> take) {
-  std::vector<std::string> command{"GIMBAL", "SALVAGE", std::to_string(slot),
-                                   std::to_string(static_cast<uint64_t>(after)), "0"};
-  do {
-    const absl::StatusOr<const RespValue*> reply = ask(shard, command);
-    if (!reply.ok()) return reply.status();
-    const std::vector<RespValue>& parts = (*reply)->elements;
-    if (parts.size() != 2 || !IsValidRun(parts[1].text)) {
-      return absl::FailedPreconditionError(
-          fmt::format("{} answered: {}", shard.ToString(), (*reply)->text));
-    }
-    command.back() = parts[0].text;
-    take(parts[1].text, command.back() == "0" || command.back().ends_with(".0"));
-  } while (command.back() != "0");
-  return absl::OkStatus();
-}
-
 absl::Status GatherSlot(const Fragments& where, Slot slot, AskShard ask, SlotFragments& found) {
   absl::Status status;
   const auto dump_each = [&](const std::vector<Endpoint>& shards, Version after, auto add) {
     for (const Endpoint& shard : shards) {
-      if (status.ok()) status = Dump(ask, shard, slot, after, add);
+      if (status.ok()) status = DumpSlot(ask, shard, slot, after, add);
     }
   };
   const auto add_pages = [&](std::string_view run, bool ends_a_copy) {
@@ -185,6 +166,25 @@ std::vector<SalvageLabel> LabelsOf(std::span<const Fragments> all, AskShard ask)
 }
 
 }  // namespace
+
+// A cursor is the id of a copy, a dot, and a position, which is 0 where that copy begins.
+absl::Status DumpSlot(AskShard ask, const Endpoint& shard, Slot slot, Version after,
+                      absl::FunctionRef<void(std::string_view run, bool ends_a_copy)> take) {
+  std::vector<std::string> command{"GIMBAL", "SALVAGE", std::to_string(slot),
+                                   std::to_string(static_cast<uint64_t>(after)), "0"};
+  do {
+    const absl::StatusOr<const RespValue*> reply = ask(shard, command);
+    if (!reply.ok()) return reply.status();
+    const std::vector<RespValue>& parts = (*reply)->elements;
+    if (parts.size() != 2 || !IsValidRun(parts[1].text)) {
+      return absl::FailedPreconditionError(
+          fmt::format("{} answered: {}", shard.ToString(), (*reply)->text));
+    }
+    command.back() = parts[0].text;
+    take(parts[1].text, command.back() == "0" || command.back().ends_with(".0"));
+  } while (command.back() != "0");
+  return absl::OkStatus();
+}
 
 absl::StatusOr<uint64_t> GatherFragments(std::span<const Fragments> all, AskShard ask,
                                          absl::FunctionRef<absl::Status(std::string_view)> save) {

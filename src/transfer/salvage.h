@@ -32,6 +32,10 @@ struct Fragments {
 using AskShard = absl::FunctionRef<absl::StatusOr<const RespValue*>(
     const Endpoint& shard, std::span<const std::string> command)>;
 
+// Gives `take` the records above `after` of every copy that the shard has of the slot.
+absl::Status DumpSlot(AskShard ask, const Endpoint& shard, Slot slot, Version after,
+                      absl::FunctionRef<void(std::string_view run, bool ends_a_copy)> take);
+
 // Gives `save` a run of records for each slot, as a salvage has them: the newest of each key that
 // was written after its cut. A deletion is a record that has expired. Returns the number of keys.
 // It holds one slot's fragments in memory at a time.

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cli/admin/admin_command.h"
+#include "cli/admin/comparison.h"
 #include "cli/display.h"
 #include "cli/subcommand.h"
 #include "coordinator/admin.h"
@@ -20,6 +21,7 @@ constexpr Duration kRefusedAgainAfter = 200ms;
 
 struct Flags : AdminFlags {
   std::vector<std::string> names;
+  ComparisonFlags comparison;
 };
 
 // As much of them as a RestartTurn looks at.
@@ -145,6 +147,7 @@ absl::Status AwaitReturn(AdminClient& client, const std::string& name, Json earl
 }
 
 absl::Status Run(const Flags& flags) {
+  if (absl::Status same = CompareBeforeAnUpgrade(flags, flags.comparison); !same.ok()) return same;
   AdminClient client = flags.Client();
   Json restarted = Json::array();
   for (std::vector<std::string> names = flags.names; !names.empty();) {
@@ -172,6 +175,7 @@ Action Define(CLI::App& app) {
   auto flags = std::make_shared<Flags>();
   app.add_option("names", flags->names, "Servers or zones, which take turns")->required();
   flags->AddTo(app);
+  flags->comparison.AddTo(app);
   app.footer(
       "A server runs its program and reads its settings anew, so this also upgrades it. With a\n"
       "--data-dir it copies only the writes that it missed. A zone's servers restart together.\n"
