@@ -23,7 +23,7 @@ SCRIPT_CPUS = 2
 SINGLE_THREADED = re.compile(r"base|crypto|wire|scheduler|tablet|disk|command|shard|coordinator|sim"
                              r"|.*_corpus|.*_are_current")
 # The slow programs of unit tests, and the number of jobs that share each one's cases.
-SHARDS = {"store": 6}
+SHARDS = {"coordinator": 6, "command": 3, "shard": 2, "store": 2}
 SIMULATED = r"^(sim|model)\."
 
 
