@@ -40,6 +40,10 @@ profile-guided optimisation were not tried: ccache does not keep a link, so they
 Each pytest test is a process of its own. That costs 0.3 s a test, and gives each its own log, CPU time and command to repeat.
 Tests that use more than three cores, or run more than two shards in a server, ask for more by a mark.
 
+As a check, all 851 tests of `cluster` ran three at a time on four CPUs, and passed; they took 3,980 s and used 2,650 CPU-seconds. The scripts of open
+bugs all showed their bugs on two CPUs each. TSan's clusters first got four, as many as each had had on average. But they keep two to three busy, and one
+`FLUSHALL` ran out of its time, so they get eight.
+
 Timed tests could run beside the simulator from the start. They go after it, which costs nothing while every CPU has work,
 because a CPU of a virtual machine may be half of a core. They wait for the builds in any case, since linking fills the disk's queue.
 
@@ -49,3 +53,10 @@ The times are a file in the repository and not a cache, so that a fresh machine 
 
 clang-tidy's key covers the whole text of every included file. The preprocessed text would have been simpler, but it lacks
 `NOLINT` comments and unused macros. Five files of `src/wire` took 43 CPU-seconds, and 1 from the cache.
+
+## What was not changed
+
+- **`Cluster.wait_for` still runs `gimbal status`.** A start costs 14 ms, but the call takes 120, because it waits for every member's next report before it
+  believes "healthy". Asking over HTTP would need a second copy of that rule, and of the search for the active coordinator. And a test's cost is now the time for which it holds its CPUs.
+- **A cluster takes 1 s to start.** Half of it is the first coordinator's patience, and a quarter is etcd's election. The harness's own part is 0.03 s.
+- **ASan keeps the stack of each allocation.** Without them, 20 runs of the simulator took 56 CPU-seconds instead of 60.

@@ -16,7 +16,8 @@ from .job import ROOT, Job, Kind
 BUILD_SHARES = {"release": 11, "asan": 10, "tsan": 4, "planted": 4, "others": 3}
 # A server with two shards then has a core to spare, as it should in production.
 CLUSTER_CPUS = 3
-SANITIZED_CLUSTER_CPUS = 4
+# Under TSan a cluster keeps two to three busy, and more in a burst.
+SANITIZED_CLUSTER_CPUS = {"asan": 4, "tsan": 8}
 # The scripts of open bugs mostly wait.
 SCRIPT_CPUS = 2
 # These unit tests run one thread. The others get as many CPUs as a cluster.
@@ -175,7 +176,7 @@ class Stages:
     def _sanitized(self, preset: str, build: Job) -> Iterator[Job]:
         for test in self._process_tests:
             if "sanitized" in test.marks:
-                yield self._pytest(preset, test, SANITIZED_CLUSTER_CPUS, build)
+                yield self._pytest(preset, test, SANITIZED_CLUSTER_CPUS[preset], build)
 
     def _pytest(self, stage: str, test: ProcessTest, cpus: int, build: Job) -> Job:
         file = "tests/" + test.id.split("::")[0]
