@@ -15,7 +15,7 @@ from pathlib import Path
 from . import (auctions, broken_move, bulk, comeback, connections, disk, failover, handover, hostile, hot_key,
                libraries, loader, memory, move, overload, priority_pulls, saturation, share, silence, steady,
                tls, transfer, writes, zone_loss)
-from . import commands, reconnect
+from . import commands, gateways, reconnect
 from .bad_day import one_machine as bad_day
 from .rig import table
 from .rig.generator import GENERATOR
@@ -44,6 +44,7 @@ BENCHMARKS = {
     "comeback": comeback,
     "silence": silence,
     "auctions": auctions,
+    "gateways": gateways,
     "memory": memory,
     "zone-loss": zone_loss,
     "disk": disk,

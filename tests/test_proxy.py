@@ -274,7 +274,7 @@ def test_the_timeout_counts_from_arrival_also_behind_writes_to_the_same_key(clus
     proxy = cluster.connect(cluster.add_proxy("--timeout-ms", 10).name)
     wait_until(lambda: proxy.call("SET", "k", 0) == "OK", "the proxy to connect")
     # They go one at a time, and each is a round trip to the owner and another to its backups.
-    assert proxy.pipeline([("INCR", "k")] * 500)[-1].code == "TRYAGAIN"
+    assert proxy.pipeline([("SETV", "k", 1)] * 500)[-1].code == "TRYAGAIN"
 
 
 def test_flushall_empties_a_full_cluster(new_cluster):

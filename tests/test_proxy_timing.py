@@ -103,9 +103,9 @@ def test_a_pipeline_does_not_age_behind_its_own_large_replies(cluster, others):
     # The proxy learns that replies are large, and so asks for only a few at a time.
     assert proxy.call("GET", 0) == value
     replies = []
-    # Writes to one key go singly, so these connections always have a small request in flight.
+    # Writes that show one key's versions go singly, so these connections always have a small request in flight.
     for number in range(others):
-        cluster.connect("p1").socket.sendall(encode("INCR", f"n{number}") * 2000)
+        cluster.connect("p1").socket.sendall(encode("SETV", f"n{number}", 1) * 2000)
     # Two stalls stand in for a slow link. Each is well within the timeout, and together they are beyond it.
     # The nine reads that leave during the first are awaited, or one of them could be in flight through both.
     for request, count in [(b"".join(encode("GET", key) for key in keys), 9), (b"", len(keys) - 9)]:

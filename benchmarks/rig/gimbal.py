@@ -16,6 +16,8 @@ from .generator import as_events, shell
 
 # For etcd, the coordinator and a proxy.
 CONTROL_PORTS = 6
+# For each server, those of a gateway and of a proxy beside it.
+ENTRY_PORTS = 3
 
 
 def budget_for(held_bytes):
@@ -33,7 +35,7 @@ def add_server(args, cores, cluster, *flags):
 def gimbal_cluster(args, cores, folder, memory, flags_of=lambda name: [], before_init=None, servers=None,
                    kind=Cluster):
     """Yields a harness.Cluster that serves, with the balancer off."""
-    port_count = args.servers * (2 * args.threads + 2) + CONTROL_PORTS
+    port_count = args.servers * (2 * args.threads + 2 + ENTRY_PORTS) + CONTROL_PORTS
     cluster = kind(Path(tempfile.mkdtemp(prefix="cluster-", dir=folder)), args.threads, memory, not args.no_disk,
                    port_count)
     try:

@@ -36,10 +36,9 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A failed WATCH aborts a later transaction on its connection](bug-a-failed-watch-aborts-a-later-transaction.md) | partly fixed | a `WATCH` no longer says that its slot is in trouble; the next read does |
 |  | [`FLUSHALL` through the proxy takes minutes beside busy writers of one slot](bug-a-flush-crawls-beside-writers-of-one-slot.md) | open | none, since nothing was changed |
 |  | [A full server refuses HEXPIRE](bug-a-full-server-refused-hexpire.md) | partly fixed | none measured |
-|  | [A full server refuses some writes that add nothing](bug-a-full-server-refuses-writes-that-add-nothing.md) | open | none yet |
+|  | [A full server refuses some writes that add nothing](bug-a-full-server-refuses-writes-that-add-nothing.md) | partly fixed | a full server is sent each write that it refuses twice, and a write whose second attempt is lost is `UNCERTAIN` |
 |  | [A killed restore or import keeps its memory](bug-a-killed-load-keeps-its-memory.md) | open | none |
 |  | [A killed tool's writes land later](bug-a-killed-tools-writes-land-later.md) | open | none |
-|  | [A late key failed the rest of an MGET](bug-a-late-key-failed-the-rest-of-an-mget.md) | partly fixed | not measured; a connection may now hold up to its 1 MiB in small replies |
 |  | [A limp near the limit is found late on a crowded machine](bug-a-limp-near-the-limit-is-found-late.md) | open | none |
 |  | [A limping owner's heir held requests while it tried a recruit](bug-a-limpers-heir-held-requests-for-its-recruit.md) | partly fixed | one more epoch, in which the limper is a backup, if the heir and the recruit share no tablet; not measured |
 |  | [A lossy machine was seated as a log member again and again](bug-a-lossy-machine-was-seated-again-and-again.md) | open | none |
@@ -106,7 +105,6 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [On saturated cores the check sees outages of over 2 s with no fault near](bug-saturated-cores-give-outages-of-over-2-s.md) | open | none |
 |  | [Separate restores hid newer data](bug-separate-restores-hide-newer-data.md) | partly fixed | a hidden record for 30 days for each `SLOTLOAD NEWER` that stores anything, and a look-up when a large collection is deleted. Not measured |
 |  | [Stand-ins filled their servers with tombstones](bug-stand-ins-filled-with-tombstones.md) | partly fixed | such a tablet is copied, and the server that was away does not get that seat back |
-|  | [The proxy sends one key's writes singly](bug-the-proxy-sends-one-keys-writes-singly.md) | open | none |
 |  | [The way back to 0.1.0 loses later writes](bug-the-way-back-to-0-1-0-loses-later-writes.md) | open | none |
 |  | [Two crashes in a restart gave CLUSTERDOWN](bug-two-crashes-in-a-restart-gave-clusterdown.md) | partly fixed | if the restarted server never returns, the slot says `CLUSTERDOWN` only once its plan has lapsed |
 |  | [An etcd that was restored beside a cut-off one gave a slot two owners](bug-two-etcds-gave-a-slot-two-owners.md) | partly fixed | two more calls to etcd in a takeover, not measured. After a restore, nothing is failed over while three servers or more are unheard |
@@ -279,6 +277,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A huge hash in the source stalled an import](bug-a-huge-hash-stalled-an-import.md) | fixed | a reply of over 4 MiB may be noticed late, by the time that it takes to parse |
 |  | [A hung disk made a full cluster refuse overwrites](bug-a-hung-disk-stopped-overwrites.md) | fixed | not measured |
 |  | [A large hash dropped writes after the clocks were put right](bug-a-large-hash-remembered-a-wrong-time.md) | fixed | the first such write erases the fields that expired too soon; if they are more than a request may erase, it gets an error until they are purged |
+|  | [A late key failed the rest of an MGET](bug-a-late-key-failed-the-rest-of-an-mget.md) | fixed | not measured; a connection may now hold up to its 1 MiB in small replies |
 |  | [A donor whose disk came back could exit with a stream that did not end as closed](bug-a-late-pull-spoiled-a-closed-stream.md) | fixed | none |
 |  | [A stopping server left though a draining one could take its copies](bug-a-leaver-did-not-count-a-draining-server.md) | fixed | the map has one more field for a server, in format 7 |
 |  | [A server never exited after SIGTERM, though there was room](bug-a-leaver-never-found-the-room.md) | fixed | a SIGTERM may take the others' room to serve, as a repair does, so in a cluster that only just fits writes can get `OOM` where the server used to stay; not measured |
@@ -558,6 +557,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [The proxy passed on its own NOAUTH](bug-the-proxy-passed-on-its-own-noauth.md) | fixed | not measured; such a request waits for a new connection, at least 50 ms |
 |  | [The proxy ran a pipeline past a refused ONCE](bug-the-proxy-ran-a-pipeline-past-a-refused-once.md) | fixed | after a `FLUSHALL` has got `TRYAGAIN`, so may all its connection's commands for 0.3 s |
 |  | [The proxy ran a write behind a refused EXISTS](bug-the-proxy-ran-a-write-behind-a-refused-exists.md) | fixed | a command on any key of such a read waits for all its parts; 48 bytes a key meanwhile |
+|  | [The proxy sends one key's writes singly](bug-the-proxy-sends-one-keys-writes-singly.md) | fixed | scripts on different keys of one slot now go one at a time |
 |  | [The proxy believed whatever had a dead server's address](bug-the-proxy-trusted-whatever-had-a-dead-servers-address.md) | fixed | a server that puts off `GIMBAL CLUSTER` is dialled again |
 |  | [The proxy's WAITAOF missed the first of two flushes](bug-the-proxys-waitaof-missed-an-earlier-flush.md) | fixed | `WAITAOF` after a flush asks about every tablet; a flush briefly lists all 16,384 slots; neither is measured |
 |  | [The proxy's WAITAOF vouched for a write that committed later](bug-the-proxys-waitaof-vouched-for-a-pending-write.md) | fixed | for 75 s after an `UNCERTAIN` write, each `WAITAOF` of that connection asks about its tablet again |

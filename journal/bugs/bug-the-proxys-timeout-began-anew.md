@@ -10,12 +10,13 @@ A request's time began when it was parsed, or made from a key of an `MGET`, and 
 
 It now begins when its bytes were read. Counting all of that wait would have refused the end of a healthy pipeline of large reads, and the command after a long `FLUSHALL`. So, as for requests that
 are parsed already, the connection's own large replies and the client's delay in taking them do not count, and neither does a sweep that succeeds.
-Input that is still in the socket has not been read, so each 16 KiB of a longer pipeline has its own timeout.
 
 The tests are `test_the_timeout_counts_from_receipt_…` and `test_input_does_not_age_…` in `tests/test_proxy_timing.py`.
 
 ## Input in the socket (J63)
 
-Two ways to date it were weighed, and neither was built. The proxy could count from when the bytes reached its socket. That would refuse the end of a healthy bulk load, which can lie there for seconds.
+Each 16 KiB of a longer pipeline had its own timeout. Two ways to date it were weighed, and neither was built. The proxy could count from when the bytes reached its socket. That would refuse the end of a healthy bulk load, which can lie there for seconds.
 Or, once a request has timed out, it could refuse all that is in the socket then. That would fail the sound keys behind one late key. Neither reaches what is still in the client's kernel.
-`test_a_long_pipeline_has_one_timeout` is expected to fail.
+
+The fix is the second way with a grace (`gateway/catch_up.h`): after a time-out, what waited gets a sixteenth of the timeout, unless its tablet was late too. Only when that runs out is the rest refused.
+The backlog ends with the first short read that ends in a whole request, or after one more timeout. The test is `test_a_long_pipeline_has_one_timeout`.

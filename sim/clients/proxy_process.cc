@@ -79,7 +79,8 @@ class RunningProxy final : public ProxyProcess, NodeView {
                  {.timeout = gateway::Timeouts().request,
                   .requests_max = kRequestsOfAProxyMax,
                   .large_apart = true,
-                  .zone = world.random.Chance(0.5) ? cluster.server(0).info().zone : ""}),
+                  .zone = world.random.Chance(0.5) ? cluster.server(0).info().zone : "",
+                  .carries_many = true}),
         commands_(*this),
         services_{library_.process, commands_, lanes_, {}, kRequestsOfAProxyMax} {
     library_.process.RunTurns([this] {

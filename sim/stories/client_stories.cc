@@ -1,5 +1,7 @@
 // The real client applies a write once, and tells the truth about it, whatever it loses on the way.
 
+#include <algorithm>
+
 #include "base/once.h"
 #include "client/resp_writer.h"
 #include "sim/clients/library.h"
@@ -164,6 +166,92 @@ void AToolsLateAttemptUndoesNothing(Story& s) {
   s.See("GET k", "later");
 }
 
+// Keeps the results of a client that carries many requests, in the order in which they come.
+class Carrier {
+ public:
+  explicit Carrier(Story& s)
+      : s_(s), library_(s.world, s.cluster, s.world.network.AddHost(), {.carries_many = true}) {
+    s.RunFor(100ms);
+  }
+
+  Host host() { return library_.process.host(); }
+
+  void Begin(std::string_view line) {
+    const Command command = Story::Parse(line);
+    const std::vector<std::string_view> words(command.begin(), command.end());
+    const auto done = [this](const client::Result& result) {
+      results_.push_back(fmt::format("{}{}{}", result.error, result.value, result.integer));
+    };
+    Expect(words[0] == "GET" ? library_.client.SharedRead(Story::kSlot, words, done)
+                             : library_.client.Call(words, done),
+           "the client has no room");
+    library_.process.Wake();
+  }
+
+  // Each is its value, followed by its integer.
+  std::vector<std::string> Results() {
+    Expect(s_.RunUntil([&] { return library_.client.unfinished() == 0; }, kRecoveryBound),
+           "a call has not ended");
+    return std::exchange(results_, {});
+  }
+
+ private:
+  Story& s_;
+  Library library_;
+  std::vector<std::string> results_;
+};
+
+void AReadSharesNoFetchThatHasLeft(Story& s) {
+  Carrier carrier(s);
+  s.See("SET k old", "+OK");
+  for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server)
+    s.world.network.Slow(server, carrier.host(), 100ms);
+  carrier.Begin("GET k");
+  carrier.Begin("GET k");
+  s.RunFor(5ms);
+  s.Saw("client.shared_a_read");
+  s.See("SET k new", "+OK");
+  carrier.Begin("GET k");
+  Expect(carrier.Results().back() == "new0", "a read has missed a write that had ended");
+}
+
+void WritesOnTracksOutlastACrash(Story& s) {
+  s.traffic.Hush();
+  Carrier carrier(s);
+  const NodeId owner = s.tablet().Owner();
+  const SlotStore& records =
+      *s.cluster.ShardOf(owner).tablets().slots()[Story::kSlot].copy->records;
+  const auto outcomes = [&] { return records.IndexSize() - records.RecordCount(); };
+  s.RunFor(100ms);
+  const size_t before = outcomes();
+  for (int i = 0; i < 20; ++i) {
+    carrier.Begin("INCR other");
+    carrier.Results();
+  }
+  Expect(outcomes() <= before + 1, "each write has left an outcome");
+  s.world.network.Cut(NumberOf(owner), carrier.host());
+  carrier.Begin("INCR k");
+  carrier.Begin("INCR k");
+  s.RunFor(10ms);
+  s.Crash(owner);
+  std::vector<std::string> results = carrier.Results();
+  std::ranges::sort(results);
+  Expect(results == std::vector<std::string>{"1", "2"}, "a write has lost its outcome");
+  s.See("GET k", "2");
+}
+
+void ALateAttemptOnATrackIsRefused(Story& s) {
+  const auto write = [&, born = TrueWallTime(s.world)](int number) {
+    return fmt::format("ONCE 7 >{}@{} 0 INCR k", once::kPrivateSequencesFrom + number, born);
+  };
+  s.See(write(1), ":1");
+  s.See(write(2), ":2");
+  s.MoveTo(NumberOf(s.tablet().members[1]));
+  s.See(write(1), "-UNCERTAIN");
+  s.Saw("once.refused_behind_its_track");
+  s.See(write(2), ":2");
+}
+
 }  // namespace
 
 std::vector<Script> ClientStories() {
@@ -172,6 +260,9 @@ std::vector<Script> ClientStories() {
       {"a-client-that-has-lost-an-attempt-is-uncertain", AClientThatHasLostAnAttemptIsUncertain},
       {"a-frozen-clients-repeat-keeps-its-date", AFrozenClientsRepeatKeepsItsDate},
       {"a-write-that-the-client-has-given-up-expires", AWriteThatTheClientHasGivenUpExpires},
+      {"a-read-shares-no-fetch-that-has-left", AReadSharesNoFetchThatHasLeft},
+      {"writes-on-tracks-outlast-a-crash", WritesOnTracksOutlastACrash},
+      {"a-late-attempt-on-a-track-is-refused", ALateAttemptOnATrackIsRefused},
       {"a-tool-repeats-no-write-without-a-name", AToolRepeatsNoWriteWithoutAName},
       {"a-tools-late-attempt-undoes-nothing", AToolsLateAttemptUndoesNothing}};
 }

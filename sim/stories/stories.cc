@@ -17,6 +17,7 @@ std::vector<Script> AbsenceStories();
 std::vector<Script> CutStories();
 std::vector<Script> ClaimStories();
 std::vector<Script> ClientStories();
+std::vector<Script> GatewayStories();
 std::vector<Script> ClockStories();
 std::vector<Script> DealingStories();
 std::vector<Script> EvidenceStories();
@@ -75,6 +76,7 @@ std::vector<Case> Stories() {
   for (const Script& script : GoalStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : RerunStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : ClientStories()) cases.push_back(CaseOf("story", script));
+  for (const Script& script : GatewayStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : PlacingStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : TombstoneStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : SegmentStories()) cases.push_back(CaseOf("story", script));

@@ -64,6 +64,16 @@ constexpr bool IsPrivate(uint64_t sequence) {
 
 inline constexpr char kBornMark = '@';
 
+// A private, dated sequence number after this mark is on a *track*: its client has finished with
+// every lower number that it has sent to the slot, and gave none of them a later date. So the slot
+// keeps one outcome for the whole track, and runs no lower number again. An older server takes the
+// mark for a syntax error, and runs nothing.
+inline constexpr char kTrackMark = '>';
+inline constexpr uint32_t kFirstFormatWithTracks = 8;
+// The track's outcome is stored as if it had this number, which no client reaches.
+inline constexpr uint64_t kSequenceOfATrack = kPrivateSequencesFrom + kPrivateSequenceCount - 1;
+inline constexpr std::string_view kMalformedName = "ERR ONCE takes two unsigned 64-bit integers";
+
 // The two refusals of a dated name. Each goes on with a time that the slot would take.
 inline constexpr std::string_view kTooOld =
     "UNCERTAIN the slot has forgotten requests this old, so this attempt was not run; it takes @";

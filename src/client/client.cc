@@ -159,6 +159,15 @@ bool Client::Call(Words command, Callback done, Timeout timeout, HasRoom has_roo
   return router.Submit(operation, std::move(done), std::move(has_room));
 }
 
+bool Client::SharedRead(uint16_t slot, Words command, Callback done, Timeout timeout) {
+  return parts_->router.Submit({.verb = Verb::kRead,
+                                .timeout = timeout,
+                                .words = command,
+                                .may_share = true,
+                                .slot = slot % kSlotCount},
+                               std::move(done));
+}
+
 bool Client::Flush(TimeLeft time_left, Callback done) {
   return FlushCluster(parts_->router, std::nullopt, std::move(time_left), std::move(done));
 }
@@ -194,7 +203,8 @@ Transaction& Transaction::Add(Words command) {
 bool Client::Execute(const Transaction& transaction, Callback done, Timeout timeout,
                      HasRoom has_room) {
   const std::string key = transaction.key_.value_or("");
-  const std::string watches = std::to_string(transaction.watched_.size() / 2);
+  const std::string watches =
+      transaction.is_in_turn_ ? "INTURN" : std::to_string(transaction.watched_.size() / 2);
   std::vector<std::string_view> words{"TRANSACT", key, watches};
   words.insert(words.end(), transaction.watched_.begin(), transaction.watched_.end());
   words.insert(words.end(), transaction.commands_.begin(), transaction.commands_.end());
@@ -226,6 +236,10 @@ int Client::descriptor() const {
 Duration Client::NextTimeout() const { return parts_->router.environment().NextTimeout(); }
 bool Client::ready() const { return parts_->router.ready(); }
 const std::string& Client::last_trouble() const { return parts_->router.last_trouble(); }
+bool Client::has_only_current_servers() const { return parts_->router.routes().all_know_tracks(); }
+uint16_t Client::TabletOf(uint16_t slot) const {
+  return parts_->router.routes().PlaceOf(slot % kSlotCount).tablet_first;
+}
 size_t Client::unfinished() const {
   return parts_->router.unfinished() + parts_->disk_waits.size();
 }

@@ -255,7 +255,7 @@ TEST_F(ClientTest, AWriteStuckAtAPausedOwnerGoesToItsSuccessor) {
 TEST_F(ClientTest, ARefusalAfterALostAttemptIsUncertain) {
   SetMembers({0, 1, 2});
   Connect();
-  shards_[0].script = {"-OOM x\r\n", std::string(FakeShard::kHangUp), "-OOM x\r\n"};
+  shards_[0].script = {"-OOM x\r\n", "-OOM x\r\n", std::string(FakeShard::kHangUp), "-OOM x\r\n"};
   EXPECT_EQ(Set().outcome, Outcome::kRefused);
   EXPECT_EQ(Set().outcome, Outcome::kUncertain);
 }
@@ -450,15 +450,15 @@ TEST(SendWindow, ClosesOnlyBehindSeveralRequestsInAQueue) {
   SendWindow window;
   window.NoteSent(now);
   for (int i = 0; i < 100; ++i) window.NoteAnswered(30ms);
-  EXPECT_LE(window.ClosedUntil(50, 100), now) << "the link is only long";
+  EXPECT_LE(window.ClosedUntil({50, 0, 100, true}, {}), now) << "the link is only long";
 
   for (int i = 0; i < 100; ++i) window.NoteAnswered(40ms);
-  EXPECT_GT(window.ClosedUntil(2, 100), now + 30ms);
-  EXPECT_LE(window.ClosedUntil(1, 100), now);
-  EXPECT_LE(window.ClosedUntil(2, 100'000), now) << "the packets are full already";
+  EXPECT_GT(window.ClosedUntil({2, 0, 100, true}, {}), now + 30ms);
+  EXPECT_LE(window.ClosedUntil({1, 0, 100, true}, {}), now);
+  EXPECT_LE(window.ClosedUntil({2, 0, 100'000, true}, {}), now) << "the packets are full already";
 
   window.NoteAnswered(1h);
-  EXPECT_LE(window.ClosedUntil(2, 100), now + 100ms);
+  EXPECT_LE(window.ClosedUntil({2, 0, 100, true}, {}), now + 100ms);
 }
 
 TEST(Hedging, WaitsLongerOnlyWhenMostAnswersAreSlow) {

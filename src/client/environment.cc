@@ -6,22 +6,41 @@
 namespace gimbal::client {
 
 Environment::Alarm::Alarm(Environment& environment, std::function<void()> ring)
-    : queue_(environment.alarms_),
-      ring_(std::move(ring)),
-      idle_node_(queue_.extract(queue_.emplace(Instant{}, this))) {}
+    : environment_(environment), ring_(std::move(ring)) {}
 
 void Environment::Alarm::Set(Instant when) {
   Cancel();
-  idle_node_.key() = when;
-  position_ = queue_.insert(queue_.end(), std::exchange(idle_node_, {}));
+  is_set_ = true;
+  group_ = environment_.GroupAt(when);
+  Group& group = group_->second;
+  previous_ = std::exchange(group.last, this);
+  next_ = nullptr;
+  (previous_ == nullptr ? group.first : previous_->next_) = this;
 }
 
 void Environment::Alarm::SetNoLaterThan(Instant when) {
-  if (idle_node_ || when < position_->first) Set(when);
+  if (!is_set_ || when < group_->first) Set(when);
 }
 
 void Environment::Alarm::Cancel() {
-  if (!idle_node_) idle_node_ = queue_.extract(position_);
+  if (!std::exchange(is_set_, false)) return;
+  Group& group = group_->second;
+  (previous_ == nullptr ? group.first : previous_->next_) = next_;
+  (next_ == nullptr ? group.last : next_->previous_) = previous_;
+  if (group.first != nullptr) return;
+  if (environment_.latest_group_ == group_) environment_.latest_group_ = environment_.alarms_.end();
+  environment_.spare_groups_.push_back(environment_.alarms_.extract(group_));
+}
+
+Environment::Groups::iterator Environment::GroupAt(Instant when) {
+  if (latest_group_ != alarms_.end() && latest_group_->first == when) return latest_group_;
+  const auto place = alarms_.lower_bound(when);
+  if (place != alarms_.end() && place->first == when) return latest_group_ = place;
+  if (spare_groups_.empty()) return latest_group_ = alarms_.emplace_hint(place, when, Group{});
+  spare_groups_.back().key() = when;
+  latest_group_ = alarms_.insert(place, std::move(spare_groups_.back()));
+  spare_groups_.pop_back();
+  return latest_group_;
 }
 
 Duration Environment::NextTimeout() const {
@@ -38,7 +57,7 @@ void Environment::Flush() {
 
 void Environment::RingAlarms() {
   while (!alarms_.empty() && alarms_.begin()->first <= polled_at_) {
-    Alarm& alarm = *alarms_.begin()->second;
+    Alarm& alarm = *alarms_.begin()->second.first;
     alarm.Cancel();
     alarm.ring_();
   }

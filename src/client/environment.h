@@ -65,6 +65,18 @@ class Stream {
 // destroyed.
 class Environment {
  public:
+  class Alarm;
+
+ private:
+  // The alarms that ring at one instant, in the order in which they were set. All the reads of a
+  // turn are in one, so few of them touch the tree.
+  struct Group {
+    Alarm* first = nullptr;
+    Alarm* last = nullptr;
+  };
+  using Groups = std::map<Instant, Group>;
+
+ public:
   class Flushable {
    public:
     virtual void Flush() = 0;
@@ -73,7 +85,7 @@ class Environment {
     ~Flushable() = default;
   };
 
-  // Setting and cancelling allocate nothing, since every request does both.
+  // Setting and cancelling seldom allocate, since every request does both.
   class Alarm {
    public:
     Alarm(Environment& environment, std::function<void()> ring);
@@ -87,12 +99,14 @@ class Environment {
 
    private:
     friend Environment;
-    using Queue = std::multimap<Instant, Alarm*>;
 
-    Queue& queue_;
+    Environment& environment_;
+    // Of its Group, while it is set.
+    Groups::iterator group_;
+    Alarm* previous_ = nullptr;
+    Alarm* next_ = nullptr;
+    bool is_set_ = false;
     std::function<void()> ring_;
-    Queue::iterator position_;
-    Queue::node_type idle_node_;  // Empty while the alarm is set.
   };
 
   explicit Environment(const Clock& clock) : clock_(clock) {}
@@ -129,9 +143,14 @@ class Environment {
   void RingAlarms();
 
  private:
+  Groups::iterator GroupAt(Instant when);
+
   const Clock& clock_;
   Instant polled_at_;
-  Alarm::Queue alarms_;
+  Groups alarms_;
+  // The one that was joined last, or the end.
+  Groups::iterator latest_group_ = alarms_.end();
+  std::vector<Groups::node_type> spare_groups_;
   std::vector<Flushable*> unflushed_;
 };
 

@@ -105,6 +105,7 @@ class FakeShard {
   std::string scan_reply;
   std::string login_reply = "+OK\r\n";
   bool paused = false;
+  bool knows_tracks = true;
   int cluster = 0;
   // If not empty, it says this to GIMBAL CLUSTER and goes on, as some other program would.
   std::string strangers_reply;
@@ -180,6 +181,8 @@ class FakeShard {
     if (!scan_reply.empty() && name == "GIMBAL" && words.elements[1].text == "SCAN") {
       return scan_reply;
     }
+    if (name == "GIMBAL" && words.elements[1].text == "FORMAT")
+      return knows_tracks ? ":8\r\n" : "-ERR unknown subcommand\r\n";
     if (name == "CLUSTER" || name == "GIMBAL") return map;
     if (name == "AUTH") return login_reply;
     if (name == "READONLY" || name == "CLIENT" || name == "PING") return "+OK\r\n";

@@ -44,12 +44,14 @@ bool IsBare(std::string_view word) { return word.find(once::kBornMark) == std::s
 
 enum class Dated : uint8_t { kOutermost, kBare };
 
+WallMs DateIn(std::string_view text) {
+  WallMs date = 0;
+  std::from_chars(text.begin() + text.find(once::kBornMark) + 1, text.end(), date);
+  return date;
+}
+
 void Date(Dated which, WallMs born, std::string& encoded) {
-  RespValue request;
-  ReadResp(encoded, request);
-  std::vector<std::string_view> words;
-  words.reserve(request.elements.size());
-  for (const RespValue& word : request.elements) words.push_back(word.text);
+  const std::vector<std::string_view> words = WordsOf(encoded);
   std::vector<bool> is_dated(words.size());
   AnyName(words, [&](const std::string_view& word) {
     is_dated[&word - words.data()] = which == Dated::kOutermost || IsBare(word);
@@ -61,7 +63,10 @@ void Date(Dated which, WallMs born, std::string& encoded) {
   AppendCommandHeader(words.size(), dated);
   for (size_t i = 0; i < words.size(); ++i) {
     if (is_dated[i]) {
-      AppendArgument(std::string(words[i].substr(0, words[i].find(once::kBornMark))) + date, dated);
+      std::string_view sequence = words[i].substr(0, words[i].find(once::kBornMark));
+      if (which == Dated::kOutermost && sequence.starts_with(once::kTrackMark))
+        sequence.remove_prefix(1);
+      AppendArgument(std::string(sequence) + date, dated);
     } else {
       AppendArgument(words[i], dated);
     }
@@ -85,9 +90,23 @@ void DateBareNames(WallMs born, std::string& encoded) { Date(Dated::kBare, born,
 
 std::optional<WallMs> DateOfferedIn(std::string_view error) {
   if (!error.starts_with(once::kTooOld) && !error.starts_with(once::kTooNew)) return std::nullopt;
-  WallMs date = 0;
-  std::from_chars(error.begin() + error.find(once::kBornMark) + 1, error.end(), date);
-  return date;
+  return DateIn(error);
+}
+
+std::optional<WallMs> DateOnTrack(std::string_view encoded) {
+  const std::vector<std::string_view> words = WordsOf(encoded);
+  const std::string_view* word = SequenceWordOf(words);
+  if (word == nullptr || !word->starts_with(once::kTrackMark)) return std::nullopt;
+  return DateIn(*word);
+}
+
+std::vector<std::string_view> WordsOf(std::string_view encoded) {
+  RespValue request;
+  ReadResp(encoded, request);
+  std::vector<std::string_view> words;
+  words.reserve(request.elements.size());
+  for (const RespValue& word : request.elements) words.push_back(word.text);
+  return words;
 }
 
 }  // namespace gimbal::client

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/time.h"
 #include "gimbal/client.h"
@@ -26,5 +27,11 @@ void DateBareNames(WallMs born, std::string& encoded);
 
 // If the error refuses a name for its date, returns a date that the slot would take.
 std::optional<WallMs> DateOfferedIn(std::string_view error);
+
+// The date of the outermost name, if that is on a track. Redate() takes it off.
+std::optional<WallMs> DateOnTrack(std::string_view encoded);
+
+// Of a request that the library has encoded.
+std::vector<std::string_view> WordsOf(std::string_view encoded);
 
 }  // namespace gimbal::client

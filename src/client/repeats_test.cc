@@ -211,20 +211,24 @@ TEST_F(ClientTest, ACallersOwnNameGetsNoSecondOneAndLittleTime) {
                           MatchesRegex("ONCE 7 5@9 0 SETV k v ONCE 7 6@[0-9]+")));
 }
 
-TEST_F(ClientTest, ADeletionWhoseNameFindsNoRoomGoesWithoutIt) {
+TEST_F(ClientTest, AWriteWhoseNameFindsNoRoomGoesWithoutIt) {
   SetMembers({0});
   Connect();
   const std::string oom = "-OOM x\r\n";
-  shards_[0].script = {oom, "-TRYAGAIN 1 x\r\n", ":1\r\n", oom, ":9\r\n", oom, oom};
+  shards_[0].script = {oom, "-TRYAGAIN 1 x\r\n", ":1\r\n", oom, ":9\r\n", oom, oom, oom, ":4\r\n",
+                       oom};
   EXPECT_EQ(Await(client_->Call({"DEL", "k"}, Keep())).outcome, Outcome::kOk);
   EXPECT_EQ(Await(client_->Delete("k", Keep(), {.if_version = 3})).version, 9);
   EXPECT_EQ(Await(client_->Call({"INCR", "k"}, Keep())).outcome, Outcome::kRefused);
+  EXPECT_EQ(Set({.expiry = 5ms}).version, 4);
   EXPECT_EQ(Await(client_->Call({"ONCE", "7", "1", "0", "DEL", "k"}, Keep())).outcome,
             Outcome::kRefused);
-  EXPECT_THAT(shards_[0].received,
-              ElementsAre(MatchesRegex("ONCE .* DEL k"), "DEL k", "DEL k",
-                          MatchesRegex("DELV k IFVERSION 3 ONCE .*"), "DELV k IFVERSION 3",
-                          MatchesRegex("ONCE .* INCR k"), MatchesRegex("ONCE 7 1@[0-9]+ 0 DEL k")));
+  EXPECT_THAT(
+      shards_[0].received,
+      ElementsAre(MatchesRegex("ONCE .* DEL k"), "DEL k", "DEL k",
+                  MatchesRegex("DELV k IFVERSION 3 ONCE .*"), "DELV k IFVERSION 3",
+                  MatchesRegex("ONCE .* INCR k"), "INCR k", MatchesRegex("SETV k v PX 5 ONCE .*"),
+                  "SETV k v PX 5", MatchesRegex("ONCE 7 1@[0-9]+ 0 DEL k")));
 }
 
 TEST_F(ClientTest, AStepOfAFlushWhoseNameFindsNoRoomGoesWithoutIt) {

@@ -18,8 +18,9 @@ constexpr size_t kWordsMax = size_t{64} << 10;
 
 void AppendName(const WriteName& name, std::string& out) {
   constexpr size_t kDigitsMax = 20;
-  char word[2 * kDigitsMax + 1];
-  char* end = std::to_chars(word, word + kDigitsMax, name.sequence).ptr;
+  char word[2 * kDigitsMax + 2] = {once::kTrackMark};
+  char* end = word + name.is_on_a_track;
+  end = std::to_chars(end, end + kDigitsMax, name.sequence).ptr;
   *end++ = once::kBornMark;
   end = std::to_chars(end, end + kDigitsMax, name.born).ptr;
   AppendArgument("ONCE", out);
@@ -109,19 +110,14 @@ Duration RetryHintIn(std::string_view error) {
 }
 
 bool Request::DropNameAfter(std::string_view error) {
-  if (!progress.is_named || progress.maybe_applied || !awaited.empty() || verb == Verb::kSet) {
-    return false;
-  }
-  if (!HasCode(error, "OOM")) return false;
-  RespValue request;
-  ReadResp(encoded, request);
-  std::vector<std::string_view> all;
-  all.reserve(request.elements.size());
-  for (const RespValue& word : request.elements) all.push_back(word.text);
-  if (all.size() <= kWordsOfOnce) return false;
-  const Words words = verb == Verb::kDelete ? Words(all).first(all[2] == "IFVERSION" ? 4 : 2)
-                                            : Words(all).subspan(kWordsOfOnce);
-  if (!MayNeedNoMemory(words)) return false;
+  if (!progress.is_named || IsInDoubt() || !HasCode(error, "OOM")) return false;
+  const std::vector<std::string_view> all = WordsOf(encoded);
+  // SETV and DELV end with the name, and perhaps SINCE.
+  const size_t name_words = all[all.size() - 2] == "SINCE" ? 5 : 3;
+  const Words words = verb == Verb::kWrite ? Words(all).subspan(kWordsOfOnce)
+                                           : Words(all).first(all.size() - name_words);
+  // A tool waits for outcomes to expire instead, since it must know what became of each write.
+  if (settles && !MayNeedNoMemory(words)) return false;
   std::string unnamed;
   EncodeWords(words, std::nullopt, unnamed);
   encoded = std::move(unnamed);
@@ -130,10 +126,11 @@ bool Request::DropNameAfter(std::string_view error) {
   return true;
 }
 
-bool Request::RedateAfter(std::string_view error) {
-  const std::optional<WallMs> date = DateOfferedIn(error);
-  if (!date || !progress.is_named || (IsInDoubt() && !Planted("client.redates_in_doubt")))
-    return false;
+bool Request::RenameAfter(std::string_view error) {
+  if (!progress.is_named || (IsInDoubt() && !Planted("client.redates_in_doubt"))) return false;
+  std::optional<WallMs> date = DateOfferedIn(error);
+  if (!date && error == once::kMalformedName && progress.track) date = DateOnTrack(encoded);
+  if (!date) return false;
   Redate(*date, encoded);
   return true;
 }

@@ -47,6 +47,10 @@ struct Operation {
   // If set, it is not sent, and this is its error.
   std::string_view refusal;
   Repeats repeats = Repeats::kByName;
+  // See SharedReads.
+  bool may_share = false;
+  // Instead of `key`.
+  std::optional<Slot> slot;
 };
 
 // Names a write to the servers, so that they apply it once however often it is sent.
@@ -57,6 +61,8 @@ struct WriteName {
   uint64_t since;
   // The cluster's time before the first attempt.
   WallMs born;
+  // See once::kTrackMark.
+  bool is_on_a_track = false;
 };
 
 // Returns whether it has used the name.
@@ -103,8 +109,9 @@ struct Request {
   bool DropNameAfter(std::string_view error);
 
   // If the error refuses the date of the library's name, and there has been no other attempt that
-  // may run, this gives the name the date that the error offers.
-  bool RedateAfter(std::string_view error);
+  // may run, this gives the name the date that the error offers. Either that or an older
+  // server's refusal takes the name off its track.
+  bool RenameAfter(std::string_view error);
 
   // For a write that is about to leave behind so many bytes. Returns when that attempt expires.
   Instant NoteAttempt(Instant now, size_t bytes_ahead);
@@ -133,11 +140,18 @@ struct Request {
     bool finished = false;
     bool maybe_applied = false;
     bool is_named = false;
+    // Which of its slot's WriteTracks it has taken.
+    std::optional<uint8_t> track;
     // It has no name, so no attempt may follow one that may have been applied.
     bool is_unrepeatable = false;
     // A name of the caller's still lacks its date.
     bool has_bare_name = false;
     bool is_a_writing_script = false;
+    // Some attempt has been given to its stream.
+    bool has_left = false;
+    // Others may join it; these are chained. See SharedReads.
+    bool is_shared = false;
+    Request* next_sharer = nullptr;
     // Environment::forks() at its start.
     uint64_t forks = 0;
     // If it `settles`: no server runs its latest attempt after the first time, or any attempt that

@@ -56,6 +56,7 @@ std::string_view CheckKeys(KeyPositions keys, Args args, bool may_span_slots, Ro
   const size_t last = keys.LastOf(args);
   for (size_t i = keys.first; i <= last; i = keys.After(i)) {
     if (args[i].size() > kKeyBytesMax) return "ERR key is too large: the limit is 64 KiB";
+    if (route.must_be_split) continue;
     const Slot slot = SlotOfKey(args[i]);
     if (!route.slot) {
       route.slot = slot;

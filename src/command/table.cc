@@ -195,7 +195,8 @@ constexpr Command kTransactions[] = {
                   "connection. The key selects the slot. The words are `watches` pairs of a key "
                   "and its stamp, and then the commands, each after the number of its own words. "
                   "With UNTILERROR for `watches` it runs no command after one that fails, and "
-                  "returns OK, or how many succeeded and the error.",
+                  "returns OK, or how many succeeded and the error. With INTURN, which gateways "
+                  "send, its version rises by one for each command that may write.",
                   kOwn)),
 };
 
@@ -342,6 +343,8 @@ constexpr Command kCluster[] = {
     Needing(Rights::kNone,
             Node("gimbal|prove signature", 3, h::GimbalProve,
                  "Logs a gateway in, by its proof of the peer secret for that challenge.", kOwn)),
+    Node("gimbal|format", 2, h::GimbalFormat,
+         "Returns the number of the format in which this server speaks to its peers.", kOwn),
     Node("gimbal|multiplex", 2, h::GimbalMultiplex,
          "Lets the connection reach every shard of the server. Later requests have no order, and "
          "each reply follows an integer: the number of its request, counted from 0. Only commands "

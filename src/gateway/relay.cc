@@ -165,6 +165,8 @@ bool SendToCluster(const RelayedRequest& request, Duration timeout, client::Clie
   const Args args = request.args.args();
   if (request.form == Form::kExec)
     return SendExec(args, timeout, cluster, std::move(done), std::move(has_room));
+  if (request.may_share_result && request.may_join_a_run)
+    return cluster.SharedRead(request.slots.front(), args, std::move(done), timeout);
   if (request.form != Form::kWatch)
     return cluster.Call(args, std::move(done), timeout, std::move(has_room));
   std::vector<std::string_view> words(args.begin(), args.end());

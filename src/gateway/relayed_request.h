@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <string>
@@ -37,13 +38,18 @@ struct RelayedRequest {
 
   bool IsPart() const { return form == Form::kPart || form == Form::kLastPart; }
 
+  bool IsSameReadAs(const RelayedRequest& other) const {
+    return may_share_result && other.may_share_result &&
+           std::ranges::equal(args.args(), other.args.args());
+  }
+
   size_t MemoryBytes() const {
     return sizeof(RelayedRequest) + args.MemoryBytes() + reply.capacity() +
-           keys.size() * kBytesPerKey;
+           slots.size() * kBytesPerSlot;
   }
 
   // For its place in KeyOrder's table.
-  static constexpr size_t kBytesPerKey = 48;
+  static constexpr size_t kBytesPerSlot = 48;
 
   State state = State::kBlocked;
   Form form = Form::kPlain;
@@ -60,6 +66,10 @@ struct RelayedRequest {
   // Its user has passed its max-rate, so it is refused in its turn.
   bool is_over_its_rate = false;
   bool may_share_result = false;
+  // See Run.
+  bool may_join_a_run = false;
+  // How many requests went in the Run that begins with it; 1 if it went alone.
+  uint8_t run_size = 1;
   // Also set for reads that are not sent as plain ones: SCAN, DBSIZE, and an EXEC with no write.
   bool has_read_deadline = false;
   bool is_sweep = false;
@@ -86,7 +96,7 @@ struct RelayedRequest {
   size_t bytes = 0;
 
   // These belong to KeyOrder.
-  absl::InlinedVector<uint64_t, 1> keys;
+  absl::InlinedVector<uint64_t, 1> slots;
   absl::InlinedVector<RelayedRequest*, 1> followers;
   uint32_t blockers = 0;
 };

@@ -14,6 +14,7 @@
 #include "gateway/rate_guard.h"
 #include "gateway/relay.h"
 #include "gateway/request_kinds.h"
+#include "gateway/run.h"
 
 namespace gimbal::gateway {
 namespace {
@@ -37,17 +38,15 @@ constexpr size_t kSharedRequestsMax = 2048;
 // The replies that a connection has asked for may be expected to take this much.
 constexpr size_t kExpectedBytesMax = 4 * kMiB;
 
+// Of replies that wait for an earlier one, before their connection counts them against its memory.
+constexpr size_t kUncountedBytesMax = 32 * kKiB;
+
 // After this much work on one connection, the others have their turn.
 constexpr Duration kTurnWorkMax = 200us;
 constexpr Duration kWorkPerRequest = 300ns;
 
 bool KeepsItsDeadline(const RelayedRequest& request, const Timeouts& timeouts) {
   return request.has_read_deadline && timeouts.read;
-}
-
-bool IsSameRead(const RelayedRequest& one, const RelayedRequest& other) {
-  return one.may_share_result && other.may_share_result &&
-         std::ranges::equal(one.args.args(), other.args.args());
 }
 
 }  // namespace
@@ -97,6 +96,7 @@ size_t Session::Receive(std::string_view input) {
   if (!stalled_ && !input.empty()) {
     const Instant earliest = backlog_.EarliestArrival(services_.pauses, services_.FullTime(now_));
     input_arrival_ = {now_, std::max(earliest, dates_.sent_after()), excused_};
+    catch_up_.NoteInput(input.size(), now_);
   }
   if (offered > 0) {
     client_.heard_at = now_;
@@ -121,7 +121,10 @@ size_t Session::Receive(std::string_view input) {
       input = {};
     }
   }
-  if (offered > 0 && input.empty()) places_.BeginPause(now_);
+  if (offered > 0 && input.empty()) {
+    places_.BeginPause(now_);
+    catch_up_.NoteAllParsed();
+  }
   stalled_ = !input.empty() && status == RequestParser::Status::kRequest;
   Settle();
   return offered - input.size();
@@ -173,26 +176,15 @@ Duration Session::Dispatch(Args args) {
 
 void Session::RelayOnKeys(const Route& route, Args args) {
   const Command& command = *route.command;
-  if (command.in_multi != InMulti::kExecutes) {
-    RelayedRequest& request =
-        !NamesItsKeys(command)
-            ? EnqueueAlone(Form::kPlain, args, route.writes)
-            : Enqueue(IsMGet(args) ? Form::kMGet : Form::kPlain, args, !route.writes);
-    request.may_share_result &= !command.is_random && command.carries == Carries::kNothing;
-    AddKeys(command, args, request, order_);
-    return Admit(request);
-  }
-  const ExecArguments exec = ExecArguments::Of(args);
-  RelayedRequest& request = Enqueue(Form::kExec, args, /*is_read=*/false);
-  if (!route.writes) NoteThatItOnlyReads(request);
-  for (size_t i = 0; i < exec.watched.size(); i += 2) order_.Add(request, exec.watched[i]);
-  ForEachQueued(exec.queued, [&](Args queued) {
-    if (const Command* inner = FindCommand(queued[0])) {
-      last_runs_alone_ |= !NamesItsKeys(*inner);
-      AddKeys(*inner, queued, request, order_);
-    }
-    return true;
-  });
+  const bool is_exec = command.in_multi == InMulti::kExecutes;
+  const Form form = is_exec ? Form::kExec : IsMGet(args) ? Form::kMGet : Form::kPlain;
+  const bool sweeps = route.counted_as->sweeps || route.spans_slots;
+  RelayedRequest& request = sweeps ? EnqueueAlone(form, args, route.writes)
+                                   : Enqueue(form, args, !route.writes && !is_exec);
+  if (is_exec && !route.writes) NoteThatItOnlyReads(request);
+  request.may_share_result &= !command.is_random && command.carries == Carries::kNothing;
+  request.may_join_a_run = !sweeps && Run::MayCarry(command);
+  order_.Add(request, *route.slot);
   Admit(request);
 }
 
@@ -279,6 +271,29 @@ bool Session::MaySend() const {
          in_flight_ < kSharedRequestsMax / terms_.lane().sessions_in_flight;
 }
 
+// For a request that is about to be sent.
+void Session::ReviewDeadline(RelayedRequest& request) {
+  // It may have waited for its turn behind the connection's own large replies.
+  if (!KeepsItsDeadline(request, terms_.timeouts())) {
+    request.deadline =
+        std::min(request.deadline + (excused_ - std::exchange(request.excused_before, excused_)),
+                 DeadlineFor(request, now_));
+  }
+  if (catch_up_.IsOn(now_) && !request.is_sweep) {
+    request.deadline = catch_up_.DeadlineOf(Waiting(request), now_);
+  }
+  request.deadline = std::min(request.deadline, services_.answer_by);
+}
+
+CatchUp::Request Session::Waiting(const RelayedRequest& request) const {
+  const auto slot = static_cast<Slot>(request.slots.empty() ? 0 : request.slots.front());
+  return {.arrived = request.arrived,
+          .deadline = request.deadline,
+          .timeout = DeadlineFor(request, now_) - now_,
+          .tablet = terms_.lane().cluster.TabletOf(slot),
+          .writes = request.writes};
+}
+
 void Session::Send(RelayedRequest& request) {
   if (request.form == Form::kWhole) return FinishWhole(request);
   // The library dates a bare name by the end of its timeout.
@@ -292,13 +307,7 @@ void Session::Send(RelayedRequest& request) {
     return;
   }
   if ((!stops_.empty() && IsStopped(request)) || IsRefusedForItsRate(request)) return;
-  // It may have waited for its turn behind the connection's own large replies.
-  if (!KeepsItsDeadline(request, terms_.timeouts())) {
-    request.deadline =
-        std::min(request.deadline + (excused_ - std::exchange(request.excused_before, excused_)),
-                 DeadlineFor(request, now_));
-  }
-  request.deadline = std::min(request.deadline, services_.answer_by);
+  ReviewDeadline(request);
   const bool may_go = now_ < request.deadline && (request.bytes <= kSmallBytesMax ||
                                                   services_.orphaned_bytes < kOrphanedBytesMax);
   if (may_go && request.form == Form::kWait) {
@@ -332,6 +341,8 @@ bool Session::Submit(RelayedRequest& request) {
         [this, timeout] { return std::min(timeout, TimeLeftUntil(Instant::max())); }, done);
   }
   if (kind != client::CommandKind::kFlush) {
+    if (const Run run = GatherRun(request); run.size() > 1)
+      return run.Send(timeout, terms_.lane().cluster, done);
     const auto has_room = [this, &request] { return link_ != nullptr && ReserveReply(request); };
     return SendToCluster(request, timeout, terms_.lane().cluster, done, has_room);
   }
@@ -349,17 +360,33 @@ void Session::OnResult(RelayedRequest& request, const client::Result& result) {
   if (link_ == nullptr) return;
   reserved_replies_ -= std::exchange(request.has_reserved_reply, false);
   writes_.Add(result);
-  expected_reply_bytes_ = std::max(reply_bytes, expected_reply_bytes_ / 2);
-  const uint64_t sent_in_round = request.round;
-  for (RelayedRequest* next = &request; next != nullptr;) {
-    if (!HasRoomForReply(*next, result)) {
-      next->state = State::kPostponed;
-      break;
-    }
-    next = Finish(*next, sent_in_round, result);
+  last_reply_bytes_ = reply_bytes / request.run_size;
+  expected_reply_bytes_ = std::max(last_reply_bytes_, expected_reply_bytes_ / 2);
+  if (now_ >= request.deadline && result.reply == nullptr && !request.is_sweep) {
+    catch_up_.NoteTimeOut(Waiting(request), stalled_ || IsSpreading() || !unblocked_.empty(), now_);
   }
+  if (request.run_size > 1) {
+    FinishRun(request, result);
+  } else {
+    run_size_max_ = std::min(run_size_max_ + 1, Run::kSizeMax);
+    FinishWithTwins(&request, request.round, result);
+  }
+  // Most keys of an MGET change nothing that the connection could act on.
+  const bool is_in_the_middle = requests_.front().state == State::kSent && unblocked_.empty() &&
+                                !stalled_ && !IsSpreading() &&
+                                bytes_ < bytes_at_wake_ + kUncountedBytesMax;
+  if (is_in_the_middle) return;
   Settle();
+  bytes_at_wake_ = bytes_;
   link_->Wake();
+}
+
+void Session::FinishWithTwins(RelayedRequest* request, uint64_t sent_in_round,
+                              const client::Result& result) {
+  while (request != nullptr && HasRoomForReply(*request, result)) {
+    request = Finish(*request, sent_in_round, result);
+  }
+  if (request != nullptr) request->state = State::kPostponed;
 }
 
 RelayedRequest* Session::Finish(RelayedRequest& request, uint64_t sent_in_round,
@@ -378,9 +405,11 @@ RelayedRequest* Session::Finish(RelayedRequest& request, uint64_t sent_in_round,
 
   RelayedRequest* twin = nullptr;
   order_.Remove(request, [&](RelayedRequest& follower) {
+    // It went in the same run.
+    if (follower.state == State::kSent) return;
     // Both were waiting when the read left, so its result is a right one for both.
     if (!is_late && twin == nullptr && follower.round <= sent_in_round &&
-        IsSameRead(request, follower)) {
+        request.IsSameReadAs(follower)) {
       twin = &follower;
     } else {
       unblocked_.push_back(&follower);
@@ -424,7 +453,7 @@ size_t Session::MemoryBytes() const {
   // The library keeps a copy of each request for its retries.
   return 2 * bytes_ + split_.MemoryBytes() + costly_args_.MemoryBytes() + order_.MemoryBytes() +
          parser_.MemoryBytes() + local_reply_.capacity() + client_.MemoryBytes() +
-         writes_.MemoryBytes() + stops_.MemoryBytes();
+         writes_.MemoryBytes() + stops_.MemoryBytes() + catch_up_.MemoryBytes();
 }
 
 void Session::ReleaseSpareMemory() {

@@ -10,10 +10,12 @@
 #include "base/latency_counts.h"
 #include "base/time.h"
 #include "command/command.h"
+#include "gateway/catch_up.h"
 #include "gateway/key_order.h"
 #include "gateway/key_stops.h"
 #include "gateway/pauses.h"
 #include "gateway/relayed_request.h"
+#include "gateway/run.h"
 #include "gateway/split_request.h"
 #include "gateway/terms.h"
 #include "gimbal/client.h"
@@ -63,7 +65,7 @@ struct SessionServices {
 // that a server uses, and the others are relayed through the client library.
 //
 // - Replies leave in the order of the requests.
-// - Requests on the same key take effect in their order. A request whose keys are not known, such
+// - Requests on the same slot take effect in their order. A request that has no one slot, such
 //   as SCAN, runs alone: after all earlier requests, and before any later one is read.
 // - Once a request gets TRYAGAIN, so do those behind it that depend on it: see PipelineStops.
 // - A command that spans slots is split, if it can be. All that is read from the connection
@@ -201,7 +203,11 @@ class Session {
   void Admit(RelayedRequest& request);
   Instant DeadlineFor(const RelayedRequest& request, Instant now) const;
   bool MaySend() const;
+  void ReviewDeadline(RelayedRequest& request);
+  CatchUp::Request Waiting(const RelayedRequest& request) const;
   void Send(RelayedRequest& request);
+  Run GatherRun(RelayedRequest& first);
+  void FinishRun(RelayedRequest& first, const client::Result& result);
   // If so, it has been answered.
   bool IsStopped(RelayedRequest& request);
   bool IsRefusedForItsRate(RelayedRequest& request);
@@ -219,6 +225,8 @@ class Session {
   // Returns the next request that may have the same result, if there is one.
   RelayedRequest* Finish(RelayedRequest& request, uint64_t sent_in_round,
                          const client::Result& result);
+  void FinishWithTwins(RelayedRequest* request, uint64_t sent_in_round,
+                       const client::Result& result);
   void Settle();
   void Count(const RelayedRequest& request, const client::Result& result, std::string_view reply);
   void PassOn(const RelayedRequest& request);
@@ -255,6 +263,10 @@ class Session {
   KeyOrder order_;
   InputPlaces places_;
   KeyStops stops_;
+  CatchUp catch_up_;
+  // It is halved when a run is refused as a whole, and then grows back.
+  size_t run_size_max_ = Run::kSizeMax;
+  size_t last_reply_bytes_ = 0;
   // For Settle() to send, as far as MaySend() allows.
   std::deque<RelayedRequest*> unblocked_;
   // The last of `requests_` must run alone.
@@ -271,6 +283,7 @@ class Session {
   size_t expected_reply_bytes_ = size_t{64} * 1024;
   // The sum of the requests' `bytes`.
   size_t bytes_ = 0;
+  size_t bytes_at_wake_ = 0;
   // The requests with `has_reserved_reply`.
   size_t reserved_replies_ = 0;
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "gateway/request_kinds.h"
 #include "gateway/session.h"
 
 namespace gimbal::gateway {
@@ -26,7 +25,8 @@ void Session::Spread() {
                       : split_.HasMore()                     ? Form::kPart
                                                              : Form::kLastPart;
     RelayedRequest& request = Enqueue(form, part, command.access == Access::kRead);
-    AddKeys(command, part, request, order_);
+    request.may_join_a_run = true;
+    order_.Add(request, SlotOfKey(part[1]));
     Admit(request);
     if (form == Form::kLastPart && request.is_read) EnqueueWhole();
   }
@@ -39,7 +39,7 @@ void Session::EnqueueWhole() {
   // Its repeat is known by its first key.
   RelayedRequest& whole = Enqueue(Form::kWhole, split_.words().first(1), /*is_read=*/true);
   whole.may_share_result = false;
-  for (const std::string_view key : split_.words()) order_.Add(whole, key);
+  for (const std::string_view key : split_.words()) order_.Add(whole, SlotOfKey(key));
   Admit(whole);
 }
 

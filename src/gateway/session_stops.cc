@@ -10,7 +10,7 @@ bool Session::IsStopped(RelayedRequest& request) {
   if (!request.was_stopped) return false;
   Finish(request, request.round,
          {.outcome = client::Outcome::kTimedOut,
-          .error = "an earlier request on this key was not run"});
+          .error = "an earlier request on this key or its slot was not run"});
   return true;
 }
 

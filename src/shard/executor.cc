@@ -343,7 +343,8 @@ void Executor::Count(const Call& call, Args args, SlotState& state) {
 }
 
 Admission::Verdict Executor::Admit(Owner& owner, const Attempt& attempt) {
-  if (!owner.CanOrder() || !attempt.may_wait) return Admission::Verdict::kLater;
+  const bool has_versions = transaction_.WriteVersion() <= EndOf(owner.ref().epoch);
+  if (!owner.CanOrder() || !has_versions || !attempt.may_wait) return Admission::Verdict::kLater;
   tablets_.replicas().Touch(owner);
   return owner.Admit(transaction_.MemoryDemand(),
                      [this](Version after) { return transaction_.ReplacedBytes(after); });
@@ -377,7 +378,9 @@ Executor::Result Executor::AwaitWholeSlot(const Replica& replica, Slot slot, Rep
 // A write needs no promise: it commits only in the epoch's order, with every member's consent.
 Executor::Result Executor::Order(Owner& owner, Slot slot) {
   key_counts_.expired += transaction_.expired_keys();
-  owner.Order(transaction_.TakeEntry());
+  Entry entry = transaction_.TakeEntry();
+  while (Next(owner.last()) < entry.version) owner.Order(transaction_.FillerAt(Next(owner.last())));
+  owner.Order(std::move(entry));
   if (Planted("write.acknowledged_before_commit")) return {};
   return {ForCommit(slot, owner.last()), true};
 }

@@ -77,6 +77,7 @@ void SlotTransaction::Begin(const Replica& replica, Slot slot, const Copy& copy,
   now_max_ = std::numeric_limits<WallMs>::max();
   runs_ = {};
   seeds_given_ = 0;
+  skipped_versions_ = 0;
   missed_.clear();
   glimpsed_head_.reset();
   depends_on_ = {};
@@ -434,7 +435,10 @@ std::optional<Record> SlotTransaction::FindReplaced(const Key& key) const {
 // Any member may be keeping tombstones. So a tombstone costs nothing only where it replaces a
 // record, and then only the value is sure to be freed.
 Demand SlotTransaction::MemoryDemand() {
-  if (stored_) return {written_bytes_ + writes_.size() * kRecordOverheadBytes};
+  if (stored_ || skipped_versions_ > 0) {
+    return {written_bytes_ + writes_.size() * kRecordOverheadBytes +
+            skipped_versions_ * kShortOutcomeBytes};
+  }
   size_t added_bytes = 0;
   size_t added_records = 0;
   size_t freed_bytes = 0;

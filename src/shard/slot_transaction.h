@@ -67,7 +67,12 @@ class SlotTransaction final : public Transaction {
   void DiscardWrites() override;
   size_t Savepoint() const override { return writes_.size(); }
   void RollBackTo(size_t savepoint) override;
-  Version WriteVersion() const override { return Next(replica_->last()); }
+  Version WriteVersion() const override {
+    return Version{static_cast<uint64_t>(Next(replica_->last())) + skipped_versions_};
+  }
+  void SkipVersions(size_t count) override;
+  // A log has no gaps, so each version that is skipped needs an entry, which changes no key.
+  Entry FillerAt(Version version) const;
   Epoch LastRecovery() const override { return slots_[slot_].recovered; }
   bool IsShortOfMemory() const override;
   bool ReadsAhead() const override { return runs_.IsChasing() && missed_.size() == 1; }
@@ -174,6 +179,7 @@ class SlotTransaction final : public Transaction {
   // Places in `writes_`. A run may be thrown away, and must then have ended nobody's watch.
   std::vector<size_t> uncounted_deletions_;
   size_t written_bytes_ = 0;
+  size_t skipped_versions_ = 0;
   // The keys that it deleted, or took fields from, because those had expired.
   std::vector<std::string> expired_;
   // The same, of the writes that were last discarded.

@@ -132,6 +132,8 @@ class Transaction {
 
   // The version that this transaction's writes will have.
   virtual Version WriteVersion() const = 0;
+  // Leaves so many versions unused before that one. Nothing may have been written yet.
+  virtual void SkipVersions(size_t /*count*/) {}
   // The epoch in which the slot last went on from a cut, or 0.
   virtual Epoch LastRecovery() const { return {}; }
   // Deadlines up to this one have passed.

@@ -11,7 +11,7 @@ import redis
 from harness import (Connection, encode, known_issue, pause_together, promise, repeating, slot_of,
                      wait_until)
 
-from .steps import PATIENT, depends_on_speed, errors, owner_of, seldom_shows, store, timed
+from .steps import PATIENT, depends_on_speed, errors, owner_of, seldom_shows, timed
 
 KEYS = [f"key{number}" for number in range(500)]
 
@@ -34,16 +34,6 @@ def test_a_failed_watch_aborts_no_later_transaction(new_cluster, later_key):
             assert client.pipeline().incr(later_key).execute() == [1]
         except redis.WatchError:
             promise(False, "a transaction with no WATCH was aborted")
-
-
-@known_issue("journal/bugs/bug-the-proxy-sends-one-keys-writes-singly.md")
-def test_the_proxy_keeps_up_with_a_pipeline_of_writes_to_one_key(new_cluster):
-    """The short timeout stands for what a slow failover leaves of the default."""
-    proxy = new_cluster(servers=3, disks=False, **PATIENT).add_proxy("--timeout-ms", 20)
-    with Connection(proxy.port) as connection:
-        wait_until(lambda: connection.call("SET", "k", 0) == "OK", "a write")
-        late = errors(connection.pipeline([("INCR", "k")] * 2000))
-    promise(not late, late[:1])
 
 
 @depends_on_speed
@@ -120,14 +110,6 @@ def proxy_of_paused_servers(new_cluster, timeout_ms):
     return cluster, proxy
 
 
-@known_issue("journal/bugs/bug-the-proxys-timeout-began-anew.md")
-def test_a_long_pipeline_has_one_timeout(new_cluster):
-    _, proxy = proxy_of_paused_servers(new_cluster, 500)
-    took, replies = timed(proxy.pipeline, [("GET", f"key{number}") for number in range(4000)])
-    assert len(errors(replies, "TRYAGAIN")) == len(replies)
-    promise(took < 1, f"it took {took:.1f} s")
-
-
 @known_issue("docs/clients.md")
 def test_a_refusal_stops_the_rest_of_a_pipeline_whose_client_stalls(new_cluster):
     cluster, proxy = proxy_of_paused_servers(new_cluster, 500)
@@ -137,17 +119,3 @@ def test_a_refusal_stops_the_rest_of_a_pipeline_whose_client_stalls(new_cluster)
     time.sleep(0.5)
     reply = proxy.call("SET", "k", "new")
     promise("an earlier request" in str(reply), f"a repeat would see the later write: {reply}")
-
-
-@known_issue("journal/charging-for-memory.md")
-def test_a_full_cluster_takes_overwrites_from_the_proxy(new_cluster):
-    cluster = new_cluster(servers=3, memory="32M", disks=False, **PATIENT)
-    client, keys = cluster.client(), [f"{{k}}{number}" for number in range(20_000)]
-    store(client, keys, "old")
-    for size in (100_000, 100):
-        count = itertools.count()
-        while client.call("SET", f"{{k}}ballast{size}.{next(count)}", "v" * size) == "OK":
-            pass
-    proxy = cluster.connect(cluster.add_proxy("--timeout-ms", 30_000).name)
-    refusals = errors(proxy.pipeline([("SET", key, "new") for key in keys]), "OOM")
-    promise(not refusals, refusals[:1])

@@ -1,6 +1,7 @@
 #include "client/link/pipeline.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/error_codes.h"
@@ -15,6 +16,7 @@ namespace {
 
 constexpr std::string_view kWrongCluster = "WRONGCLUSTER";
 constexpr std::string_view kPing = "*1\r\n$4\r\nPING\r\n";
+constexpr std::string_view kFormat = "*2\r\n$6\r\nGIMBAL\r\n$6\r\nFORMAT\r\n";
 constexpr std::string_view kMultiplex = "*2\r\n$6\r\nGIMBAL\r\n$9\r\nMULTIPLEX\r\n";
 
 // Writes whose deadlines lie this close together share the earliest, and those that come this soon
@@ -59,6 +61,7 @@ void Pipeline::Open() {
                   demand);
     Queue(nullptr, Kind::kHistory, demand, now);
   }
+  if (settings_.carries_many && !remote_.IsSeed()) Queue(nullptr, Kind::kFormat, kFormat, now);
   if (takes_ == Takes::kSmall) SendAside(kLargeApart, now);
   if (takes_ != Takes::kAllInOrder) Queue(nullptr, Kind::kMultiplex, kMultiplex, now);
   if (settings_.sets_deadlines) AskForClock(now);
@@ -151,7 +154,7 @@ void Pipeline::QueueWrite(Request& request, Instant now) {
     AppendCommand({"GIMBAL", "DEADLINE", std::to_string(*deadline_ms_)}, command);
     Queue(nullptr, Kind::kClock, command, now);
   }
-  Queue(&request, Kind::kOther, request.encoded, now);
+  Queue(&request, Kind::kWrite, request.encoded, now);
 }
 
 void Pipeline::SendAside(std::string_view encoded, Instant now) {
@@ -166,6 +169,7 @@ void Pipeline::Queue(Request* request, Kind kind, std::string_view encoded, Inst
   ++gathered_count_;
   ++unanswered_;
   reads_queued_ += kind == Kind::kRead;
+  holds_a_read_ |= kind != Kind::kWrite && kind != Kind::kClock;
   awaited_.push_back({request, kind, now, reads_queued_});
   FlushSoon();
 }
@@ -177,25 +181,36 @@ void Pipeline::FlushSoon() {
 void Pipeline::Flush() {
   flush_due_ = false;
   if (!opened_) return;
-  if (gathered_count_ > 0 && !MayRelease()) return;
-  gathered_count_ = 0;
+  if (gathered_count_ > 0 && !Release()) return;
   if (!stream_->Send(gathered_)) Fail();
   ReleaseIfLarge(gathered_);
 }
 
-bool Pipeline::MayRelease() {
-  if (!settings_.gathers) return true;
+bool Pipeline::Release() {
   const Instant now = environment_.now();
-  const Instant until = window_.ClosedUntil(reads_released_ - reads_passed_, gathered_.size());
-  if (now < until) {
+  const Instant until = window_.ClosedUntil({.unanswered_reads = reads_released_ - reads_passed_,
+                                             .unanswered_writes = writes_released_,
+                                             .held_bytes = gathered_.size(),
+                                             .holds_a_read = holds_a_read_},
+                                            remote_.all().queueing().usual());
+  if (settings_.gathers && now < until) {
     window_opens_.SetNoLaterThan(until);
     return false;
   }
   window_opens_.Cancel();
-  if (std::exchange(reads_released_, reads_queued_) < reads_queued_) {
-    window_.NoteSent(now);
-    std::ranges::find(awaited_.rbegin(), awaited_.rend(), Kind::kRead, &Attempt::kind)->left = now;
+  window_.NoteSent(now);
+  Attempt* timed = nullptr;
+  for (Attempt& attempt : std::ranges::subrange(
+           awaited_.end() - static_cast<ptrdiff_t>(gathered_count_), awaited_.end())) {
+    if (attempt.request != nullptr) attempt.request->progress.has_left = true;
+    writes_released_ += attempt.kind == Kind::kWrite;
+    if (attempt.kind == Kind::kRead || attempt.kind == Kind::kClock) timed = &attempt;
   }
+  // The first ones wait for the dial too.
+  if (timed != nullptr && (timed->kind == Kind::kRead || clock_.known())) timed->left = now;
+  reads_released_ = reads_queued_;
+  gathered_count_ = 0;
+  holds_a_read_ = false;
   return true;
 }
 
@@ -315,16 +330,19 @@ void Pipeline::OnAnswered(size_t index, Instant now) {
   if (index >= overtaken_) {
     overtaken_ = index + 1;
     reads_passed_ = attempt.reads;
-    if (attempt.left) window_.NoteAnswered(now - *attempt.left);
+    if (attempt.left) remote_.all().queueing().Note(window_.NoteAnswered(now - *attempt.left));
   }
   for (; !awaited_.empty() && awaited_.front().kind == Kind::kAnswered; --overtaken_) {
     awaited_.pop_front();
     if (first_number_) ++*first_number_;
   }
+  writes_released_ -= attempt.kind == Kind::kWrite;
   if (attempt.kind == Kind::kPing) remote_.speed().NoteProbeAnswered();
   if (attempt.kind == Kind::kRead) remote_.speed().NoteReadEnded();
   if (attempt.kind == Kind::kMultiplex && reply_.type == RespValue::Type::kStatus)
     first_number_ = 0;
+  if (attempt.kind == Kind::kFormat)
+    remote_.NoteWhetherItKnowsTracks(reply_.integer >= once::kFirstFormatWithTracks);
   if (attempt.kind == Kind::kClock) OnClock(attempt.sent, now);
   if (attempt.request != nullptr) {
     attempt.request->owner.OnReply(*attempt.request, remote_, reply_, now - attempt.sent);
@@ -352,7 +370,8 @@ void Pipeline::Reset() {
   reply_ = {};
   first_number_.reset();
   gathered_count_ = unanswered_ = overtaken_ = unwanted_bytes_ = 0;
-  reads_queued_ = reads_released_ = reads_passed_ = 0;
+  reads_queued_ = reads_released_ = reads_passed_ = writes_released_ = 0;
+  holds_a_read_ = false;
 }
 
 void Pipeline::Fail() {

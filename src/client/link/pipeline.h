@@ -59,10 +59,12 @@ class Pipeline final : Stream::Listener, Environment::Flushable {
  private:
   enum class Kind : uint8_t {
     kRead,
+    kWrite,
     kPing,
     kLogin,
     kCluster,
     kHistory,
+    kFormat,
     kMultiplex,
     kClock,
     kOther,
@@ -75,7 +77,8 @@ class Pipeline final : Stream::Listener, Environment::Flushable {
     Instant sent;
     // How many reads the connection had been given, including this one.
     uint64_t reads;
-    // When it went to the socket; only for the last read of those that went together.
+    // When it went to the socket; only for the last read or clock question of those that went
+    // together.
     std::optional<Instant> left;
     // It is known not to have run, though its connection is given up.
     bool was_refused = false;
@@ -98,7 +101,8 @@ class Pipeline final : Stream::Listener, Environment::Flushable {
   void AskForClock(Instant now);
   void OnClock(Instant asked, Instant now);
   void QueueWrite(Request& request, Instant now);
-  bool MayRelease();
+  // False if what has gathered should wait for more.
+  bool Release();
   bool Deliver(std::string_view& input, Duration age);
   bool MayBeBelieved(Kind kind);
   // Returns false, to end the connection.
@@ -134,6 +138,8 @@ class Pipeline final : Stream::Listener, Environment::Flushable {
   // The last `gathered_count_` of `awaited_`, which the stream has not been given.
   std::string gathered_;
   size_t gathered_count_ = 0;
+  // Or anything else that a server answers at once.
+  bool holds_a_read_ = false;
   std::string partial_reply_;
   // What the server said if it is not of the client's cluster.
   std::string refusal_;
@@ -154,6 +160,8 @@ class Pipeline final : Stream::Listener, Environment::Flushable {
   uint64_t reads_queued_ = 0;
   uint64_t reads_released_ = 0;
   uint64_t reads_passed_ = 0;
+  // Given to the socket, and not answered.
+  size_t writes_released_ = 0;
 };
 
 }  // namespace gimbal::client

@@ -26,6 +26,13 @@ Remote::Remote(Environment& environment, Remotes& all, Place place, uint32_t id)
       closing_(environment, [this] { ForEachPipeline(&Pipeline::CloseIfIdle); }),
       reconnecting_(environment, [this] { AbandonConnections(); }) {}
 
+void Remote::Describe(uint16_t ports, std::string_view zone, bool is_near) {
+  zone_ = zone;
+  place_.ports = ports;
+  is_near_ = is_near;
+  is_home_ = address() == all_.settings().home;
+}
+
 void Remote::NoteRedirectToItself(Instant now) {
   // Shards learn of a new map at different moments, so a short run of redirects proves nothing.
   constexpr Duration kRunMin = 500ms;
@@ -49,6 +56,7 @@ void Remote::Open() {
     pipelines_.push_back(std::make_unique<Pipeline>(environment_, *this, MainConnectionsTake()));
   }
   OpenNext();
+  all_.ReviewTracks();
 }
 
 void Remote::OpenNext() {
@@ -133,6 +141,10 @@ void Remote::NoteBroken(std::string refusal) {
   down_until_ = now + kReconnectPause;
 }
 
+void Remote::NoteWhetherItKnowsTracks(bool knows) {
+  if (std::exchange(knows_tracks_, knows) != knows) all_.ReviewTracks();
+}
+
 Remotes::Remotes(Environment& environment, RemoteSettings settings)
     : environment_(environment),
       settings_(std::move(settings)),
@@ -177,6 +189,12 @@ void Remotes::SetCurrent(std::vector<Remote*> servers) {
   for (Remote* server : std::exchange(current_, std::move(servers))) {
     if (!stays[server->id()] && settings_.multiplexes) server->CloseIdleSoon();
   }
+  ReviewTracks();
+}
+
+void Remotes::ReviewTracks() {
+  all_know_tracks_ = settings_.carries_many && !current_.empty() &&
+                     std::ranges::none_of(current_, &Remote::MayLackTracks);
 }
 
 bool Remotes::AddSeed(std::optional<HostAndPort> address) {

@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/queueing.h"
 #include "client/cluster_replies.h"
 #include "client/environment.h"
 #include "client/link/cluster_time.h"
@@ -32,6 +33,8 @@ struct RemoteSettings {
   std::vector<std::string> greeting;  // Commands that follow it on every connection.
   std::string tls_ca_file;
   size_t connections = 1;
+  // See Options.
+  std::string home;
   // The tag of the client's cluster, which each new connection demands; 0 while it is not known.
   int64_t cluster = 0;
   MapRun maps;
@@ -46,6 +49,7 @@ struct RemoteSettings {
   // See Options.
   bool large_apart = false;
   bool looks_up_ahead = false;
+  bool carries_many = false;
 };
 
 // Somewhere that a client sends requests, with its connections and its speed.
@@ -70,15 +74,13 @@ class Remote {
   bool IsSeed() const { return place_.seed_address.has_value(); }
   // Whether it is in the client's zone.
   bool is_near() const { return is_near_; }
+  // Whether it is on the client's machine.
+  bool is_home() const { return is_home_; }
   // Whether one fault may silence both.
   bool FailsWith(const Remote& other) const {
     return &other == this || (!zone_.empty() && zone_ == other.zone_);
   }
-  void Describe(uint16_t ports, std::string_view zone, bool is_near) {
-    zone_ = zone;
-    place_.ports = ports;
-    is_near_ = is_near;
-  }
+  void Describe(uint16_t ports, std::string_view zone, bool is_near);
 
   // Connects ahead of need, since a handshake would hurt most during a move or a failure.
   void Open();
@@ -98,6 +100,9 @@ class Remote {
   // Whether a script's own error is an outcome of ONCE there, even with no write. Not in 0.2.0.
   bool keeps_script_errors() const { return knows_histories_; }
 
+  // It has been dialled, and has not said that it knows once::kTrackMark.
+  bool MayLackTracks() const { return !pipelines_.empty() && !knows_tracks_; }
+
   Speed& speed() { return speed_; }
   // Whether it has just failed, or has left a read unanswered for this long.
   bool Unresponsive(Instant now, Duration patience) const {
@@ -113,6 +118,7 @@ class Remote {
   Stream::Target Target() const;
   void NoteBroken(std::string refusal);
   void NoteWhetherItKnowsHistories(bool knows) { knows_histories_ = knows; }
+  void NoteWhetherItKnowsTracks(bool knows);
 
  private:
   Pipeline::Takes MainConnectionsTake() const;
@@ -126,7 +132,9 @@ class Remote {
   Instant down_until_;
   const uint32_t id_;
   bool is_near_ = false;
+  bool is_home_ = false;
   bool knows_histories_ = false;
+  bool knows_tracks_ = false;
 
   Environment& environment_;
   Remotes& all_;
@@ -166,6 +174,9 @@ class Remotes {
   void SetCurrent(std::vector<Remote*> servers);
   // Whether a server that joins is likely to have a name that should be looked up at once.
   bool expects_names() const { return expects_names_; }
+  // While a cluster is being upgraded, a write's next owner might not find its outcome on a track.
+  bool all_know_tracks() const { return all_know_tracks_; }
+  void ReviewTracks();
   // One for each address that a seed's name is known to have.
   const std::vector<Remote*>& Seeds();
 
@@ -177,6 +188,8 @@ class Remotes {
   // In the child of a fork(), gives up the connections that are the parent's.
   void AfterFork();
 
+  // Over all connections.
+  Queueing& queueing() { return queueing_; }
   ClusterTime& time() { return time_; }
   const ClusterTime& time() const { return time_; }
 
@@ -193,8 +206,10 @@ class Remotes {
   // The first `addresses_of_seed_.size()` of those are as given.
   std::vector<size_t> addresses_of_seed_;
   ClusterTime time_;
+  Queueing queueing_;
   uint64_t cluster_changes_ = 0;
   bool expects_names_ = false;
+  bool all_know_tracks_ = false;
 };
 
 }  // namespace gimbal::client

@@ -7,22 +7,36 @@
 
 namespace gimbal::client {
 
-// Says how long a connection's new requests should wait for the answers to earlier reads, so as to
+// Says how long a connection's new requests should wait for the answers to earlier ones, so as to
 // leave together. A packet costs both ends many times what a request does, and in a large cluster
 // few of a client's requests go to the same shard at the same moment. So the slower a shard is to
 // answer, the fewer and fuller are its packets. See journal/fuller-packets.md.
 class SendWindow {
  public:
-  // Requests that were held go at this time, or when it changes to the past.
-  Instant ClosedUntil(size_t unanswered, size_t held_bytes) const {
-    if (unanswered < kUnansweredMin || held_bytes >= kFullBytes) return Instant::min();
-    return sent_at_ + std::min(std::max(mean_ - least_, 0ns) * kQueuesWaited, kWaitMax);
+  struct Traffic {
+    size_t unanswered_reads;
+    size_t unanswered_writes;
+    size_t held_bytes;
+    bool holds_a_read;
+  };
+
+  // Requests that were held go at this time, or when it changes to the past. `usual_queueing` is
+  // that of all the client's connections, since one that carries only writes cannot measure its
+  // own.
+  Instant ClosedUntil(const Traffic& traffic, Duration usual_queueing) const {
+    if (traffic.held_bytes >= kFullBytes) return Instant::min();
+    if (traffic.unanswered_reads >= kUnansweredMin) return After(mean_ - least_);
+    // A write may be held through a failover, so no read waits for one.
+    const bool awaits_writes = traffic.unanswered_writes > 0 && !traffic.holds_a_read;
+    return awaits_writes ? After(usual_queueing) : Instant::min();
   }
 
   void NoteSent(Instant now) { sent_at_ = now; }
-  void NoteAnswered(Duration round_trip) {
+  // Returns how much of it was spent in queues.
+  Duration NoteAnswered(Duration round_trip) {
     least_ = std::min(least_, round_trip);
     mean_ += (round_trip - mean_) / kRoundTripsAveraged;
+    return round_trip - least_;
   }
 
  private:
@@ -34,6 +48,10 @@ class SendWindow {
   static constexpr int kQueuesWaited = 4;
   static constexpr int kRoundTripsAveraged = 16;
   static constexpr Duration kWaitMax = 100ms;
+
+  Instant After(Duration queueing) const {
+    return sent_at_ + std::clamp(queueing * kQueuesWaited, 0ns, kWaitMax);
+  }
 
   Instant sent_at_;
   Duration least_ = kWaitMax;

@@ -18,7 +18,7 @@ constexpr float kNoise = 0.1F;
 constexpr float kOwnerCostRatioMax = 1.25F;
 
 int RankOf(const CopyChooser::Copy& copy) {
-  return 4 * copy.is_slow + 2 * !copy.is_complete + !copy.is_near;
+  return 8 * copy.is_slow + 4 * !copy.is_complete + 2 * !copy.is_home + !copy.is_near;
 }
 
 // The compiler calls a function for this unless it may assume a recent processor.

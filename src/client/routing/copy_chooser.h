@@ -14,10 +14,10 @@ namespace gimbal::client {
 // ones. It does no I/O. See journal/choosing-among-copies.md.
 //
 // A read goes to a slow server only if all its copies are on slow ones, and otherwise to a filling
-// copy only if it has no complete one. After that, it leaves the client's zone only if it must.
-// Among the rest, the server with the most reads for its cost is chosen, again and again, until
-// every read has one. Equal servers are chosen at random, and cost grows smoothly with delay, so
-// clients that see the same thing do not all do the same.
+// copy only if it has no complete one. After that, it leaves the client's machine, and then its
+// zone, only if it must. Among the rest, the server with the most reads for its cost is chosen,
+// again and again, until every read has one. Equal servers are chosen at random, and cost grows
+// smoothly with delay, so clients that see the same thing do not all do the same.
 class CopyChooser {
  public:
   // One bit of a word for each. A larger batch is cut up, which also spreads it over the servers.
@@ -34,6 +34,8 @@ class CopyChooser {
     bool is_owner = false;
     // In the client's zone.
     bool is_near = false;
+    // On the client's machine.
+    bool is_home = false;
   };
 
   explicit CopyChooser(uint32_t seed) : random_(seed) {}

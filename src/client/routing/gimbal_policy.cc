@@ -269,7 +269,8 @@ class GimbalPolicy final : public NamingPolicy {
            .is_slow = CopyChooser::IsSlow(expected, usual) || &remote == read.progress.failed_at,
            .is_complete = member.IsComplete(),
            .is_owner = &member == route.data(),
-           .is_near = remote.is_near()});
+           .is_near = remote.is_near(),
+           .is_home = remote.is_home()});
     }
     chooser_.AddRead(copies_);
   }

@@ -66,6 +66,7 @@ class RoutingPolicy {
   // refused it.
   virtual Duration Backoff(const Request& request, std::optional<Duration> hint) = 0;
   virtual void OnAnswered(const Request& /*request*/, Remote& /*from*/, Duration /*round_trip*/) {}
+  virtual void OnWriteEnded(const Request& /*write*/) {}
   // Null if repeats have no limit.
   virtual RepeatBudget* budget() { return nullptr; }
 

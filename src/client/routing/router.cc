@@ -46,7 +46,8 @@ std::unique_ptr<RoutingPolicy> PolicyFor(Environment& environment, const Options
 
 RemoteSettings SettingsFor(const Options& options, const RoutingPolicy& policy) {
   RemoteSettings settings{.tls_ca_file = options.login.tls_ca_file,
-                          .connections = options.connections};
+                          .connections = options.connections,
+                          .home = options.home};
   if (const auto auth = AuthCommand(options.login); !auth.empty()) {
     AppendWords(auth, settings.login);
   }
@@ -57,6 +58,7 @@ RemoteSettings SettingsFor(const Options& options, const RoutingPolicy& policy) 
                   settings.greeting.emplace_back());
   }
   settings.looks_up_ahead = options.looks_up_ahead;
+  settings.carries_many = options.carries_many;
   policy.Configure(settings);
   return settings;
 }
@@ -88,6 +90,10 @@ bool Router::Submit(const Operation& operation, Client::Callback done, Client::H
   request.has_room = std::move(has_room);
   request.progress.refusal = operation.refusal;
   if (IsRefused(request, now)) return true;
+  if (operation.may_share) {
+    if (shared_reads_.Join(request)) return true;
+    request.progress.is_shared = true;
+  }
   if (policy_->chooses_together() && ready()) {
     // Also for a write, so that the reads are placed before its connection is flushed.
     if (!std::exchange(flush_due_, true)) environment_.FlushSoon(*this);
@@ -115,7 +121,7 @@ void Router::Flush() {
 Request& Router::Start(const Operation& operation, Instant now) {
   Request& request = requests_.Acquire(environment_, static_cast<Request::Owner&>(*this));
   request.verb = operation.verb;
-  request.slot = SlotOfKey(operation.key);
+  request.slot = operation.slot ? *operation.slot : SlotOfKey(operation.key);
   const bool may_be_a_repeat = request.IsWrite() && CarriesABareName(operation.words);
   request.began = now;
   request.deadline =
@@ -260,7 +266,7 @@ bool Router::HandleError(Request& request, Remote& from, std::string_view error)
     Redirect(request, from, error);
     return true;
   }
-  if (request.DropNameAfter(error) || request.RedateAfter(error)) {
+  if (request.DropNameAfter(error) || request.RenameAfter(error)) {
     request.alarm.Set(environment_.now());
     return true;
   }
@@ -358,9 +364,20 @@ void Router::Finish(Request& request, Result result) {
         result.outcome == Outcome::kRefused && request.progress.place.sent_at != Duration{};
     if (!failed || in_doubt || got_an_error) result.written = {&request.progress.place, 1};
     writes_.Add(result);
+    policy_->OnWriteEnded(request);
   }
   --unfinished_;
+  if (request.progress.is_shared) shared_reads_.Close(request);
   Tell(std::exchange(request.done, nullptr), result);
+  while (Request* sharer = SharedReads::TakeNext(request)) {
+    if (result.outcome == Outcome::kTimedOut) {
+      // It may have time left.
+      sharer->progress.trouble = result.error;
+      sharer->alarm.Set(environment_.now());
+    } else {
+      Finish(*sharer, result);
+    }
+  }
   if (request.encoded.capacity() > kKeptBytesMax) std::string().swap(request.encoded);
   if (request.awaited.empty()) requests_.Release(request);
 }

@@ -11,6 +11,7 @@
 #include "client/request.h"
 #include "client/routing/map_loader.h"
 #include "client/routing/policy.h"
+#include "client/routing/shared_reads.h"
 #include "client/routing/slot_routes.h"
 
 namespace gimbal::client {
@@ -84,6 +85,7 @@ class Router final : Request::Owner, Environment::Flushable {
   std::exception_ptr thrown_;
   // Submitted since the last flush, for the policy to place together.
   std::vector<Request*> new_reads_;
+  SharedReads shared_reads_;
   bool flush_due_ = false;
   size_t unfinished_ = 0;
   uint64_t batch_ = 1;

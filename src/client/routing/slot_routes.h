@@ -49,6 +49,7 @@ class SlotRoutes {
   // Whether some member is filling, and whether some tablet is changing hands.
   bool filling() const { return filling_ > 0; }
   bool changing() const { return changing_ > 0; }
+  bool all_know_tracks() const { return remotes_.all_know_tracks(); }
   bool expects_names() const { return remotes_.expects_names(); }
 
  private:

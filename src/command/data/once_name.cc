@@ -20,7 +20,9 @@ uint64_t UncheckedNumber(std::string_view text) {
 
 LikelyKeys GuessKeys(Args args) {
   const auto name_at = [args](size_t at) {
-    return OutcomeKey({UncheckedNumber(args[at + 1]), UncheckedNumber(args[at + 2])});
+    const bool is_on_a_track = args[at + 2].starts_with(once::kTrackMark);
+    return OutcomeKey({UncheckedNumber(args[at + 1]),
+                       is_on_a_track ? once::kSequenceOfATrack : UncheckedNumber(args[at + 2])});
   };
   const auto is_once = [](std::string_view word) { return IsWord(word, "once"); };
   if (args.size() <= kOnceWords) return {args[1]};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "base/error_codes.h"
 #include "base/marks.h"
@@ -30,6 +31,8 @@ struct WriteOptions {
   std::optional<Version> expected;
   std::optional<TimeArgument> time;
   std::optional<OnceId> once;
+  // See once::kTrackMark.
+  bool is_on_a_track = false;
   // A wall time that is the same in every attempt, or else from before the first.
   std::optional<WallMs> born;
   // The slot's log had come this far before the request was first sent.
@@ -43,9 +46,12 @@ std::string_view ParseName(std::string_view client, std::string_view seq, WriteO
     if (options.born.value_or(-1) < 0) return "ERR ONCE takes a Unix time in milliseconds after @";
     seq = seq.substr(0, mark);
   }
+  options.is_on_a_track = options.born && seq.starts_with(once::kTrackMark);
+  if (options.is_on_a_track) seq.remove_prefix(1);
   const std::optional<uint64_t> first = ParseInteger<uint64_t>(client);
   const std::optional<uint64_t> second = ParseInteger<uint64_t>(seq);
-  if (!first || !second) return "ERR ONCE takes two unsigned 64-bit integers";
+  if (!first || !second || (options.is_on_a_track && !once::IsPrivate(*second)))
+    return once::kMalformedName;
   options.once = {*first, *second};
   return {};
 }
@@ -103,12 +109,19 @@ bool CouldAnswer(std::string_view outcome, Args request) {
          !(IsWord(request[0], "setv") || IsWord(request[0], "delv"));
 }
 
-void RepeatOutcome(OutcomeKey key, std::optional<Record> record, Version since,
+// A track's outcome begins with the sequence number of its request.
+uint64_t SequenceIn(const Record& outcome) {
+  uint64_t sequence = 0;
+  outcome.value.copy(reinterpret_cast<char*>(&sequence), sizeof sequence);
+  return outcome.value.size() > sizeof sequence ? sequence : 0;
+}
+
+void RepeatOutcome(OutcomeKey key, std::optional<Record> record, size_t header_bytes, Version since,
                    Transaction& transaction, Reply& reply) {
   for (uint64_t part = 1; record; record = transaction.GetSince(key.OfPart(part++), since)) {
     // OOM would say that the write was not applied.
     transaction.meter().AllowReply(record->value.size());
-    reply.Raw(record->value);
+    reply.Raw(record->value.substr(std::exchange(header_bytes, 0)));
     if (record->value.size() < kValueBytesMax) return;
   }
   reply.Discard();
@@ -159,19 +172,30 @@ template <typename Write>
 void RunOnce(Args request, const WriteOptions& options, Transaction& transaction, Reply& reply,
              Write write) {
   if (!options.once) return write(reply);
-  OutcomeKey key(*options.once);
+  const auto [client, sequence] = *options.once;
+  OutcomeKey key({client, options.is_on_a_track ? once::kSequenceOfATrack : sequence});
+  const size_t header_bytes = options.is_on_a_track ? sizeof sequence : 0;
   std::optional<RequestPrint> print;
-  if (!once::IsPrivate((*options.once)[1])) print.emplace(request, transaction.meter());
+  if (!once::IsPrivate(sequence)) print.emplace(request, transaction.meter());
   // A version that is yet to come is from some other cluster, and says nothing.
   Version since = options.since < transaction.WriteVersion() ? options.since : Version{};
   if (since != Version{} && Planted("once.since_spares_every_pull")) {
     since = transaction.WriteVersion();
   }
   Reply outcome = reply.ContinuedInResp2();
-  if (const std::optional<Record> first = transaction.GetSince(key.OfPart(0), since)) {
-    if (!CouldAnswer(first->value, request)) return outcome.Error(kNameIsTaken);
+  std::optional<Record> first = transaction.GetSince(key.OfPart(0), since);
+  if (first && options.is_on_a_track && SequenceIn(*first) != sequence) {
+    if (SequenceIn(*first) > sequence && !Planted("once.runs_behind_its_track")) {
+      Mark("once.refused_behind_its_track");
+      return outcome.Error("UNCERTAIN its client has gone on, so this attempt was not run");
+    }
+    first.reset();
+  }
+  if (first) {
+    if (!CouldAnswer(first->value.substr(header_bytes), request))
+      return outcome.Error(kNameIsTaken);
     const std::string_view error = print ? CheckMaker(key, *first, *print, since, transaction) : "";
-    return error.empty() ? RepeatOutcome(key, first, since, transaction, outcome)
+    return error.empty() ? RepeatOutcome(key, first, header_bytes, since, transaction, outcome)
                          : outcome.Error(error);
   }
   if (options.born && !MayRunAsNew(*options.born, since, transaction, outcome)) return;
@@ -184,7 +208,12 @@ void RunOnce(Args request, const WriteOptions& options, Transaction& transaction
       !IsAScriptsErrorForTheLibrary(*options.once, request, outcome.Written())) {
     return;
   }
-  StoreOutcome(key, options.born.value_or(0), outcome.Written(), print, transaction);
+  std::string headed;
+  if (options.is_on_a_track) {
+    headed.append(reinterpret_cast<const char*>(&sequence), header_bytes).append(outcome.Written());
+  }
+  StoreOutcome(key, options.born.value_or(0), headed.empty() ? outcome.Written() : headed, print,
+               transaction);
 }
 
 Version VersionOf(std::string_view key, Transaction& transaction) {

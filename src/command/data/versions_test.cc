@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -55,6 +56,24 @@ TEST(Versions, AnErrorIsNotAnOutcome) {
     EXPECT_THAT(node(line), testing::StartsWith("-ERR")) << line;
   }
   EXPECT_EQ(node("setv k v px 5 once 1 1\npttl k"), ":1\r\n:5\r\n");
+}
+
+TEST(Once, ATrackKeepsOnlyItsLatestOutcome) {
+  FakeNode node;
+  node.now = 1'000'000;
+  const auto increment = [&](int client, int number) {
+    return node(
+        fmt::format("once {} >{}@1000000 0 incr k", client, once::kPrivateSequencesFrom + number));
+  };
+  EXPECT_EQ(increment(7, 1), ":1\r\n");
+  EXPECT_EQ(increment(7, 3), ":2\r\n");
+  EXPECT_EQ(increment(8, 2), ":3\r\n");
+  EXPECT_EQ(increment(7, 3), ":2\r\n");
+  for (const int earlier : {1, 2})
+    EXPECT_THAT(increment(7, earlier), testing::StartsWith("-UNCERTAIN"));
+  EXPECT_EQ(node.commits, 3);
+  for (const char* name : {">5@1000000", ">18400000000000000009"})
+    EXPECT_THAT(node(fmt::format("once 7 {} 0 incr k", name)), testing::StartsWith("-ERR ONCE"));
 }
 
 TEST(Once, AnyCommandIsAppliedOnce) {

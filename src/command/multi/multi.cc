@@ -84,9 +84,11 @@ ExecArguments ExecArguments::Of(Args exec) {
 std::optional<TransactArguments> TransactArguments::Of(Args transact) {
   Args rest = transact.subspan(3);
   const bool stops = IsWord(transact[2], kUntilError);
-  const std::optional<size_t> watches = stops ? 0 : ParseInteger<size_t>(transact[2]);
+  const bool is_in_turn = IsWord(transact[2], kInTurn);
+  const std::optional<size_t> watches = stops || is_in_turn ? 0 : ParseInteger<size_t>(transact[2]);
   if (!watches || *watches > rest.size() / 2) return std::nullopt;
-  TransactArguments parts{.watched = rest.first(2 * *watches), .stops_at_an_error = stops};
+  TransactArguments parts{
+      .watched = rest.first(2 * *watches), .stops_at_an_error = stops, .is_in_turn = is_in_turn};
   for (rest = rest.subspan(2 * *watches); !rest.empty();) {
     const size_t words = ParseInteger<size_t>(rest[0]).value_or(0);
     if (words == 0 || words >= rest.size()) return std::nullopt;
@@ -171,6 +173,12 @@ void Transact(Args args, Transaction& transaction, Reply& reply) {
   const TransactArguments transact = *TransactArguments::Of(args);
   if (transact.stops_at_an_error) return RunUntilError(transact.requests, transaction, reply);
   if (!IsUnchanged(transact.watched, transaction)) return reply.NilArray();
+  if (transact.is_in_turn && !Planted("run.takes_one_version")) {
+    const size_t writes = std::ranges::count_if(transact.requests, [](Args request) {
+      return FindCommand(request[0])->access == Access::kWrite;
+    });
+    if (writes > 1) transaction.SkipVersions(writes - 1);
+  }
   reply.Array(transact.requests.size());
   for (const Args request : transact.requests) {
     if (!RunInTransaction(request, transaction, reply)) return;

@@ -41,6 +41,7 @@ void ForEachQueued(std::string_view queued, absl::FunctionRef<bool(Args)> run);
 
 // In the place of TRANSACT's number of watches. See its summary.
 inline constexpr std::string_view kUntilError = "UNTILERROR";
+inline constexpr std::string_view kInTurn = "INTURN";
 
 struct TransactArguments {
   // Nothing if the counts do not fit the words.
@@ -49,6 +50,7 @@ struct TransactArguments {
   Args watched;
   std::vector<Args> requests;
   bool stops_at_an_error = false;
+  bool is_in_turn = false;
 };
 
 namespace handlers {

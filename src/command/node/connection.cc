@@ -8,6 +8,7 @@
 #include "command/arguments.h"
 #include "command/node/handlers.h"
 #include "crypto/secrets.h"
+#include "wire/format.h"
 
 namespace gimbal::handlers {
 namespace {
@@ -219,6 +220,8 @@ void ClientMaintNotifications(NodeCall& call) {
   call.client.follows_moving = is_on && !IsWord(call.args.back(), "none");
   call.reply.Ok();
 }
+
+void GimbalFormat(NodeCall& call) { call.reply.Integer(OwnFormat()); }
 
 void GimbalMultiplex(NodeCall& call) {
   call.client.multiplexed = true;

@@ -15,7 +15,7 @@ namespace handlers {
 // connection.cc
 NodeHandler Ok, Ping, Echo, Quit, Select, Hello, Auth, ReadOnly, ReadWrite;
 NodeHandler ClientId, ClientGetName, ClientSetName, ClientSetInfo, ClientCapa, Reset;
-NodeHandler ClientMaintNotifications, GimbalMultiplex, GimbalDeadline, GimbalClock;
+NodeHandler ClientMaintNotifications, GimbalFormat, GimbalMultiplex, GimbalDeadline, GimbalClock;
 
 // gateway_proof.cc
 NodeHandler GimbalChallenge, GimbalProve;

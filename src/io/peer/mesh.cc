@@ -172,8 +172,12 @@ void Mesh::Flush(Ticks ticks) {
   // A turn that comes a little early sends too, which spares the thread a wake-up.
   const Duration early = std::max(ticks.can_wait - ticks.can_wait / 6, ticks.soon);
   std::erase_if(unflushed_, [&](PeerLink* link) {
-    const Duration tick = link->urgency() == Urgency::kCanWait ? early : ticks.soon;
-    if (link->urgency() != Urgency::kNow && now < link->flushed_at() + tick) return false;
+    const Urgency urgency = link->urgency();
+    const Duration own = urgency == Urgency::kCanWait ? early
+                         : urgency == Urgency::kSoon  ? ticks.soon
+                                                      : 0ns;
+    const Duration tick = std::max(own, ticks.congested - ticks.congested / 3);
+    if (urgency != Urgency::kNow && now < link->flushed_at() + tick) return false;
     link->Flush();
     return true;
   });
@@ -182,8 +186,10 @@ void Mesh::Flush(Ticks ticks) {
 Instant Mesh::NextFlush(Ticks ticks) const {
   Instant next = Instant::max();
   for (const PeerLink* link : unflushed_) {
-    if (link->urgency() != Urgency::kCanWait) return {};
-    next = std::min(next, link->flushed_at() + ticks.can_wait);
+    const bool can_wait = link->urgency() == Urgency::kCanWait;
+    if (link->urgency() == Urgency::kNow || (!can_wait && ticks.congested <= ticks.soon)) return {};
+    const Duration tick = std::max(can_wait ? ticks.can_wait : 0ns, ticks.congested);
+    next = std::min(next, link->flushed_at() + tick);
   }
   return next;
 }

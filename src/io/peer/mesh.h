@@ -55,6 +55,8 @@ class Mesh final : public Outbox, private PeerLink::Owner {
   struct Ticks {
     Duration can_wait;
     Duration soon;
+    // For all but Urgency::kNow. The thread may sleep through it.
+    Duration congested;
   };
   // Sends what has gathered and is due, in one write for each connection.
   void Flush(Ticks ticks = {});

@@ -163,6 +163,14 @@ TEST_F(GatheringTest, NothingWaitsOnAQuietLink) {
   EXPECT_EQ(a_.mesh.NextFlush({}), Instant::max());
 }
 
+TEST_F(GatheringTest, InCongestionTheWholeLogWaitsButNoPing) {
+  const Mesh::Ticks congested{.congested = 1h};
+  ASSERT_TRUE(Gathers({Entries("a"), Ack{}, Append{}}, congested));
+  EXPECT_NE(a_.mesh.NextFlush(congested), Instant{}) << "the thread may sleep meanwhile";
+  EXPECT_FALSE(Gathers({Entries("a"), Ping{}}, congested));
+  EXPECT_FALSE(Gathers({Ack{}, Pong{}}, congested));
+}
+
 TEST_F(GatheringTest, NothingElseWaits) {
   EXPECT_FALSE(Gathers({Entries("a"), Ack{}, Entries("b")}));
   EXPECT_FALSE(Gathers({Append{}}));

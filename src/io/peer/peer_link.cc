@@ -40,10 +40,11 @@ constexpr size_t kGatheredBytesMax = size_t{16} * 1024;
 Urgency UrgencyOf(const Message& message) {
   if (const auto* append = std::get_if<Append>(&message)) {
     if (append->can_wait) return Urgency::kCanWait;
-    return append->entries.empty() ? Urgency::kNow : Urgency::kSoon;
+    return append->entries.empty() ? Urgency::kPrompt : Urgency::kSoon;
   }
   const auto* ack = std::get_if<Ack>(&message);
-  return ack != nullptr && ack->can_wait ? Urgency::kCanWait : Urgency::kNow;
+  if (ack == nullptr) return Urgency::kNow;
+  return ack->can_wait ? Urgency::kCanWait : Urgency::kPrompt;
 }
 
 // These are short, and a peer takes their delay for a failure or holds its writes for them.

@@ -22,6 +22,8 @@ enum class Urgency : uint8_t {
   kCanWait,
   // Other entries.
   kSoon,
+  // Other acknowledgements, and commit points.
+  kPrompt,
   kNow,
 };
 

@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "io/net/read_ahead.h"
 #include "node/server/callers.h"
+#include "node/server/held_replies.h"
 #include "scheduler/bursts.h"
 
 namespace gimbal {
@@ -28,10 +29,6 @@ constexpr size_t kGatheredMax = 16;
 constexpr size_t kIdleBytesMax = size_t{64} * 1024;
 
 constexpr Duration kWarningInterval = 10s;
-
-// Replies are gathered for no longer than this, and more than this many bytes are worth a send.
-constexpr Duration kGatheringTimeMax = 2ms;
-constexpr size_t kGatheredBytesMax = size_t{16} * 1024;
 
 }  // namespace
 
@@ -83,14 +80,16 @@ class ClientPort::Connection final : private Watcher,
 
   bool resumed() const { return resumed_; }
 
-  bool MayGather(Instant now) {
-    if (stream_.Output().empty() || stream_.Unsent() >= kGatheredBytesMax || input_.stalled ||
-        broken_ || !session_->ExpectsRepliesSoon()) {
-      return false;
-    }
-    const bool is_late_anyway = bursts_.put_off() > InputQueue::kShedAfter;
-    if (!send_by_) send_by_ = now + (is_late_anyway ? InputQueue::kShedAfter : kGatheringTimeMax);
-    return now < *send_by_;
+  // Nothing if its replies must leave now. See Flush() of the port.
+  std::optional<Instant> HeldUntil(bool gathers, Duration tick, Instant now) {
+    const bool is_short = !stream_.Output().empty() && stream_.Unsent() < HeldReplies::kBytesMax;
+    if (!is_short || input_.stalled || broken_) return std::nullopt;
+    if (gathers && session_->ExpectsRepliesSoon() && held_.Gathers(bursts_.put_off(), now))
+      return Instant{};
+    const bool only_awaits_peers = session_->IsMultiplexed() && !session_->Idle() &&
+                                   session_->Ready() && !input_.ended && !IsQueued() &&
+                                   !bursts_.has_more();
+    return only_awaits_peers ? held_.NextTick(tick, now) : std::nullopt;
   }
 
   // Returns false when the connection is over.
@@ -106,6 +105,7 @@ class ClientPort::Connection final : private Watcher,
                           {client.port, stream_.Release(), std::move(client), std::move(input)});
       return false;
     }
+    held_.NoteFlush(stream_.Unsent() > 0, now);
     const bool writable = std::exchange(writable_, false) || !stream_.Blocked();
     if (broken_ || (writable && !stream_.Flush()) || !MayStay(now)) return false;
     session_->NoteOutputTaken();
@@ -124,7 +124,6 @@ class ClientPort::Connection final : private Watcher,
     // A session that is not ready is still offered one read, so that it knows that input waits.
     stream_.SetReading(ready || !input_.stalled ? !input_.ended : ShouldReadAhead());
     woken_ = resumed_ = false;
-    send_by_.reset();
     return true;
   }
 
@@ -296,7 +295,9 @@ class ClientPort::Connection final : private Watcher,
     const uint64_t writes_before = session_->writes();
     meters.BeginInput(std::min(LastArrival(), port_.TurnBegan() - put_off));
     session_->NotePutOff(put_off);
+    const size_t unsent = stream_.Unsent();
     const size_t taken = session_->Receive(input);
+    if (stream_.Unsent() > unsent) held_.NotePromptReply();
     meters.EndInput();
     const uint64_t requests = session_->requests() - before;
     port_.unread_.CountRequests(ClassOfWork(), requests, put_off);
@@ -382,8 +383,7 @@ class ClientPort::Connection final : private Watcher,
   // Once it has been placed among those that work.
   std::optional<uint16_t> works_at_;
   Caller caller_;
-  // Set while its replies are being gathered.
-  std::optional<Instant> send_by_;
+  HeldReplies held_;
   // Since the last flush, a request that had to wait has been answered.
   bool resumed_ = false;
   Input input_;
@@ -458,20 +458,21 @@ void ClientPort::Warn(std::string_view text) {
   spdlog::warn("{}", text);
 }
 
-void ClientPort::Flush(bool gathers) {
+void ClientPort::Flush(bool gathers, Duration tick) {
   const Instant now = loop_.Now();
   while (Connection* stranger = strangers_.NextUnwelcome(now)) stranger->TurnAway();
   if (now >= review_at_) {
     review_at_ = Instant::max();
     for (const auto& connection : connections_) connection->ReviewReadAhead();
   }
-  FlushWoken(gathers, now);
-  if (shard_.client_memory().Reclaim(now) > 0) FlushWoken(/*gathers=*/false, now);
+  FlushWoken(gathers, tick, now);
+  if (shard_.client_memory().Reclaim(now) > 0) FlushWoken(/*gathers=*/false, {}, now);
   unread_.EndTurn();
   flushed_at_ = now;
 }
 
-void ClientPort::FlushWoken(bool gathers, Instant now) {
+void ClientPort::FlushWoken(bool gathers, Duration tick, Instant now) {
+  next_flush_ = Instant::max();
   // Replies that have waited for a peer have been through this queue once, and make the tail.
   flushing_.swap(gathering_);
   gathering_.clear();
@@ -481,8 +482,9 @@ void ClientPort::FlushWoken(bool gathers, Instant now) {
   }
   woken_.clear();
   for (Connection* connection : flushing_) {
-    if (gathers && connection->MayGather(now)) {
+    if (const std::optional<Instant> until = connection->HeldUntil(gathers, tick, now)) {
       gathering_.push_back(connection);
+      next_flush_ = std::min(next_flush_, *until);
     } else if (!connection->Flush(now)) {
       std::erase(resumable_, connection);
       connections_.erase(connection);

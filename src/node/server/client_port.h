@@ -46,12 +46,13 @@ class ClientPort {
   bool CanResume() const {
     return !resumable_.empty() || !woken_.empty() || unread_.ReadyAt() == Instant{};
   }
-  // The last Flush() kept some replies back.
-  bool HasGathered() const { return !gathering_.empty(); }
+  // When the replies are due that the last Flush() kept back, as for Mesh::NextFlush().
+  Instant NextFlush() const { return next_flush_; }
 
   // Sends replies, and closes the connections that are over. With `gathers`, a connection that
   // expects more replies soon keeps those that it has, briefly, so that one send carries them all.
-  void Flush(bool gathers);
+  // On a multiplexed connection, replies that have waited for peers also keep to the links' `tick`.
+  void Flush(bool gathers, Duration tick);
 
   const InputQueue& input_queue() const { return unread_; }
 
@@ -64,7 +65,7 @@ class ClientPort {
   // Thread-safe.
   void Take(ClientSpread::Dealt dealt);
   void Accept(ClientSpread::Dealt dealt);
-  void FlushWoken(bool gathers, Instant now);
+  void FlushWoken(bool gathers, Duration tick, Instant now);
   bool TakesAReservedDescriptor(const Socket& socket) const;
   // Logs it, unless there has just been a warning.
   void Warn(std::string_view text);
@@ -81,6 +82,7 @@ class ClientPort {
   InputQueue unread_{loop_.clock()};
   uint64_t accepted_ = 0;
   Instant flushed_at_;
+  Instant next_flush_ = Instant::max();
   Strangers<Connection> strangers_;
   Instant next_warning_at_;
   // Of the connections that have been refused to read ahead.

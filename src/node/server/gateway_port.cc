@@ -53,7 +53,8 @@ Worker::Setup GatewayPort::SetupFor(ServerInfo self, size_t threads, size_t memo
                       .cluster = {.timeout = timeouts.request,
                                   .requests_max = memory_bytes / threads / kBytesPerRequest,
                                   .large_apart = true,
-                                  .looks_up_ahead = true},
+                                  .looks_up_ahead = true,
+                                  .carries_many = true},
                       .timeouts = timeouts,
                       .workers = threads,
                       .memory_shares = threads};

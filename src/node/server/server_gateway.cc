@@ -30,6 +30,7 @@ gateway::Worker::Setup SetupFor(const GatewayFlags& flags, const ServerInfo& ser
                                                        threads, pool.ClientLimit(), {});
   setup.cluster.seeds = {Endpoint{own.host, own.port}.ToString()};
   setup.cluster.zone = server.zone;
+  setup.cluster.home = setup.cluster.seeds.front();
   if (server.has_tls) setup.cluster.login.tls_ca_file = gateway::Network::kServersOwnTls;
   setup.users = credentials.users.value_or(Users());
   setup.scripts_are_off = credentials.scripts_are_off;

@@ -26,14 +26,17 @@ void PauseBetweenPolls() {
   PauseCpu(kPauses);
 }
 
-Mesh::Ticks LinkTicks(const Scheduler& scheduler, const InputQueue& input) {
+Mesh::Ticks LinkTicks(Shard& shard, const InputQueue& input) {
+  const Scheduler& scheduler = shard.scheduler();
+  const Duration congested = shard.tablets().peers().CongestionTick();
   // Writes that were left unread come in bunches, and would all seem to be in a hurry.
   constexpr Duration kTickInOverload = 1200us;
-  if (input.overloaded()) return {kTickInOverload, kTickInOverload};
+  if (input.overloaded()) return {kTickInOverload, kTickInOverload, congested};
   // See journal/gathering-entries.md.
   constexpr Duration kGatheringMax = 400us;
   return {.can_wait = scheduler.LinkTick(),
-          .soon = scheduler.GathersOutput() ? kGatheringMax : 0us};
+          .soon = scheduler.GathersOutput() ? kGatheringMax : 0us,
+          .congested = congested};
 }
 
 ShardOptions CountedBy(KernelCounts& kernel, ShardOptions options) {
@@ -167,8 +170,9 @@ void ShardThread::CloseDisk() {
 void ShardThread::Turn() {
   const bool had_queued = shard_.RunQueuedRequests();
   const bool has_input = had_queued || mesh_.HasOwn() || clients_.CanResume();
-  const Instant next_flush = mesh_.NextFlush(LinkTicks(shard_.scheduler(), clients_.input_queue()));
-  const bool has_output = next_flush == Instant{} || clients_.HasGathered();
+  const Instant next_flush =
+      std::min(mesh_.NextFlush(LinkTicks(shard_, clients_.input_queue())), clients_.NextFlush());
+  const bool has_output = next_flush == Instant{};
   const bool stays_awake =
       has_input || has_output || shard_.scheduler().StaysAwake() || !shard_.inbox().BeginSleep();
   if (!stays_awake && next_flush != Instant::max()) link_tick_.Set(next_flush);
@@ -196,8 +200,9 @@ void ShardThread::NoteCpuWait(Duration total) {
 
 // Peers go before clients, since a write still has their round trip ahead of it.
 void ShardThread::SendAll() {
-  mesh_.Flush(LinkTicks(shard_.scheduler(), clients_.input_queue()));
-  clients_.Flush(shard_.scheduler().GathersOutput());
+  const Mesh::Ticks ticks = LinkTicks(shard_, clients_.input_queue());
+  mesh_.Flush(ticks);
+  clients_.Flush(shard_.scheduler().GathersOutput(), ticks.congested);
 }
 
 void ShardThread::OnMessage(NodeId from, const Message& message) {

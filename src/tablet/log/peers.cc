@@ -21,7 +21,20 @@ constexpr size_t kShortListMax = 256;
 // Ticks come a little early or late; a ping should not slip by a whole one.
 constexpr Duration kPingSlack = 5ms;
 
+// A millisecond in a minute.
+constexpr Duration kLeastRisesByPing = 1us;
+// A ping waits about this long for the turn of a shard that is busy, with nothing else amiss.
+constexpr Duration kQueueingOfATurn = 500us;
+constexpr int kQueuesInATick = 2;
+// A write waits for three of them at most.
+constexpr Duration kCongestionTickMax = 20ms;
+
 }  // namespace
+
+Duration Peers::CongestionTick() const {
+  return std::clamp((queueing_.usual() - kQueueingOfATurn) * kQueuesInATick, 0ns,
+                    kCongestionTickMax);
+}
 
 void Peers::Need(const Nodes& nodes) {
   for (const NodeId node : nodes) {
@@ -142,6 +155,8 @@ void Peers::OnPong(NodeId from, const Pong& pong) {
   peer.answered_ping_at = std::max(peer.answered_ping_at, pong.ping_sent_at);
   peer.room = pong.room;
   peer.round_trip = std::max(round_trip, peer.round_trip * 7 / 8);
+  peer.least_round_trip = std::min(round_trip, peer.least_round_trip + kLeastRisesByPing);
+  queueing_.Note(round_trip - peer.least_round_trip);
   if (peer.list_withheld && peer.answered_ping_at >= peer.long_list_sent_at) {
     peer.ping_soon = any_ping_soon_ = true;
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/latency_counts.h"
+#include "base/queueing.h"
 #include "tablet/context.h"
 #include "tablet/log/replicas.h"
 #include "wire/report_messages.h"
@@ -43,6 +44,8 @@ class Peers {
   Duration CutOffFor(Instant now) const { return cut_off_at_ ? now - *cut_off_at_ : Duration{}; }
   // The peers that reach this shard, and say that they do not reach each other.
   std::vector<ServersApart> PeersApart() const;
+  // How far apart the packets on each link should be, by the time that pings spend in queues.
+  Duration CongestionTick() const;
   // Adds the pings that have been answered since the last call.
   void TakeLinkCounts(LinkCountsByServer& counts);
 
@@ -53,6 +56,8 @@ class Peers {
     Instant answered_ping_at = Instant::min();
     // The longest lately.
     Duration round_trip{};
+    // It rises slowly, in case the link itself has become longer.
+    Duration least_round_trip = 1h;
     // When it was last sent a ping that listed many tablets.
     Instant long_list_sent_at = Instant::min();
     // The last ping listed none, because that one was still unanswered.
@@ -81,6 +86,7 @@ class Peers {
   // it is slow. Their silence is not reported.
   std::map<NodeId, Instant> probed_at_;
   LinkCountsByServer link_counts_;
+  Queueing queueing_;
   std::optional<Instant> cut_off_at_;
   bool any_ping_soon_ = false;
 };

@@ -63,6 +63,9 @@ struct Options {
   // The client's zone, as servers name theirs with --zone. A read then goes to a copy in that zone,
   // unless that is slow, missing or still being filled. Only with Gimbal's policy.
   std::string zone;
+  // "host:port" of a server on the client's own machine, as the map names it. Its copies come even
+  // before the zone's.
+  std::string home;
   // Servers run this client's requests when they have no others, which keeps a bulk job out of
   // others' latency. It is off because it slows the client; turn it on for loads and exports. See
   // journal/leaving-sockets-unread.md.
@@ -75,6 +78,11 @@ struct Options {
   // with Gimbal's policy. It is off because fork() waits for look-ups; turn it on in a program that
   // does not fork (journal/bugs/bug-a-move-to-a-new-server-waits-for-a-lost-name-server.md).
   bool looks_up_ahead = false;
+  // Each write's outcome replaces that of the client's last write to its slot, instead of staying
+  // for 75 s beside it. Only with Gimbal's policy. It is off because a client that seldom writes a
+  // slot twice gains nothing for 8 bytes more; turn it on at over 500 writes a second
+  // (journal/gathering-at-gateways.md).
+  bool carries_many = false;
 };
 
 enum class Outcome : uint8_t {
@@ -152,6 +160,9 @@ class Transaction {
   Transaction& Watch(std::string_view key, std::string_view stamp);
   Transaction& Add(Words command);
   Transaction& Add(std::initializer_list<std::string_view> command) { return Add(Words(command)); }
+  // For commands that stand for separate requests: the version rises by one for each that writes.
+  // It needs Client::has_only_current_servers(), and no watch.
+  void RunInTurn() { is_in_turn_ = true; }
 
  private:
   friend class Client;
@@ -161,6 +172,7 @@ class Transaction {
   std::vector<std::string> commands_;
   std::optional<std::string> key_;
   bool writes_ = false;
+  bool is_in_turn_ = false;
 };
 
 // With any of these set, a write needs a Gimbal server, whatever the policy.
@@ -246,6 +258,9 @@ class Client {
   [[nodiscard]] bool Call(std::initializer_list<std::string_view> command, Callback done) {
     return Call(Words(command), std::move(done));
   }
+  // Call() for a command that only reads keys of that slot, and picks nothing at random. Equal ones
+  // that wait for the same packet are fetched once, which is as linearizable, and spares a hot key.
+  [[nodiscard]] bool SharedRead(uint16_t slot, Words command, Callback done, Timeout timeout = {});
   // FLUSHALL with an end. It asks for the time left before each step, which gets no more than that.
   // When none is left it stops, as kUncertain.
   using TimeLeft = std::function<std::chrono::nanoseconds()>;
@@ -279,6 +294,10 @@ class Client {
   // The latest reason for a retry, such as the server that could not be reached. It explains why
   // the client is not ready.
   const std::string& last_trouble() const;
+  // With Options::carries_many: whether no server is of a release before 0.4.0.
+  bool has_only_current_servers() const;
+  // A number that the slots of one tablet share, as far as the client knows.
+  uint16_t TabletOf(uint16_t slot) const;
   size_t unfinished() const;
   const Counters& counters() const;
   // The servers' Unix time in milliseconds, within about a second, for dating a ONCE of one's own.

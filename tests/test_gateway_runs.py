@@ -1,0 +1,105 @@
+"""What a gateway makes of long pipelines, late keys and full servers."""
+
+import itertools
+import time
+
+import pytest
+
+from harness import Error, key_in, members, pause_together, wait_until
+
+# No server is replaced for being paused.
+PATIENT = {"coordinator_flags": ["--grace-ms", 60_000], "disks": False}
+
+
+def connect_to_proxy(cluster, *flags):
+    proxy = cluster.connect(cluster.add_proxy(*flags).name)
+    wait_until(lambda: proxy.call("SET", "k", 0) == "OK", "the proxy to connect")
+    return proxy
+
+
+def errors(replies):
+    return [reply for reply in replies if isinstance(reply, Error)]
+
+
+@pytest.fixture
+def cluster(new_cluster):
+    return new_cluster(servers=3)
+
+
+@pytest.fixture
+def proxy(cluster):
+    return connect_to_proxy(cluster, "--timeout-ms", 30_000)
+
+
+def test_a_pipeline_of_writes_to_one_key_takes_few_round_trips(cluster, proxy):
+    assert proxy.pipeline([("INCR", "k")] * 2000) == list(range(1, 2001))
+    stats = [cluster.connect(server.name).call("INFO", "stats") for server in cluster.servers]
+    assert sum(int(text.split("commands_processed:")[1].split()[0]) for text in stats) < 1000
+
+
+def test_commands_on_one_slot_keep_their_order_and_their_own_replies(proxy):
+    large = "v" * 200_000
+    commands, expected = [], []
+    for number in range(300):
+        value = large if number % 100 == 50 else str(number)
+        commands += [("SET", "{a}data", value), ("RENAME", "{a}data", "{a}ready"),
+                     ("LLEN", "{a}ready"), ("MGET", "{a}data", "{a}ready")]
+        expected += ["OK", "OK", "WRONGTYPE", [None, value]]
+    replies = proxy.pipeline(commands)
+    assert [getattr(reply, "code", reply) for reply in replies] == expected
+
+
+def test_every_write_of_a_pipeline_shows_a_new_version(proxy):
+    replies = proxy.pipeline([("SETV", "k", 1), ("INCR", "k"), ("GETV", "k"), ("INCR", "k")] * 50)
+    versions = [reply if at % 4 == 0 else reply[1]
+                for at, reply in enumerate(replies) if at % 2 == 0]
+    assert versions == sorted(set(versions))
+
+
+def test_a_long_pipeline_has_one_timeout(new_cluster):
+    cluster = new_cluster(servers=3, **PATIENT)
+    proxy = connect_to_proxy(cluster, "--timeout-ms", 500)
+    pause_together(cluster.servers)
+
+    def is_timely():
+        began = time.monotonic()
+        replies = proxy.pipeline([("GET", f"key{number}") for number in range(4000)])
+        took = time.monotonic() - began
+        assert {reply.code for reply in replies} == {"TRYAGAIN"}
+        # Otherwise the next pipeline would be refused for this one's sake.
+        time.sleep(0.6)
+        return took < 1
+
+    # A busy machine can make an answer late, but cannot make several timeouts look like one.
+    wait_until(is_timely, "all answers within a second", timeout=20)
+
+
+@pytest.mark.parametrize("late_keys, value", [(512, "v"), (3000, "v"), (1, "v" * 2000)],
+                         ids=["512", "3000", "long-replies"])
+def test_late_keys_of_an_mget_fail_no_sound_ones(new_cluster, late_keys, value):
+    cluster = new_cluster(servers=6, **PATIENT)
+    proxy = connect_to_proxy(cluster, "--timeout-ms", 8000)
+    tablets = cluster.tablets(0, 16383)
+    stalled, serving = next((one, other) for one in tablets for other in tablets
+                            if not set(members(one)) & set(members(other)))
+    late, sound = ([key_in(first + number % (last - first), number) for number in range(count)]
+                   for (first, last), count in [(stalled["slots"], late_keys),
+                                                (serving["slots"], 1000)])
+    assert proxy.call("MSET", *(word for key in sound for word in (key, value))) == "OK"
+    pause_together([cluster[name] for name in members(stalled)])
+    values = proxy.call("MGET", *late, *sound)
+    assert len(errors(values[:late_keys])) == late_keys
+    assert values[late_keys:] == [value] * len(sound)
+
+
+def test_a_full_cluster_takes_overwrites(new_cluster):
+    cluster = new_cluster(servers=3, memory="32M", **PATIENT)
+    client, keys = cluster.client(), [f"{{k}}{number}" for number in range(20_000)]
+    assert not errors(client.pipeline([("SET", key, "old") for key in keys]))
+    proxy = connect_to_proxy(cluster, "--timeout-ms", 30_000)
+    for size in (100_000, 100):
+        count = itertools.count()
+        while client.call("SET", f"{{k}}ballast{size}.{next(count)}", "v" * size) == "OK":
+            pass
+    assert not errors(proxy.pipeline([("SET", key, "new") for key in keys]))
+    assert proxy.call("SET", "{k}another", "v" * 100_000).code == "OOM"
