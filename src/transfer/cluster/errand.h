@@ -15,7 +15,8 @@ namespace gimbal::transfer {
 // a microsecond. These come on top of the bytes themselves.
 inline constexpr size_t kCostOfARequest = 2048;
 inline constexpr size_t kCostOfARecord = 256;
-inline constexpr size_t kCostOfAWord = 64;
+inline constexpr size_t kCostOfALookup = 48;
+inline constexpr size_t kCostOfAWord = 24;
 
 // One request. Its words need last only until the courier asks the same thread for another.
 struct Job {

@@ -92,7 +92,7 @@ bool Forecast::Ask(size_t cost, Job& job) {
       // That is one byte more than a plain number has.
       words.insert(words.end(), {"4", "GETRANGE", key, "0", "32"});
     }
-    job.cost += (words.size() - had) * kCostOfAWord + key.size();
+    job.cost += kCostOfALookup + (words.size() - had) * kCostOfAWord + key.size();
   }
   if (question_ == Question::kExistence) words[3] = job.text = std::to_string(asked_ + 1);
   return true;

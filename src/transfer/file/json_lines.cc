@@ -48,7 +48,9 @@ std::optional<std::string_view> TextOf(ondemand::value value, ondemand::document
   return text.substr(0, text.find_last_not_of(kJsonSpaces) + 1);
 }
 
-bool IsBlankLine(std::string_view line) { return line.find_first_not_of(kJsonSpaces) == line.npos; }
+bool IsBlankLine(std::string_view line) {
+  return !line.starts_with('{') && line.find_first_not_of(kJsonSpaces) == line.npos;
+}
 
 // Parses the lines of one file.
 class JsonRows {
@@ -73,7 +75,8 @@ class JsonRows {
   }
 
  private:
-  absl::StatusOr<Row> ParseObject(std::string_view text) {
+  // The parser is made of small steps, which are slow unless they are all inlined.
+  [[gnu::flatten]] absl::StatusOr<Row> ParseObject(std::string_view text) {
     // The parser reads a little past the end.
     const size_t capacity = text.size() + simdjson::SIMDJSON_PADDING;
     const char* padded = text.data();
@@ -84,7 +87,7 @@ class JsonRows {
     row_.clear();
     for (ondemand::field field : line.get_object()) {
       const std::string_view name = field.unescaped_key();
-      if (const auto value = TextOf(field.value(), line, 1)) row_.push_back({name, *value});
+      if (const auto value = TextOf(field.value(), line, 1)) row_.emplace_back() = {name, *value};
     }
     if (!line.current_location().error()) return absl::AbortedError("it goes on after its object");
     if (row_.empty()) return absl::AbortedError("it has no key");

@@ -66,7 +66,7 @@ absl::Status RowWriter::Add(Row row) {
   for (const collection::Pair& cell : row) {
     if (&cell == &*key) continue;
     if (!collection::FitsInAPage({cell.key, cell.value})) return TooLarge(cell.key);
-    collection::AppendPair(cell, fields_);
+    if (piece_.keeps_items()) collection::AppendPair(cell, fields_);
   }
   if (fields_.size() > collection::Collection::kFlatBytesMax) {
     AddLargeHash();
