@@ -268,6 +268,14 @@ def test_no_write_runs_after_a_counter_that_fails(new_cluster, tmp_path):
         assert client.call("GET", "later") is None, failing
 
 
+def test_a_failure_among_joined_commands_is_given_its_own_number(new_cluster, tmp_path):
+    cluster, file = new_cluster(servers=3, disks=False), tmp_path / "commands"
+    cluster.client().call("SET", "{a}text", "words")
+    file.write_text("RPUSH {a}l 1\n" * 3 + "SADD {a}s 1\n" * 2 + "SADD {a}text 1\n" * 2)
+    assert "command 6, slot 15495: WRONGTYPE" in transfer(cluster, "import", "--file", file).stderr
+    assert cluster.client().call("LLEN", "{a}l") == 3
+
+
 def test_a_transaction_may_stop_at_its_first_error(new_cluster):
     client = new_cluster(servers=3, disks=False).client()
     assert client.call("TRANSACT", "k", "UNTILERROR", 2, "INCR", "k", 2, "INCR", "k") == "OK"

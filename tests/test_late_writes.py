@@ -197,6 +197,13 @@ def test_an_import_repeats_any_write_under_its_name(tmp_path, command):
     assert result.returncode == 0 and sequences(names) == ["1", "1"]
 
 
+def test_an_import_sends_one_by_one_the_commands_of_a_batch_that_is_refused(tmp_path):
+    # As a server of 0.3.0 refuses every batch.
+    for count in (1, 3):
+        names, result = import_with_replies(tmp_path, "SET k 1\n" * count, ["-ERR syntax error"])
+        assert result.returncode == 0 and len(set(names)) == 1 + count
+
+
 class NotesCommands(OwnsEverySlot):
     def write(self, words):
         return "+OK"

@@ -99,6 +99,22 @@ void ATransactionPopsManyElementsInAMove(Story& s) {
   s.See("LPOP l", LongName(1000));
 }
 
+// Before its keys have arrived they look absent, and the commands then all succeed.
+void ABatchStopsAtAnErrorThatOnlyAPullShows(Story& s) {
+  s.traffic.Hush();
+  s.See("SET count 5", "+OK");
+  s.See("SET text words", "+OK");
+  const auto bulk = s.Lose<SlotPull>();
+  s.MoveTo(s.Outsider());
+  Command batch = Story::Parse("TRANSACT count UNTILERROR");
+  for (const char* key : {"count", "text", "later"}) {
+    batch.insert(batch.end(), {"2", "INCR", KeyIn(Story::kSlot, key)});
+  }
+  SeeAfterFewPulls(s, batch, "*2\r\n:1\r\n-ERR value is not an integer", 4);
+  s.See("GET count", "6");
+  s.See("EXISTS later", ":0");
+}
+
 // One more key has expired whenever the owner has answered about the last.
 void AScriptAtABackupChasesNoExpiringKeys(Story& s) {
   constexpr size_t kKeys = 1000;
@@ -156,6 +172,7 @@ std::vector<Script> RerunStories() {
        AScriptsTimeIsNotBeforeThatOfAnEarlierOne},
       {"many-fields-are-deleted-in-a-move", ManyFieldsAreDeletedInAMove},
       {"a-transaction-pops-many-elements-in-a-move", ATransactionPopsManyElementsInAMove},
+      {"a-batch-stops-at-an-error-that-only-a-pull-shows", ABatchStopsAtAnErrorThatOnlyAPullShows},
       {"a-script-at-a-backup-chases-no-expiring-keys", AScriptAtABackupChasesNoExpiringKeys},
       {"a-backup-counts-a-hash-whose-fields-keep-expiring",
        ABackupCountsAHashWhoseFieldsKeepExpiring},
