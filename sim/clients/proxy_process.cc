@@ -1,7 +1,9 @@
 #include "sim/clients/proxy_process.h"
 
 #include <deque>
+#include <utility>
 
+#include "base/check.h"
 #include "client/resp_reader.h"
 #include "client/resp_writer.h"
 #include "gateway/session.h"
@@ -17,7 +19,11 @@ constexpr size_t kRequestsOfAProxyMax = 100'000;
 class ProxyConnection final : gateway::Session::Link {
  public:
   ProxyConnection(gateway::SessionServices& services, ClientProcess& process)
-      : process_(process), session_(services, *this) {}
+      : process_(process), session_(services, *this) {
+    if (number_ % 3 != 0) return;
+    session_.Receive("GIMBAL OPTIONS ordered yes split-multi yes\r\n");
+    CHECK(std::exchange(output_, {}) == "+OK\r\n");
+  }
 
   void Send(check::Request request, ProxyProcess::Done done) {
     request.op.connection = number_;

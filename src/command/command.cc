@@ -118,7 +118,7 @@ Route Commands::Resolve(Args& args, ClientState& client, Reply& reply) {
   if (client.users_version != users_version_) [[unlikely]]
     CheckLogin(client);
   const Caller caller{client.rights, client.user.get(), scripts_are_off_,
-                      client.may_span_slots && !client.multi.open};
+                      client.may_span_slots && (!client.multi.open || client.gateway.splits_multi)};
   Route route = CheckRequest(args, caller, reply, client.matching_work);
   ++client.requests;
   client.last_command = route.counted_as;
@@ -166,7 +166,9 @@ Route Commands::ResolveForTransaction(const Route& route, Args& args, ClientStat
     case InMulti::kRunsAtOnce:
       return route;
     case InMulti::kExecutes: {
-      const Route exec = PrepareExec(command, client.multi, exec_request_, reply);
+      const Route exec =
+          PrepareExec(command, client.multi, client.may_span_slots && client.gateway.splits_multi,
+                      exec_request_, reply);
       exec_args_.assign(exec_request_.begin(), exec_request_.end());
       args = exec_args_;
       return exec;

@@ -11,7 +11,8 @@ void Lanes::SetPassesLoginsOn(bool passes) {
 
 std::shared_ptr<Lane> Lanes::For(const ClientState& client) {
   if (client.rights == Rights::kNone) return nullptr;
-  Lane::Key key{client.IsBatch(), client.CostMaxMs()};
+  // Not the connection's own limit of cost, or one client could have dozens of lanes opened.
+  Lane::Key key{client.IsBatch(), client.user == nullptr ? uint8_t{0} : client.user->cost_max_ms};
   if (passes_logins_on_ && client.user != nullptr) {
     key.user = client.user->name;
     key.password = client.user->password;

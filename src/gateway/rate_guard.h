@@ -13,8 +13,9 @@ inline constexpr std::string_view kOverItsRate = "this user has passed its max-r
 inline bool MayRunForItsRate(const Route& route, Args args, const ClientState& client,
                              Instant now) {
   if (client.rate_limit == nullptr || !route.slot) return true;
-  const size_t commands =
-      route.must_be_split ? (args.size() - 1) / route.command->keys.step : route.commands;
+  const size_t commands = route.must_be_split && route.command->split != Split::kNever
+                              ? (args.size() - 1) / route.command->keys.step
+                              : route.commands;
   return client.rate_limit->Take(commands, client.user->rate_max, now);
 }
 

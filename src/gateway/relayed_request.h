@@ -36,7 +36,9 @@ struct RelayedRequest {
     kWait,   // Not sent: a write that has been answered is on all its copies.
   };
 
-  bool IsPart() const { return form == Form::kPart || form == Form::kLastPart; }
+  bool IsPart() const {
+    return form == Form::kPart || form == Form::kLastPart || is_of_a_split_multi;
+  }
 
   bool IsSameReadAs(const RelayedRequest& other) const {
     return may_share_result && other.may_share_result &&
@@ -59,7 +61,7 @@ struct RelayedRequest {
   uint8_t key_at = 0;
   bool is_read = false;
   bool writes = false;
-  // Such as FLUSHALL.
+  // Such as FLUSHALL, or any write of a client that has asked for order across slots.
   bool writes_any_key = false;
   // It was refused because an earlier request was.
   bool was_stopped = false;
@@ -73,6 +75,8 @@ struct RelayedRequest {
   // Also set for reads that are not sent as plain ones: SCAN, DBSIZE, and an EXEC with no write.
   bool has_read_deadline = false;
   bool is_sweep = false;
+  // See SplitTransaction.
+  bool is_of_a_split_multi = false;
   // It is under way, and its server has said that it is large.
   bool has_reserved_reply = false;
   // A scan by a user who may see only some keys.

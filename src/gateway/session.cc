@@ -85,7 +85,7 @@ bool Session::CanResendFirst() const {
 }
 
 bool Session::CanResume() const {
-  return CanResendFirst() || (IsSpreading() && HasRoom()) || (IsSurveying() && !survey_sleeps_);
+  return CanResendFirst() || MaySpread() || (IsSurveying() && !survey_sleeps_);
 }
 
 size_t Session::Receive(std::string_view input) {
@@ -179,6 +179,7 @@ void Session::RelayOnKeys(const Route& route, Args args) {
   const bool is_exec = command.in_multi == InMulti::kExecutes;
   const Form form = is_exec ? Form::kExec : IsMGet(args) ? Form::kMGet : Form::kPlain;
   const bool sweeps = route.counted_as->sweeps || route.spans_slots;
+  last_runs_alone_ |= MustAwaitEarlierOnes(route);
   RelayedRequest& request = sweeps ? EnqueueAlone(form, args, route.writes)
                                    : Enqueue(form, args, !route.writes && !is_exec);
   if (is_exec && !route.writes) NoteThatItOnlyReads(request);
@@ -196,7 +197,7 @@ RelayedRequest& Session::EnqueueAlone(Form form, Args args, bool writes) {
   const client::CommandKind kind = client::KindOf(args[0]);
   request.is_sweep = kind == client::CommandKind::kCountKeys ||
                      kind == client::CommandKind::kFlush || kind == client::CommandKind::kWaitAof;
-  request.writes_any_key = kind == client::CommandKind::kFlush;
+  request.writes_any_key |= kind == client::CommandKind::kFlush;
   return request;
 }
 
@@ -231,12 +232,12 @@ RelayedRequest& Session::Enqueue(Form form, Args args, bool is_read) {
   request.is_over_its_rate = is_over_its_rate_;
   request.key_at = route_.key_at;
   request.writes = route_.writes;
+  request.writes_any_key = route_.writes && terms_.is_ordered();
   request.place = places_.last();
   request.protocol = client_.protocol;
   request.is_read = request.may_share_result = request.has_read_deadline = is_read;
   request.round = round_;
-  const Arrival& arrival =
-      form == Form::kElement || request.IsPart() ? spread_arrival_ : input_arrival_;
+  const Arrival& arrival = route_.must_be_split ? spread_arrival_ : input_arrival_;
   request.arrived = arrival.at;
   request.deadline =
       DeadlineFor(request, std::min(now_, arrival.at + excused_ - arrival.excused_before));
@@ -450,10 +451,13 @@ void Session::Recount(RelayedRequest& request) {
 }
 
 size_t Session::MemoryBytes() const {
+  size_t of_split_multis = 0;
+  for (const SplitTransaction& one : split_multis_) of_split_multis += one.MemoryBytes();
   // The library keeps a copy of each request for its retries.
-  return 2 * bytes_ + split_.MemoryBytes() + costly_args_.MemoryBytes() + order_.MemoryBytes() +
-         parser_.MemoryBytes() + local_reply_.capacity() + client_.MemoryBytes() +
-         writes_.MemoryBytes() + stops_.MemoryBytes() + catch_up_.MemoryBytes();
+  return 2 * bytes_ + of_split_multis + split_.MemoryBytes() + costly_args_.MemoryBytes() +
+         order_.MemoryBytes() + parser_.MemoryBytes() + local_reply_.capacity() +
+         client_.MemoryBytes() + writes_.MemoryBytes() + stops_.MemoryBytes() +
+         catch_up_.MemoryBytes();
 }
 
 void Session::ReleaseSpareMemory() {

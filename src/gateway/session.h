@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <list>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -13,10 +14,12 @@
 #include "gateway/catch_up.h"
 #include "gateway/key_order.h"
 #include "gateway/key_stops.h"
+#include "gateway/order_across_slots.h"
 #include "gateway/pauses.h"
 #include "gateway/relayed_request.h"
 #include "gateway/run.h"
 #include "gateway/split_request.h"
+#include "gateway/split_transaction.h"
 #include "gateway/terms.h"
 #include "gimbal/client.h"
 
@@ -176,7 +179,15 @@ class Session {
   };
 
   bool HasRoom() const;
-  bool IsSpreading() const { return split_.HasMore(); }
+  bool IsSpreading() const {
+    return split_.HasMore() || (!split_multis_.empty() && split_multis_.back().HasMore());
+  }
+  bool MaySpread() const {
+    return IsSpreading() && HasRoom() && (!spread_waits_ || requests_.empty());
+  }
+  bool MustAwaitEarlierOnes(const Route& route) {
+    return terms_.is_ordered() && across_slots_.MustAwaitEarlierOnes(route) && !requests_.empty();
+  }
   bool CanResendFirst() const;
   // It waits for what the other threads have to say to INFO or the like.
   bool IsSurveying() const { return client_.procedure != nullptr; }
@@ -194,6 +205,9 @@ class Session {
   void NoteThatItOnlyReads(RelayedRequest& request) const;
   void BeginSpreading(const Command& command, Args args);
   void Spread();
+  void SpreadCommand();
+  void SpreadTransaction();
+  void PassOnTransactionIfWhole(Protocol protocol);
   void EnqueueWhole();
   void FinishWhole(RelayedRequest& whole);
   void JoinLastElements();
@@ -261,6 +275,7 @@ class Session {
 
   std::deque<RelayedRequest> requests_;
   KeyOrder order_;
+  OrderAcrossSlots across_slots_;
   InputPlaces places_;
   KeyStops stops_;
   CatchUp catch_up_;
@@ -290,7 +305,11 @@ class Session {
   SplitRequest split_;
   // Of the parts that have left the front of `requests_`, until the last has.
   PartReplies part_replies_;
+  // The last may have parts left to send, and the first is gathering its replies.
+  std::list<SplitTransaction> split_multis_;
   Arrival spread_arrival_;
+  // The next part may go only when all earlier requests have ended.
+  bool spread_waits_ = false;
 
   // The command that waits in the queue of costly ones, if any.
   const Command* costly_ = nullptr;

@@ -63,6 +63,7 @@ void Session::Close() {
   std::deque<RelayedRequest>().swap(requests_);
   unblocked_.clear();
   split_.Clear();
+  split_multis_.clear();
   if (std::exchange(costly_, nullptr) != nullptr) std::erase(services_.costly, this);
   costly_args_.Clear();
   order_ = {};

@@ -1,4 +1,4 @@
-// The part of a session that relays a command whose keys span slots.
+// The part of a session that relays a command or a transaction whose keys span slots.
 
 #include <algorithm>
 #include <ranges>
@@ -8,29 +8,61 @@
 namespace gimbal::gateway {
 
 void Session::BeginSpreading(const Command& command, Args args) {
-  if (command.split == Split::kOneForEachKey) {
-    Reply(local_reply_, client_.protocol).Array(args.size() - 1);
-    Answer(local_reply_);
-  }
-  split_.Begin(command, args);
+  spread_waits_ = MustAwaitEarlierOnes(route_);
   spread_arrival_ = input_arrival_;
+  Reply reply(local_reply_, client_.protocol);
+  if (command.in_multi != InMulti::kExecutes) {
+    if (command.split == Split::kOneForEachKey) reply.Array(args.size() - 1);
+    split_.Begin(command, args);
+  } else if (auto cut = SplitTransaction::Cut(args, terms_.is_ordered())) {
+    split_multis_.push_back(*std::move(cut));
+  } else {
+    reply.Error("ERR transaction too large: it may have 65536 words");
+  }
+  if (!local_reply_.empty()) Answer(local_reply_);
   Spread();
 }
 
 void Session::Spread() {
-  while (IsSpreading() && HasRoom()) {
-    const Command& command = split_.command();
-    const Args part = split_.TakePart();
-    const Form form = command.split == Split::kOneForEachKey ? Form::kElement
-                      : split_.HasMore()                     ? Form::kPart
-                                                             : Form::kLastPart;
-    RelayedRequest& request = Enqueue(form, part, command.access == Access::kRead);
-    request.may_join_a_run = true;
-    order_.Add(request, SlotOfKey(part[1]));
-    Admit(request);
-    if (form == Form::kLastPart && request.is_read) EnqueueWhole();
+  while (MaySpread()) {
+    spread_waits_ = false;
+    split_.HasMore() ? SpreadCommand() : SpreadTransaction();
   }
-  if (!IsSpreading()) split_.Clear();
+  if (!split_.HasMore()) split_.Clear();
+}
+
+void Session::SpreadCommand() {
+  const Command& command = split_.command();
+  const Args part = split_.TakePart();
+  const Form form = command.split == Split::kOneForEachKey ? Form::kElement
+                    : split_.HasMore()                     ? Form::kPart
+                                                           : Form::kLastPart;
+  RelayedRequest& request = Enqueue(form, part, command.access == Access::kRead);
+  request.may_join_a_run = true;
+  order_.Add(request, SlotOfKey(part[1]));
+  Admit(request);
+  if (form == Form::kLastPart && request.is_read) EnqueueWhole();
+}
+
+void Session::SpreadTransaction() {
+  SplitTransaction& transaction = split_multis_.back();
+  spread_waits_ = terms_.is_ordered();
+  if (terms_.is_ordered() && transaction.HasFailedInPart()) {
+    transaction.GiveUpTheRest();
+    return PassOnTransactionIfWhole(client_.protocol);
+  }
+  const SplitTransaction::Part part = transaction.TakePart();
+  RelayedRequest& request = Enqueue(Form::kExec, part.exec, /*is_read=*/false);
+  request.is_of_a_split_multi = true;
+  if (!route_.writes) NoteThatItOnlyReads(request);
+  order_.Add(request, part.slot);
+  Admit(request);
+}
+
+void Session::PassOnTransactionIfWhole(Protocol protocol) {
+  if (!split_multis_.front().HasAllReplies()) return;
+  split_multis_.front().WriteReply(Reply(link_->Output(), protocol));
+  split_multis_.pop_front();
 }
 
 // A read that is refused in one part is repeated in all. So nothing on any of its keys may run
@@ -70,6 +102,10 @@ void Session::PassOn(const RelayedRequest& request) {
   if (!request.IsPart()) {
     link_->Output() += request.reply;
     return;
+  }
+  if (request.is_of_a_split_multi) {
+    split_multis_.front().AddReply(request.reply);
+    return PassOnTransactionIfWhole(request.protocol);
   }
   part_replies_.Add(request.reply);
   if (request.form != Form::kLastPart) return;

@@ -100,6 +100,7 @@ std::optional<TransactArguments> TransactArguments::Of(Args transact) {
 
 void QueueRequest(const Route& route, Args args, MultiState& multi, Reply& reply) {
   multi.AddSlot(*route.slot);
+  multi.cross_slot |= route.must_be_split;
   multi.writes |= route.writes;
   Queue(args, multi, reply);
 }
@@ -108,8 +109,8 @@ void QueueResult(std::string_view result, MultiState& multi, Reply& reply) {
   Queue(std::array<std::string_view, 2>{"", result}, multi, reply);
 }
 
-Route PrepareExec(const Command& exec, MultiState& multi, std::vector<std::string>& request,
-                  Reply& reply) {
+Route PrepareExec(const Command& exec, MultiState& multi, bool may_be_split,
+                  std::vector<std::string>& request, Reply& reply) {
   if (!multi.open) {
     reply.Error("ERR EXEC without MULTI");
     return {};
@@ -117,7 +118,8 @@ Route PrepareExec(const Command& exec, MultiState& multi, std::vector<std::strin
   MultiState ended = multi.End();
   if (ended.refused) {
     reply.Error("EXECABORT Transaction discarded because of previous errors.");
-  } else if (ended.cross_slot) {
+  } else if (ended.cross_slot &&
+             !(may_be_split && ended.watched.empty() && ended.failed_slots.empty())) {
     reply.Error(kCrossSlot);
   } else if (ended.LacksAWatch()) {
     ended.watch_refused ? reply.Error("EXECABORT Transaction discarded because WATCH was refused.")
@@ -138,6 +140,7 @@ Route PrepareExec(const Command& exec, MultiState& multi, std::vector<std::strin
             .slot = ended.slot,
             .writes = ended.writes || watches,
             .watches = watches,
+            .must_be_split = ended.cross_slot,
             .counted_as = &exec,
             .commands = std::max<uint32_t>(ended.queued_count, 1)};
   }

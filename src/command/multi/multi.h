@@ -22,8 +22,9 @@ void QueueRequest(const Route& route, Args args, MultiState& multi, Reply& reply
 void QueueResult(std::string_view result, MultiState& multi, Reply& reply);
 
 // Ends the transaction. Returns the route of the request that is put in `request`, or replies.
-Route PrepareExec(const Command& exec, MultiState& multi, std::vector<std::string>& request,
-                  Reply& reply);
+// One that has a watch is never split, since the watch could guard only a part.
+Route PrepareExec(const Command& exec, MultiState& multi, bool may_be_split,
+                  std::vector<std::string>& request, Reply& reply);
 
 // The parts of the request that PrepareExec() made.
 struct ExecArguments {
