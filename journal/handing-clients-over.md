@@ -26,6 +26,7 @@ The figure is the busiest of eight threads against the mean, on each of four ser
 | Deal by count, with random ties, and let a working connection weigh four | 1.3, 1.6, 1.3, 1.3: no better than chance, since nothing is known when they connect |
 | **Place it again at its first request on a key** | 1.1 on all four |
 
-A shard's session has little state until then, which is why it moves at that moment and never later. Multiplexed connections do not move, so gateways' are still dealt by count.
+A shard's session has little state until then, which is why a stock client's moves at that moment and never later.
 
-A gateway's session has little state between any two requests. So its threads compare their keys every 250 ms, and the busier gives connections away.
+A gateway's session has little state between any two requests, and so has a multiplexed one at a shard. The latter matter most: a server has one from each gateway, and only those of its own zone carry reads.
+So threads compare their keys every 250 ms, and the busier gives such connections away.

@@ -1,6 +1,8 @@
 """One connection reaches every shard of a server."""
 
+import itertools
 import json
+import re
 import subprocess
 import time
 
@@ -8,6 +10,7 @@ import pytest
 
 from harness import GIMBAL, Connection, encode, key_in, wait_until
 from harness.cluster import members
+from harness.http import get
 
 
 def multiplexed(port):
@@ -91,3 +94,28 @@ def test_a_write_is_run_though_its_client_hangs_up_without_reading(new_cluster):
         hasty.close()
         time.sleep(0.03)
     wait_until(lambda: cluster.client().call("GET", key) == "new", "the write", timeout=5)
+
+
+def test_busy_connections_move_to_an_idle_thread_and_keep_their_numbers(new_cluster):
+    cluster = new_cluster(servers=3, threads=2, disks=False)
+    owner = cluster.tablet(0)["owner"]
+    busy = [cluster.connect(owner) for _ in range(8)][::2]
+    assert {connection.call("GIMBAL", "MULTIPLEX") for connection in busy} == {"OK"}
+    rounds = itertools.count()
+
+    def misses_by_thread():
+        text = get(cluster.http_port(owner), "/metrics").text
+        return list(map(int, re.findall(r"^gimbal_keyspace_misses_total\S* (\d+)$", text, re.M)))
+
+    def both_threads_work():
+        before, done = misses_by_thread(), next(rounds)
+        for i, connection in enumerate(busy):
+            reads = encode("GET", key_in(1, "absent")) * 999
+            connection.socket.sendall(reads + encode("INCR", key_in(0, i)))
+            replies = dict((connection.read(), connection.read()) for _ in range(1000))
+            numbers = range(1000 * done, 1000 * done + 999)
+            assert replies == {**dict.fromkeys(numbers), numbers.stop: done + 1}
+        return all(now - then >= 900 for now, then in zip(misses_by_thread(), before))
+
+    assert not both_threads_work()
+    wait_until(both_threads_work, "both threads to have work")

@@ -256,7 +256,8 @@ constexpr Command kConnection[] = {
          "MAP-CHANGES: see GIMBAL MAP. "
          "KEEPS-WATCH: it sends EXEC on the connection of its WATCH. "
          "BATCH: its requests can wait for all others. "
-         "MAX-COST-MS=n: at a server's own ports they have that limit, or their user's if it is lower."),
+         "MAX-COST-MS=n: at a server's own ports they have that limit, or their user's if it is "
+         "lower."),
     Node("client|maint_notifications ON|OFF [MOVING-ENDPOINT-TYPE type]", -3,
          h::ClientMaintNotifications,
          "Has a gateway that stops name another, in a MOVING push of RESP3.",

@@ -174,15 +174,11 @@ void Worker::SpreadLoad() {
       total += load;
     }
   }
-  // Idle connections may take twice this.
-  const bool has_room = memory_.usage().fixed_bytes < memory_.Share() / 4;
   const bool stays = !services_.handover && !leave_by_;
-  spread_->Report(index_, total, has_room && stays);
+  spread_->Report(index_, total, memory_.HasRoomForMoreConnections() && stays);
   if (!stays) return;
-  std::ranges::sort(loads, std::greater());
-  for (const auto& [load, connection] : loads) {
-    if (const std::optional<size_t> to = spread_->Place(index_, load)) outbound_[connection] = *to;
-  }
+  spread_->PlaceAll(index_, std::move(loads),
+                    [this](Connection& connection, size_t to) { outbound_[&connection] = to; });
 }
 
 bool Worker::GiveAway(Connection& connection) {

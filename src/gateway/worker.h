@@ -15,12 +15,12 @@
 #include "command/command.h"
 #include "gateway/connection.h"
 #include "gateway/inside.h"
-#include "gateway/load_spread.h"
 #include "gateway/session.h"
 #include "gateway/socket_lane.h"
 #include "gimbal/client.h"
 #include "io/loop/event_loop.h"
 #include "io/net/acceptor.h"
+#include "scheduler/load_spread.h"
 #include "shard/client_memory.h"
 
 namespace gimbal::gateway {

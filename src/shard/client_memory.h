@@ -117,6 +117,8 @@ class ClientMemory {
   size_t BurstBytesMax() const;
 
   size_t Share() const { return pool_.ClientLimit() / shards_; }
+  // Whether it is at most half way to refusing them.
+  bool HasRoomForMoreConnections() const { return fixed_bytes_ < Share() / 4; }
   Usage usage() const { return {fixed_bytes_, buffered_bytes_, evicted_, refused_}; }
 
  private:

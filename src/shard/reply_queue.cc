@@ -31,9 +31,9 @@ void AppendReply(std::string reply, std::string& output) {
 
 }  // namespace
 
-void ReplyQueue::BeginNumbering() {
+void ReplyQueue::BeginNumbering(uint64_t next) {
   is_numbered_ = true;
-  next_number_ = 0;
+  next_number_ = next;
 }
 
 std::string& ReplyQueue::BeginBehindSomething(std::string& output) {

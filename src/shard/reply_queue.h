@@ -13,8 +13,9 @@ namespace gimbal {
 // Each request calls Begin(), and then either End() or, if its reply is not ready, Reserve().
 class ReplyQueue {
  public:
-  // Nothing may be reserved, and the next request gets the number 0.
-  void BeginNumbering();
+  // Nothing may be reserved. The next request gets that number.
+  void BeginNumbering(uint64_t next = 0);
+  uint64_t next_number() const { return next_number_; }
   bool is_numbered() const { return is_numbered_; }
 
   // Returns where the reply should be appended: `output`, if nothing must go before it.

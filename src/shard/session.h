@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -75,13 +76,21 @@ class Session final : private Requester, private RunQueue::Task {
   uint64_t writes() const { return writes_; }
 
   bool HasNamedAKey() const { return has_named_a_key_; }
-  // Whether it has only greeted so far, and `input` begins its work. Another thread can then take
-  // over, with nothing but the client's state.
+  // Another thread can take a connection over in two cases, in which no order of its requests
+  // rests on this session: it has only greeted, and `input` begins its work; or it is multiplexed,
+  // and has nothing in flight.
   bool BeginsItsWork(std::string_view input) const;
+  bool IsMultiplexedAndAtRest() const;
+  struct Belongings {
+    ClientState client;
+    // Of its next reply, once those are numbered.
+    std::optional<uint64_t> next_number;
+    bool has_named_a_key = false;
+  };
   // Destroy it next.
-  ClientState TakeClient() { return std::move(client_); }
+  Belongings TakeBelongings();
   // For a new session.
-  void TakeOver(ClientState client);
+  void TakeOver(Belongings belongings);
 
   // The transport has taken replies from the output.
   void NoteOutputTaken();

@@ -20,8 +20,20 @@ bool Session::BeginsItsWork(std::string_view input) const {
   return command != nullptr && command->on_slot != nullptr;
 }
 
-void Session::TakeOver(ClientState client) {
-  TakeOverClient(services_.commands, client_, std::move(client));
+bool Session::IsMultiplexedAndAtRest() const {
+  return client_.multiplexed && Authenticated() && Idle() && Ready() && MayBePutOff();
+}
+
+Session::Belongings Session::TakeBelongings() {
+  return {std::move(client_),
+          replies_.is_numbered() ? std::optional(replies_.next_number()) : std::nullopt,
+          has_named_a_key_};
+}
+
+void Session::TakeOver(Belongings belongings) {
+  TakeOverClient(services_.commands, client_, std::move(belongings.client));
+  if (belongings.next_number) replies_.BeginNumbering(*belongings.next_number);
+  has_named_a_key_ = belongings.has_named_a_key;
   --services_.sessions_opened;
 }
 

@@ -60,6 +60,7 @@ class ClientPort {
   class Connection;
 
   void ResumeRead();
+  void SpreadLoad(Instant now);
   // Saves reading the clock for each request.
   Instant TurnBegan() const { return std::max(loop_.woke_at(), flushed_at_); }
   // Thread-safe.
@@ -82,6 +83,7 @@ class ClientPort {
   InputQueue unread_{loop_.clock()};
   uint64_t accepted_ = 0;
   Instant flushed_at_;
+  Instant spread_at_;
   Instant next_flush_ = Instant::max();
   Strangers<Connection> strangers_;
   Instant next_warning_at_;

@@ -9,8 +9,9 @@
 #include <utility>
 #include <vector>
 
-#include "command/command.h"
 #include "io/net/newcomer.h"
+#include "scheduler/load_spread.h"
+#include "shard/session.h"
 
 namespace gimbal {
 
@@ -18,21 +19,24 @@ namespace gimbal {
 //
 // A new one goes to the thread that has the fewest. But libraries open connections that they hardly
 // use, in a fixed order, so the busy ones can still meet on the same threads. Each is therefore
-// placed again at its first request on a key, among those that work.
+// placed again at its first request on a key, among those that work. Gateways have few
+// connections, of very unequal weight, so multiplexed ones go on moving by their load.
 class ClientSpread {
  public:
   struct Dealt {
     PortOffset port = 0;
     Newcomer newcomer;
-    // Of one that another thread has greeted: its state, and the input that begins its work.
-    std::optional<ClientState> client;
+    // Of one that comes from another thread: its state, and the input that has yet to run.
+    std::optional<Session::Belongings> belongings;
     std::string input;
   };
 
   // Called on the thread that deals the connection. It must not use the spread.
   using Taker = std::function<void(Dealt)>;
 
-  explicit ClientSpread(size_t threads) : threads_(threads) {}
+  explicit ClientSpread(size_t threads) : threads_(threads), loads_(threads) {}
+
+  LoadSpread& loads() { return loads_; }
 
   // A thread gets no connection while its taker is null.
   void SetTaker(uint16_t thread, Taker taker) {
@@ -70,6 +74,15 @@ class ClientSpread {
     return best - threads_.data();
   }
 
+  // The same for one that is working already.
+  void NoteMove(uint16_t from, uint16_t to) {
+    const std::lock_guard lock(mutex_);
+    --threads_[from].open;
+    --threads_[from].working;
+    ++threads_[to].open;
+    ++threads_[to].working;
+  }
+
   void Pass(uint16_t thread, Dealt dealt) {
     const std::lock_guard lock(mutex_);
     if (threads_[thread].take) threads_[thread].take(std::move(dealt));
@@ -91,6 +104,7 @@ class ClientSpread {
   std::mutex mutex_;
   std::vector<Thread> threads_;
   size_t dealt_ = 0;
+  LoadSpread loads_;
 };
 
 }  // namespace gimbal

@@ -1,8 +1,8 @@
-#include "gateway/load_spread.h"
+#include "scheduler/load_spread.h"
 
 #include <gtest/gtest.h>
 
-namespace gimbal::gateway {
+namespace gimbal {
 namespace {
 
 TEST(LoadSpread, GivesConnectionsAwayUntilTheThreadsAreAboutEven) {
@@ -32,4 +32,4 @@ TEST(LoadSpread, GivesNoneToAThreadThatWouldRefuseIt) {
 }
 
 }  // namespace
-}  // namespace gimbal::gateway
+}  // namespace gimbal

@@ -3,16 +3,18 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <mutex>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/time.h"
 
-namespace gimbal::gateway {
+namespace gimbal {
 
-// Evens out the load of a gateway's threads. Nothing tells at first how busy a connection will be,
-// so a thread later gives some of its own away. Any thread may use it.
+// Evens out the load of a server's or a gateway's threads. Nothing tells at first how busy a
+// connection will be, so a thread later gives some of its own away. Any thread may use it.
 class LoadSpread {
  public:
   // Each thread reports this often. Loads are keys in that time.
@@ -41,6 +43,15 @@ class LoadSpread {
     return idlest - threads_.begin();
   }
 
+  // Place() for each of `from`'s connections, the busiest first. `give` takes one and its thread.
+  template <typename Connection, typename Give>
+  void PlaceAll(size_t from, std::vector<std::pair<uint64_t, Connection*>> loads, Give give) {
+    std::ranges::sort(loads, std::greater());
+    for (const auto& [load, connection] : loads) {
+      if (const std::optional<size_t> to = Place(from, load)) give(*connection, *to);
+    }
+  }
+
  private:
   // About a hundredth of what a thread can carry.
   static constexpr uint64_t kLoadWorthMoving = 1000;
@@ -55,4 +66,4 @@ class LoadSpread {
   std::vector<Thread> threads_;
 };
 
-}  // namespace gimbal::gateway
+}  // namespace gimbal
