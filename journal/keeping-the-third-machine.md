@@ -49,6 +49,13 @@ and so the repair kept those two and dropped the one that ran. A report now says
 
 Replacing it at once failed 5 of 300 seeds. When the other two machines had crashed a moment before, the new epoch had only dead members,
 and nobody was left to say that it had never started. So the tablet stayed unavailable, though the stopped server's disk had all of it.
+So no member is replaced in such a tablet until one that should be running has been heard since the stop.
+
+The same swarm on servers that are 40 to 70% full failed 11 of its first 300 seeds, for three reasons:
+
+- A neighbour without the room took a leaver's seat, ran out of memory, gave it back, and took it again. An heir may now be overfilled only if everything fits on three machines without the leaver.
+- With nowhere to pass the copy, it kept the seat for ever. The leaver now gets it back.
+- Beside a broken link, a neighbour without the room took the seat of one end, and passed the copy on to a second machine. That lost keys. The tablet now goes on around a hub.
 
 ## What is left
 

@@ -53,6 +53,7 @@ else()
            swarm-of-recoveries:40
            swarm-of-restarts:840
            swarm-of-returns:100
+           swarm-of-stopped-full-machines:250
            swarm-of-stopped-machines:300
            swarm-of-sweeps:840
            swarm-of-waits:200

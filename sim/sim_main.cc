@@ -73,7 +73,10 @@ std::vector<Case> AllCases() {
                           {.memory = true, .sigterms = true, .proxies = true}));
   all.push_back({"swarm-of-full-clusters", RunFullSwarm});
   all.push_back({"swarm-of-full-machines", RunFullMachinesSwarm});
-  all.push_back({"swarm-of-stopped-machines", RunMachineSwarm});
+  all.push_back(
+      {"swarm-of-stopped-machines", [](World& w) { return RunMachineSwarm(w, Memory::kAmple); }});
+  all.push_back({"swarm-of-stopped-full-machines",
+                 [](World& w) { return RunMachineSwarm(w, Memory::kTight); }});
   all.push_back({"swarm-of-sweeps", RunSweepSwarm});
   all.push_back({"swarm-of-restarts", RunRestartSwarm});
   all.push_back({"swarm-of-waits", RunWaitAofSwarm});

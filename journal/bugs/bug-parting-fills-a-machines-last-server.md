@@ -22,3 +22,6 @@ If it owned all its tablets and the balancer was off, writes got `OOM` for good 
 
 The refusals while the server is away are open. With log members, parting could stop at 90% while it is expected back, and new writes would still be on three machines.
 We judged that by reading, and did not build it: the older keys that now reach the third machine would stay on two, which trades a refusal for a loss.
+
+Since [a leaver keeps the third machine](../keeping-the-third-machine.md), its neighbour is overfilled only if everything fits there. The test then passed at 47.0, 47.8, 48.4 and 48.9% full, in one run each.
+Data that fits, and then grows while the server is away, can still fill the neighbour, so the bug stays listed.

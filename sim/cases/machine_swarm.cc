@@ -14,13 +14,15 @@ namespace {
 
 using Machine = size_t;
 
-// The last machine may have fewer servers than the others.
-Shape DrawMachines(Random& random) {
+// With ample memory, the last machine may have fewer servers than the others.
+Shape DrawMachines(Random& random, Memory memory) {
   const auto machines = random.OneOf<size_t>({3, 3, 4});
   const auto each = random.OneOf<size_t>({machines == 3 ? size_t{2} : 1, 2, 2, 3});
-  return {.servers = (machines - 1) * each + (random.Chance(0.6) ? each : 1),
+  return {.servers =
+              (machines - 1) * each + (random.Chance(0.6) || memory == Memory::kTight ? each : 1),
           .servers_per_machine = each,
           .chunk_bytes = random.OneOf<size_t>({2048, 32 * 1024}),
+          .memory_budget = memory == Memory::kTight ? 4 << 20 : Shape().memory_budget,
           .disks = random.Chance(0.6)};
 }
 
@@ -32,11 +34,13 @@ std::vector<Slot> SlotsOfEveryTablet() {
 
 class MachineSwarm {
  public:
-  explicit MachineSwarm(World& world)
-      : random_(world.random), scenario_(world, DrawMachines(random_), DrawTraffic(random_)) {}
+  MachineSwarm(World& world, Memory memory)
+      : random_(world.random),
+        memory_(memory),
+        scenario_(world, DrawMachines(random_, memory), DrawTraffic(random_)) {}
 
   Tally Run() {
-    ballast_.FillTo(0.0003);
+    ballast_.FillTo(memory_ == Memory::kTight ? DrawFullness() : 0.0003);
     scenario_.traffic.Start();
     cluster_.on_new_map = [this] { LookForExposedWrites(); };
     for (int64_t rounds = random_.Between(1, 2); rounds > 0; --rounds) {
@@ -56,6 +60,11 @@ class MachineSwarm {
   }
 
  private:
+  // On four machines of one server, the others must be able to hold everything.
+  double DrawFullness() {
+    return random_.OneOf({0.4, 0.5, 0.6, cluster_.shape().servers_per_machine > 1 ? 0.7 : 0.5});
+  }
+
   size_t CountMachines() const { return MachineOf(cluster_.shape().servers - 1) + 1; }
   Machine MachineOf(ServerNumber number) const {
     return number / cluster_.shape().servers_per_machine;
@@ -152,9 +161,13 @@ class MachineSwarm {
     for (ServerProcess& server : cluster_.servers()) {
       if (!server.HasBeenTerminated()) continue;
       const bool has_exited = scenario_.RunUntil([&] { return !server.alive(); }, 8s);
-      Expect(has_exited || scenario_.faults.MustKeepAMachine(server), "{} does not exit",
-             server.name());
-      if (!has_exited) scenario_.faults.Crash(server);
+      Expect(has_exited || memory_ == Memory::kTight || scenario_.faults.MustKeepAMachine(server),
+             "{} does not exit", server.name());
+      // The second signal goes to the whole machine, which is one crash.
+      for (const ServerNumber number : ServersOn(MachineOf(server.host()))) {
+        ServerProcess& neighbour = cluster_.server(number);
+        if (!has_exited && neighbour.HasBeenTerminated()) scenario_.faults.Crash(neighbour);
+      }
       AwaitThreeMachines();
     }
     crashed_.clear();
@@ -174,9 +187,11 @@ class MachineSwarm {
   }
 
   Random& random_;
+  const Memory memory_;
   Scenario scenario_;
   Cluster& cluster_ = scenario_.cluster;
-  Ballast ballast_{scenario_, SlotsOfEveryTablet(), 2000};
+  Ballast ballast_{scenario_, SlotsOfEveryTablet(),
+                   memory_ == Memory::kTight ? size_t{16'000} : 2000};
   // Most steps concern this one, and the others are the ones to crash.
   const Machine favourite_ = random_.Chance(0.5) ? CountMachines() - 1 : 0;
   // Those that count among the two crashes.
@@ -187,9 +202,9 @@ class MachineSwarm {
 
 }  // namespace
 
-Tally RunMachineSwarm(World& world) {
+Tally RunMachineSwarm(World& world, Memory memory) {
   world.network.weather = DrawWeather(world.random);
-  return MachineSwarm(world).Run();
+  return MachineSwarm(world, memory).Run();
 }
 
 }  // namespace gimbal::sim

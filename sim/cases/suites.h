@@ -56,7 +56,9 @@ Tally RunFullSwarm(World& world);
 Tally RunFullMachinesSwarm(World& world);
 
 // Signals, restarts and cut links on three or four machines, and then the loss of two for good.
-Tally RunMachineSwarm(World& world);
+// With tight memory, a server's neighbours may have no room for its copies.
+enum class Memory : uint8_t { kAmple, kTight };
+Tally RunMachineSwarm(World& world, Memory memory);
 
 // How much may wait for a disk: so little that recoveries overrun it, or as much as in a server.
 enum class DiskBacklog { kSmall, kReal };

@@ -11,7 +11,8 @@ import pytest
 from harness import (key_in, known_issue, members, promise, repeating, running, slot_of, starving,
                      tablet_at, within)
 
-from .steps import PATIENT, SLEEPY, depends_on_speed, errors, fullness, owner_of, store
+from .steps import (PATIENT, SLEEPY, depends_on_speed, errors, fullness, owner_of, seldom_shows,
+                    store)
 
 VALUE = "v" * 1000
 
@@ -161,8 +162,7 @@ def test_overwrites_go_on_while_a_repair_cannot_end(new_cluster):
     promise(not errors(client.pipeline(writes[:200]), "OOM"), fullness(cluster))
 
 
-@depends_on_speed
-@known_issue("journal/bugs/bug-parting-fills-a-machines-last-server.md")
+@seldom_shows("journal/bugs/bug-parting-fills-a-machines-last-server.md")
 def test_a_restart_stops_no_writes_on_three_half_full_machines(new_cluster):
     cluster = new_cluster(servers=6, machines=3, memory="64M", disks=False, **SLEEPY, **PATIENT)
     cluster.admin("balancer", "on")
@@ -182,7 +182,8 @@ def test_a_restart_stops_no_writes_on_three_half_full_machines(new_cluster):
     with repeating(write):
         cluster["s6"].signal(signal.SIGTERM)
         time.sleep(10)
-        cluster["s6"].wait()
+        # It stays if its neighbour has no room for all its copies.
+        cluster["s6"].kill(signal.SIGTERM)
         cluster["s6"].start()
         time.sleep(20)
     promise(not errors(refused, "OOM"), fullness(cluster))

@@ -57,9 +57,8 @@ bool Context::IsLeaving(ServerId id) const {
 
 bool Context::HasStopped(ServerId id) const {
   const Reports::Server* server = reports.Find(id);
-  return server != nullptr && !Planted("machines.stopped_servers_outvote_a_running_one") &&
-         std::ranges::any_of(server->shards,
-                             [](const Reports::Shard& shard) { return shard.report.has_stopped; });
+  return server != nullptr && server->stopped_at &&
+         !Planted("machines.stopped_servers_outvote_a_running_one");
 }
 
 bool Context::HasSaved(ServerId id) const {

@@ -16,6 +16,22 @@ namespace {
 constexpr Duration kStallTimeout = 3s;
 constexpr size_t kDoublingsMax = 8;
 
+// A member has stopped, and none of those that should be running has been heard since. If they have
+// crashed, an epoch without it would have nobody left to say that it never started.
+bool MayHaveOutlivedTheRest(const Context& context, const Tablet& tablet, const Nodes& live) {
+  std::optional<Instant> stopped_at;
+  std::optional<Instant> heard_at;
+  for (const NodeId member : tablet.members) {
+    if (context.HasStopped(member.server)) {
+      stopped_at = std::max(stopped_at, context.reports.Find(member.server)->stopped_at);
+    } else if (Includes(live, member)) {
+      heard_at = std::max(heard_at, std::optional(context.reports.HeardAt(member.server)));
+    }
+  }
+  // A report can outlive its sender.
+  return stopped_at && heard_at && *heard_at <= *stopped_at + kReportInterval;
+}
+
 }  // namespace
 
 std::string Diagnose(const Context& context, const Tablet& tablet) {
@@ -26,15 +42,13 @@ std::string Diagnose(const Context& context, const Tablet& tablet) {
     return !left.empty() && context.reports.Hears(left.front().server) ? "its members are down"
                                                                        : "";
   }
-  // As when the power comes back: the rest are about to be found dead too. An epoch without the
-  // member whose disk has the tablet might then have nobody left to say that it never started.
+  // As when the power comes back: the rest are about to be found dead too.
   const auto is_unheard = [&](NodeId node) { return !context.reports.Hears(node.server); };
-  const auto has_stopped = [&](NodeId node) { return context.HasStopped(node.server); };
   if (live.size() < tablet.members.size() && std::ranges::all_of(live, is_unheard) &&
-      (std::ranges::any_of(tablet.members, has_stopped) ||
-       !HoldersOf(context, tablet.slots).empty())) {
+      !HoldersOf(context, tablet.slots).empty()) {
     return "";
   }
+  if (MayHaveOutlivedTheRest(context, tablet, live)) return "";
   for (const NodeId member : tablet.members) {
     if (!Includes(live, member)) return context.Server(member.server).name + " is down";
   }

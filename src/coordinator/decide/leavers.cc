@@ -26,7 +26,8 @@ bool IsALeaver(const Context& context, ServerId id) {
 HeirSearch::HeirSearch(const Context& context, const Placement& placement)
     : context_(context),
       placement_(placement),
-      could_be_repaired_(placement.census().memory().AllCopiesFitWithSlack()) {
+      all_fit_(placement.census().memory().AllCopiesFitWithSlack()),
+      all_fit_apart_(placement.census().memory().AllCopiesFitApartWithSlack()) {
   for (const auto& [id, server] : context.map().servers()) {
     if (server.state == ServerState::kUp) up_.push_back({id});
     const bool is_unsteady = !context.IsWilling(id) || server.absence != PlannedAbsence::kNone;
@@ -37,11 +38,13 @@ HeirSearch::HeirSearch(const Context& context, const Placement& placement)
 
 HeirSearch::Result HeirSearch::Find(const Tablet& tablet, NodeId leaver, bool returns) const {
   const Nodes kept = KeptWithout(context_, placement_.census(), tablet, leaver);
-  const std::optional<Nodes> members = Recruit(tablet, kept, returns);
+  const bool keeps_a_machine = LackTheMachineOf(context_, kept, leaver.server);
+  const std::optional<Nodes> members =
+      Recruit(tablet, kept, returns, keeps_a_machine ? all_fit_apart_ : all_fit_);
   if (members && !LackTheMachineOf(context_, *members, leaver.server)) return {members};
-  // The others have no room for now. If they get some, the rule is no obstacle.
-  if (!members &&
-      (!LackTheMachineOf(context_, kept, leaver.server) || IsAnyServerApartFrom(kept))) {
+  const bool only_machines_are_short = all_fit_ && !all_fit_apart_;
+  // The others have no room for now, whatever the rule.
+  if (!members && !(keeps_a_machine && (only_machines_are_short || !IsAnyServerApartFrom(kept)))) {
     return {};
   }
   const NodeId heir = kept.front();
@@ -52,8 +55,8 @@ HeirSearch::Result HeirSearch::Find(const Tablet& tablet, NodeId leaver, bool re
   return {BestThree(context_.map(), OwnedBy(heir, tablet.members)), /*lacks_an_heir=*/true};
 }
 
-std::optional<Nodes> HeirSearch::Recruit(const Tablet& tablet, const Nodes& kept,
-                                         bool returns) const {
+std::optional<Nodes> HeirSearch::Recruit(const Tablet& tablet, const Nodes& kept, bool returns,
+                                         bool may_overfill) const {
   const auto complete = [&](Placement::Need need, const Nodes& avoid) {
     return placement_.Complete(tablet, tablet.slots, kept, need, avoid);
   };
@@ -64,7 +67,7 @@ std::optional<Nodes> HeirSearch::Recruit(const Tablet& tablet, const Nodes& kept
   const auto keeps_machines = [&] {
     return members && !IsOnFewerMachines(context_, *members, tablet.members);
   };
-  if (!keeps_machines() && could_be_repaired_) {
+  if (!keeps_machines() && may_overfill) {
     if (auto fuller = complete(Placement::Need::kVital, unfit_)) members = std::move(fuller);
   }
   // It waits for the servers that an operator is draining, if they make up three.

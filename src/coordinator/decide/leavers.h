@@ -31,7 +31,9 @@ class HeirSearch {
   Result Find(const Tablet& tablet, NodeId leaver, bool returns) const;
 
  private:
-  std::optional<Nodes> Recruit(const Tablet& tablet, const Nodes& kept, bool returns) const;
+  // With `may_overfill`, an heir need not have the room yet.
+  std::optional<Nodes> Recruit(const Tablet& tablet, const Nodes& kept, bool returns,
+                               bool may_overfill) const;
   bool IsAnyServerApartFrom(const Nodes& members) const;
 
   const Context& context_;
@@ -40,7 +42,9 @@ class HeirSearch {
   Nodes unsteady_;
   // Those, and the servers that are accused.
   Nodes unfit_;
-  const bool could_be_repaired_;
+  // Three copies of everything fit on the servers that stay; and they do on three machines.
+  const bool all_fit_;
+  const bool all_fit_apart_;
 };
 
 // Tells each leaver, by ServerInfo::has_no_heir, when waiting will not get it out of its tablets.

@@ -263,16 +263,23 @@ bool MemoryAccount::CouldMakeRoomFor(SlotRange slots, bool apart) const {
   for (const Slot slot : slots.Each()) {
     largest = std::max(largest, context_.load.Of({slot, slot}).memory_bytes);
   }
+  return AllCopiesFit(Rooms(apart, kFullnessForAnyCopy, static_cast<double>(largest)), 1);
+}
+
+bool MemoryAccount::AllCopiesFitApartWithSlack() const {
+  return AllCopiesFit(Rooms(/*apart=*/true, kFullnessWithSlack, 0), 1);
+}
+
+std::vector<double> MemoryAccount::Rooms(bool apart, double level, double kept_free) const {
   absl::flat_hash_map<std::string_view, size_t> places;
   std::vector<double> rooms;
   for (const auto& [id, info] : context_.map().servers()) {
     if (info.state != ServerState::kUp) continue;
     const auto [place, is_new] = places.try_emplace(apart ? info.host : info.name, rooms.size());
     if (is_new) rooms.emplace_back();
-    rooms[place->second] +=
-        std::max(0.0, kFullnessForAnyCopy * servers_.at(id).budget - static_cast<double>(largest));
+    rooms[place->second] += std::max(0.0, level * servers_.at(id).budget - kept_free);
   }
-  return AllCopiesFit(rooms, 1);
+  return rooms;
 }
 
 bool MemoryAccount::CouldRepairWithout(std::string_view zone) const {

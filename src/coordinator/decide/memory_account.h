@@ -67,6 +67,8 @@ class MemoryAccount {
   bool HasMemoryForAllCopies() const { return has_memory_for_all_copies_; }
   // Whether a repair of them all would be sure to end.
   bool AllCopiesFitWithSlack() const { return AllCopiesFit(Budgets(), kFullnessWithSlack); }
+  // The same, if no machine is to have two copies of anything.
+  bool AllCopiesFitApartWithSlack() const;
   // Whether they fit there and leave the room to serve, with enough to spare for the largest of
   // these slots. With `apart`, a machine counts as one server.
   bool CouldMakeRoomFor(SlotRange slots, bool apart) const;
@@ -99,6 +101,9 @@ class MemoryAccount {
   double ShareOf(SlotRange part, SlotRange whole) const;
   // The budgets of the servers that are up, smallest first.
   std::vector<double> Budgets() const;
+  // Of the servers that are up, what each can hold at that level less `kept_free`. With `apart`, a
+  // machine counts as one server.
+  std::vector<double> Rooms(bool apart, double level, double kept_free) const;
   // Whether three copies of everything fit, with none of these servers fuller than `level`.
   bool AllCopiesFit(std::span<const double> budgets, double level) const;
 

@@ -138,7 +138,8 @@ std::vector<Tablet> SplitToFreeDonors(const Context& context, const MemoryAccoun
 }
 
 // Takes parts of the copy off a filler that lacks memory, until the rest fits or nobody has room.
-// Failing any, the filler at least stops being the owner. The census is left as it was.
+// Failing any, a donor takes its seat, or it at least stops being the owner. The census is left as
+// it was.
 std::vector<Tablet> RelieveOfMemory(const Context& context, Placement& placement,
                                     const Tablet& tablet, NodeId filler, const Nodes& apart) {
   Census& census = placement.census();
@@ -152,11 +153,13 @@ std::vector<Tablet> RelieveOfMemory(const Context& context, Placement& placement
     return census.memory().HasMemoryForAllCopies() && census.memory().IsOverfilled(filler.server) &&
            context.map().tablets().size() + parts < TabletsMax(context.map()) * 7 / 8;
   };
+  const std::optional<Nodes> back = BackToADonor(context, census, tablet, filler);
   std::vector<Tablet> parts;
   std::optional<Tablet> rest = tablet;
   while (rest && (parts.empty() || may_split(parts.size()))) {
-    const std::optional<Tablet> part = ProposeWhatFits(context, placement, tablet, rest->slots,
-                                                       filler, apart, may_split(parts.size()));
+    const std::optional<Tablet> part =
+        ProposeWhatFits(context, placement, tablet, rest->slots, filler, back.value_or(apart),
+                        may_split(parts.size()));
     if (!part) break;
     parts.push_back(*part);
     census.Remove(*rest);
@@ -176,6 +179,7 @@ std::vector<Tablet> RelieveOfMemory(const Context& context, Placement& placement
     return parts;
   }
 
+  if (back) return {Propose(tablet, tablet.slots, *back)};
   const NodeId heir = KeptWithout(context, census, tablet, filler).front();
   if (filler != tablet.Owner() || Includes(tablet.filling, heir)) {
     return SplitToFreeDonors(context, census.memory(), tablet, filler);
@@ -346,7 +350,9 @@ void Repair::ReplaceALeaver(Placement& placement, const HeirSearch& search, cons
       heirless_.NoteSeat(tablet, leaver, has_a_hub);
       continue;
     }
-    const bool returns = IsExcused(context_, leaver.server) && !Includes(tablet.filling, leaver);
+    // One that has got its seat back is not stood in for again until the tablet has settled.
+    const bool returns = IsExcused(context_, leaver.server) && !Includes(tablet.filling, leaver) &&
+                         !Includes(tablet.donors, leaver);
     const auto [members, lacks_an_heir] = search.Find(tablet, leaver, returns);
     heirless_.NoteSeat(tablet, leaver, lacks_an_heir && !members);
     if (!members) continue;

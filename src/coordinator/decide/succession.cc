@@ -237,6 +237,26 @@ std::optional<Nodes> ApartAroundAHub(const Context& context, const Placement& pl
   return RecruitAroundAHub(context, placement, tablet, find_hub);
 }
 
+std::optional<Nodes> BackToADonor(const Context& context, const Census& census,
+                                  const Tablet& tablet, NodeId filler) {
+  const Nodes kept = KeptWithout(context, census, tablet, filler);
+  for (const NodeId donor : NotIn(tablet.partial_donors, tablet.donors)) {
+    const ServerId id = donor.server;
+    if (NodeOn(tablet.members, id) || !LackTheMachineOf(context, kept, id) ||
+        !context.reports.Hears(id) || context.detector.IsAccusedWithoutCause(id)) {
+      continue;
+    }
+    const Nodes three = {kept[0], kept[1], donor};
+    if (context.detector.AnyBroken(three)) {
+      if (const auto hub = FindHub(context, tablet, three)) return OwnedBy(*hub, three);
+    } else if (context.IsLeaving(id) && SharesAMachineWith(context, donor, {filler}) &&
+               !census.memory().AllCopiesFitApartWithSlack()) {
+      return three;
+    }
+  }
+  return std::nullopt;
+}
+
 bool MayBeAHub(const Context& context, const Tablet& tablet, NodeId member) {
   return !context.detector.IsUnreachable(member.server) &&
          !IsCutOffFromThePast(context, tablet, member);
@@ -248,8 +268,13 @@ std::optional<Nodes> ChooseMembers(const Context& context, const Placement& plac
   const std::optional<Nodes> around = AroundAHub(context, tablet);
   const auto stays = [&](NodeId node) { return Stays(context, node); };
   const bool all_stay = around && std::ranges::all_of(*around, stays);
-  std::optional<Nodes> best =
-      all_stay && (!linked || IsOnFewerMachines(context, *linked, *around)) ? around : linked;
+  const auto lacks_room = [&](NodeId recruit) {
+    return !placement.census().memory().WouldAccept(recruit.server, tablet.slots, kCopies - 1);
+  };
+  const bool hub_is_better =
+      all_stay && (!linked || IsOnFewerMachines(context, *linked, *around) ||
+                   std::ranges::any_of(NotIn(tablet.members, *linked), lacks_room));
+  std::optional<Nodes> best = hub_is_better ? around : linked;
   if (!context.detector.IsAnyBroken()) return best;
   // After a stall no hub is tried while there is another way.
   if (best && (context.map().CountMachines(*best) >= kCopies || IsOverdue(context, tablet))) {

@@ -22,8 +22,15 @@ bool MayBeAHub(const Context& context, const Tablet& tablet, NodeId member);
 std::optional<Nodes> ApartAroundAHub(const Context& context, const Placement& placement,
                                      const Tablet& tablet);
 
+// For a filler that lacks memory: the members with a donor in its place, if that keeps a machine
+// and nothing would take the seat from it again at once. It may be the end of a broken link, or a
+// leaver whose machine cannot hold everything without it.
+std::optional<Nodes> BackToADonor(const Context& context, const Census& census,
+                                  const Tablet& tablet, NodeId filler);
+
 // The best survivors, owner first, and then recruits that reach them; or AroundAHub() or else
-// ApartAroundAHub(), if that is on more machines. Failing all, any recruit that gives it a hub.
+// ApartAroundAHub(), if that is on more machines or a recruit lacks room. Failing all, any recruit
+// that gives it a hub.
 std::optional<Nodes> ChooseMembers(const Context& context, const Placement& placement,
                                    const Tablet& tablet);
 

@@ -58,6 +58,7 @@ bool Reports::Take(NodeId from, const Report& report) {
   const bool is_scanned = report.swept_ago.scan.value_or(kScanPauseMax) < kScanPauseMax;
   if (is_scanned && std::exchange(scanned_until_, now + kUnheard) <= now) scanned_since_ = now;
   if (report.pulled_in_vain_for >= kPullsInVainMax) got_no_data_at_ = server.got_no_data_at = now;
+  if (report.has_stopped && !server.stopped_at) server.stopped_at = now;
   server.memory_used = report.memory_used;
   server.memory_overhead = report.memory_overhead;
   server.memory_committed =

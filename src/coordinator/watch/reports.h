@@ -41,6 +41,8 @@ class Reports {
     std::vector<Shard> shards;
     // No shard has gone unheard since.
     Instant steady_since;
+    // When it first reported that it has stopped serving.
+    std::optional<Instant> stopped_at;
     // When it was heard again after each of its last silences, the latest first.
     std::array<Instant, 2> back_at{Instant::min(), Instant::min()};
     // It is of a copy of this cluster. See decide/provenance.h.
