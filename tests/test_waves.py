@@ -40,15 +40,17 @@ def test_a_move_pauses_between_waves_and_a_cancel_takes_them_all_back(cluster):
     assert "ended" in cluster.gimbal("pause", done["id"]).stderr
 
 
-def test_a_small_range_that_stock_clients_read_is_copied_first(new_cluster):
+def test_a_small_range_that_stock_clients_read_passes_ownership_first(new_cluster):
     cluster = new_cluster(threads=2)
     client = cluster.client()
     records = load(client, SLOTS, 4000)
     target = cluster.outsiders(cluster.tablet(0))[0]
     with Traffic(client, records):
         wait_until(lambda: cluster.tablet(0)["reads_per_second"] > 0, "the reads to be reported")
-        move = cluster.admin("move", "0-99", "--to", target)
-    assert (move["way"], move["priority_keys"]) == ("copy-first", 0)
+        move = cluster.admin("move", "0-99", "--to", target, "--max-rate", "1K", "--no-wait")
+        tablet = cluster.wait_for(lambda status: status["tablets"][0]["owner"] == target,
+                                  "the handover")["tablets"][0]
+        assert (move["way"], tablet["filling"]) == ("ownership-first", [target])
 
 
 def with_data_and_a_newcomer(new_cluster, servers):

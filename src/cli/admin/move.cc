@@ -156,8 +156,8 @@ Action Define(CLI::App& app) {
   flags->AddTo(app);
   app.footer(
       "The range moves in up to 16 waves, each of which changes its owner just before its data\n"
-      "comes. A small range that stock clients read is copied first instead. A named way takes\n"
-      "the whole range at once. The command returns when all three copies are complete.\n"
+      "comes. A named way takes the whole range at once. The command returns when all three\n"
+      "copies are complete.\n"
       "It waits out faults, and says what it waits for. Interrupting it does not stop the move.\n\n"
       "Examples:\n"
       "  gimbal move 0-4095 --to s5\n"

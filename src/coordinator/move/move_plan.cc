@@ -5,7 +5,6 @@
 #include "coordinator/decide/placement.h"
 #include "coordinator/decide/proposal.h"
 #include "coordinator/decide/refusal.h"
-#include "coordinator/move/waves.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -54,19 +53,6 @@ absl::Status CheckTablet(const Context& context, const Tablet& tablet) {
 bool HidesSharing(const ClusterMap& map, const Tablet& old, Tablet piece) {
   piece.cause = Cause::kOperator;
   return !piece.filling.empty() && map.SharesAMachine(old) && !map.SharesAMachine(piece);
-}
-
-// Whether enough requests to reach the p99 would wait for pulls at the new owners.
-bool WouldMiss(const Context& context, const std::vector<Leg>& legs) {
-  const Instant since = context.clock.Now() - Latencies::kKeptFor;
-  Sample range;
-  for (const Leg& leg : legs) {
-    const Tablet& tablet = *context.map().FindTablet(leg.slots.first);
-    const NodeId owner = leg.to.front();
-    if (owner == tablet.Owner() || Includes(NotIn(tablet.filling, tablet.members), owner)) continue;
-    range.Add(context.latencies.OfSlots(leg.slots, leg.from, since));
-  }
-  return range.exposed > range.requests / 100;
 }
 
 class Planner {
@@ -220,8 +206,7 @@ class Planner {
 
 }  // namespace
 
-void ChooseWay(const Context& context, Way wanted, uint32_t waves, std::vector<Leg>& legs,
-               Operation& operation) {
+void ChooseWay(const Context& context, Way wanted, std::vector<Leg>& legs, Operation& operation) {
   // A target that cannot reach the source would have to pause the slots until the source's promises
   // have run out.
   const auto is_cut_off = [&](const Leg& leg) {
@@ -233,9 +218,6 @@ void ChooseWay(const Context& context, Way wanted, uint32_t waves, std::vector<L
   } else if (std::ranges::any_of(legs, is_cut_off)) {
     operation.way = Way::kThroughBackups;
     operation.why_this_way = "the link between the source and the target is broken";
-  } else if (waves < kWavesForFewMisses && WouldMiss(context, legs)) {
-    operation.way = Way::kCopyFirst;
-    operation.why_this_way = "stock clients read the range, and it is too small for sixteen waves";
   } else {
     operation.way = Way::kOwnershipFirst;
     operation.why_this_way = "it is the default";

@@ -25,7 +25,6 @@ Replan PlanAgain(const Context& context, const MoveRequest& request,
                  const std::vector<Leg>& strays);
 
 // Gives the legs their way, which is `wanted` unless that is Way::kAuto, and tells the operation.
-void ChooseWay(const Context& context, Way wanted, uint32_t waves, std::vector<Leg>& legs,
-               Operation& operation);
+void ChooseWay(const Context& context, Way wanted, std::vector<Leg>& legs, Operation& operation);
 
 }  // namespace gimbal::coordination

@@ -17,8 +17,8 @@ namespace {
 
 // Each wave costs a stock client a MOVED and a new map, so it is to last half a second or more.
 constexpr double kWaveSecondsMin = 0.5;
-// Where nothing misses, waves only let the source be relieved and the move be paused on the way.
-constexpr uint32_t kWavesPerCopyFirstWave = 4;
+// With a sixteenth of the misses, p99 hardly rises.
+constexpr uint32_t kWavesForFewMisses = 16;
 // In bytes a second. The least bounds the tablets that a small move with a low cap is cut into.
 constexpr double kRateExpected = 1e9;
 constexpr double kRateExpectedMin = 64e6;
@@ -171,11 +171,9 @@ bool IsDue(const Context& context, const Operation& operation, const Line& line)
 
 void AddStep(const Context& context, std::vector<Leg> legs, const MoveRequest& wishes,
              Operation& operation, Departures& departures) {
-  uint32_t waves = ChooseWaves(context, legs, wishes);
-  ChooseWay(context, wishes.way, waves, legs, operation);
+  ChooseWay(context, wishes.way, legs, operation);
   if (legs.empty()) return;
-  if (operation.way == Way::kCopyFirst && !wishes.waves)
-    waves = std::max(1U, waves / kWavesPerCopyFirstWave);
+  const uint32_t waves = ChooseWaves(context, legs, wishes);
   legs = CutIntoWaves(context, std::move(legs), waves);
   std::ranges::sort(legs, {}, &Leg::slots);
   // It may have moved some of these slots before.

@@ -14,9 +14,6 @@
 
 namespace gimbal::coordination {
 
-// With a sixteenth of the misses, p99 hardly rises.
-inline constexpr uint32_t kWavesForFewMisses = 16;
-
 // Chooses the legs' way, cuts them into waves, makes them a step of the operation, and adds them to
 // `departures`. Of `wishes`, only the way, the waves and the cap count.
 void AddStep(const Context& context, std::vector<Leg> legs, const MoveRequest& wishes,

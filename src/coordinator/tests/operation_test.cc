@@ -94,7 +94,7 @@ TEST_F(Waves, TheNextIsAnnouncedAndBeginsJustBeforeTheLastHasEnded) {
   EXPECT_EQ(TabletAt(40).owner, "new");
 }
 
-TEST_F(Waves, FewerThanSixteenCopyFirstIfStockClientsReadThem) {
+TEST_F(Waves, OwnershipPassesFirstHoweverFewThereAre) {
   clients_.reads_per_slot = 10;
   FormWith();
   const auto way_of = [&](SlotRange slots, uint64_t rate_max = 0) {
@@ -103,7 +103,7 @@ TEST_F(Waves, FewerThanSixteenCopyFirstIfStockClientsReadThem) {
     return std::pair(move.way, move.waves);
   };
   EXPECT_THAT(way_of(kRange), Pair(Way::kOwnershipFirst, 16));
-  EXPECT_THAT(way_of({900, 1099}), Pair(Way::kCopyFirst, 2));
+  EXPECT_THAT(way_of({900, 1099}), Pair(Way::kOwnershipFirst, 8));
   EXPECT_THAT(way_of({740, 803}, 100'000'000), Pair(Way::kOwnershipFirst, 16));
   clients_.skip_filling = true;
   Run(2s);

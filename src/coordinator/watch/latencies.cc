@@ -26,14 +26,12 @@ struct Counts {
     reads += share * traffic.reads;
     writes += share * traffic.writes;
     skipping += share * traffic.skipping;
-    exposed += share * traffic.exposed;
     misses += share * traffic.misses;
   }
 
   double reads = 0;
   double writes = 0;
   double skipping = 0;
-  double exposed = 0;
   double misses = 0;
 };
 
@@ -43,10 +41,8 @@ uint64_t WeightOf(double part, double whole) {
 
 // `part` are some of the report's requests, and `whole` are all of them.
 Sample Apportion(const LatencyReport& report, const Counts& part, const Counts& whole) {
-  Sample sample{.requests = part.reads + part.writes,
-                .skipping = part.skipping,
-                .exposed = part.exposed,
-                .misses = part.misses};
+  Sample sample{
+      .requests = part.reads + part.writes, .skipping = part.skipping, .misses = part.misses};
   const LatencyCounts immediate = report.requests.Since(report.replicated).Since(report.held);
   sample.reads.Add(immediate, WeightOf(part.reads - part.misses, whole.reads - whole.misses));
   sample.reads.Add(report.held, whole.misses > 0
@@ -68,7 +64,6 @@ std::string PrintableName(const KeyTraffic& key) {
 void Sample::Add(const Sample& other) {
   requests += other.requests;
   skipping += other.skipping;
-  exposed += other.exposed;
   misses += other.misses;
   all.Add(other.all);
   reads.Add(other.reads);

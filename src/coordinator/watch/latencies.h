@@ -18,7 +18,6 @@ struct Sample {
   double requests = 0;
   // Of those, as in TabletTraffic.
   double skipping = 0;
-  double exposed = 0;
   double misses = 0;
   // Only the shapes of these mean anything, since their counts are weights.
   LatencyCounts all;
