@@ -13,7 +13,8 @@ namespace gimbal::coordination {
 namespace {
 
 constexpr Duration kRoundInterval = 500ms;
-// When one of its tablets has arrived the next round comes sooner, so that the data does not stop.
+// When its tablets have set out or arrived the next round comes sooner, so that all the copies that
+// may run do so.
 constexpr Duration kRestMin = 20ms;
 constexpr Duration kRestPerTablet = 50us;
 // A shorter burst would be over before a move could help.
@@ -73,7 +74,7 @@ void Balancer::Review() {
   NoteRepairs();
   if (now >= held_until_) held_load_.reset();
   const size_t moving = CountMoving();
-  if (moving < std::exchange(moving_, moving)) {
+  if (moving != std::exchange(moving_, moving)) {
     const Duration rest = kRestMin + kRestPerTablet * std::ssize(context_.map().tablets());
     next_round_ = std::min(next_round_, last_round_ + rest);
   }

@@ -195,9 +195,11 @@ bool Plan::MayBeginACopy(const Stock& stock, const Nodes& members, Errand errand
   const auto gives_enough = [&](NodeId node) {
     return census().Of(node.server).shards[node.shard].copying >= kCopyingPerShardMax;
   };
+  // A draining server is in every copy of its drain, and the members that stay can give the data.
+  const Nodes givers = errand == Errand::kDrain ? NotIn(NotIn(members, old), old) : old;
   return copying_ < std::max(shards_, context_.map().servers().size()) &&
          std::ranges::none_of(newcomers, fills_enough) &&
-         (urgent || std::ranges::none_of(old, gives_enough));
+         (urgent || std::ranges::none_of(givers, gives_enough));
 }
 
 void Plan::Step(std::vector<Target> targets, const std::string& reason) {

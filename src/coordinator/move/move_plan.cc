@@ -225,7 +225,8 @@ void ChooseWay(const Context& context, Way wanted, std::vector<Leg>& legs, Opera
   const Instant since = context.clock.Now() - Latencies::kKeptFor;
   for (Leg& leg : legs) {
     leg.way = operation.way;
-    leg.keeps_backups = wanted == Way::kAuto;
+    // A drained backup leaves at once, as on SIGTERM, which spares a fourth member and a handover.
+    leg.keeps_backups = wanted == Way::kAuto && operation.cause != Cause::kDrain;
     if (leg.keeps_backups || NotIn(leg.to, leg.from).size() <= 1) continue;
     // A named way has no use for them, unless the clients would read from them.
     const Sample range = context.latencies.OfSlots(leg.slots, leg.from, since);

@@ -42,12 +42,14 @@ bool Copies(const Context& context, const Leg& leg) {
 
 // Whoever names a way gets it for the whole range at once, unless they ask for waves too.
 uint32_t ChooseWaves(const Context& context, const std::vector<Leg>& legs,
-                     const MoveRequest& wishes) {
+                     const MoveRequest& wishes, Cause cause) {
   if (wishes.waves || wishes.way != Way::kAuto) return wishes.waves.value_or(1);
   double bytes = 0;
   double slots = 0;
   for (const Leg& leg : legs) {
-    if (!Copies(context, leg)) continue;
+    // No read misses at an owner that is complete, and each wave would cost it a handover.
+    const bool may_miss = !Includes(leg.from, leg.to.front());
+    if (!Copies(context, leg) || (!may_miss && cause != Cause::kOperator)) continue;
     bytes += SizeOf(context, leg.slots);
     slots += leg.slots.Size();
   }
@@ -173,7 +175,7 @@ void AddStep(const Context& context, std::vector<Leg> legs, const MoveRequest& w
              Operation& operation, Departures& departures) {
   ChooseWay(context, wishes.way, legs, operation);
   if (legs.empty()) return;
-  const uint32_t waves = ChooseWaves(context, legs, wishes);
+  const uint32_t waves = ChooseWaves(context, legs, wishes, operation.cause);
   legs = CutIntoWaves(context, std::move(legs), waves);
   std::ranges::sort(legs, {}, &Leg::slots);
   // It may have moved some of these slots before.

@@ -57,6 +57,27 @@ TEST_F(Drains, TheStatusSaysWhyALeaverStays) {
   EXPECT_THAT(admin().Status().obstacles, IsEmpty());
 }
 
+TEST_F(Drains, BeginOnManyServersAtOnceAndChangeABackupInOneEpoch) {
+  bytes_per_slot_ = 10'000'000;
+  memory_budget_ <<= 10;
+  Form(30);
+  for (auto& [id, server] : servers_) server.fills = false;
+  const ClusterMap before = map();
+  ASSERT_TRUE(Drain("s1").ok());
+  Run(200ms);
+  const auto fills = [](const Tablet& tablet) { return !tablet.filling.empty(); };
+  EXPECT_GE(std::ranges::count_if(map().tablets(), fills), 5);
+
+  for (auto& [id, server] : servers_) server.fills = true;
+  ASSERT_TRUE(Empties("s1"));
+  for (const Tablet& old : before.tablets()) {
+    const Tablet& now = *map().FindTablet(old.slots.first);
+    if (now.members != old.members && now.Owner() == old.Owner()) {
+      EXPECT_EQ(std::pair(now.slots, now.epoch), std::pair(old.slots, Next(old.epoch)));
+    }
+  }
+}
+
 TEST_F(Drains, ACancelEndsThePauseToo) {
   bytes_per_slot_ = 10'000'000;
   memory_budget_ <<= 10;
