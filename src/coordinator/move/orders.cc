@@ -256,6 +256,8 @@ absl::Status Orders::Cancel(OperationId id) {
   }
 
   Mark("move.cancelled");
+  // A fault may have undone its arrival since the last review.
+  if (move.stage == Stage::kReleasing) operations_.SetStage(move, Stage::kActive);
   move.remark = fmt::format("an operator cancelled it{}{}",
                             move.remark.empty() ? "" : "; before that, ", move.remark);
   move.state = OperationState::kRunning;
