@@ -155,6 +155,47 @@ def test_old_and_new_servers_move_and_repair_each_others_slots(new_cluster, rele
     assert_holds(cluster.client(), records)
 
 
+def test_a_move_passes_between_old_and_new_coordinators(new_cluster, released):
+    cluster = new_cluster(servers=5, disks=False, program=released)
+    records = load(cluster.client(), MOVED, 2000)
+    target = cluster.outsiders(cluster.tablet(MOVED[0]))[0]
+    request = {"slots": MOVED, "to": target, "waves": 4, "paused": True}
+    cluster.program = GIMBAL
+
+    def take_over(program):
+        cluster["c1"].command[0] = str(program)
+        restart_coordinators(cluster)
+
+    def post(path, body):
+        return json.loads(cluster.request(cluster.at, "POST", path, json.dumps(body))[1])
+
+    def crash_the_target_of(move):
+        cluster[target].kill()
+        wait_until(lambda: cluster.http(move)["waits_for"] == f"{target} is down", "it to wait")
+
+    def await_end(move):
+        wait_until(lambda: cluster.http(move)["phase"] == "ended", "the move to end")
+        return cluster.http(move)["state"]
+
+    move = f"/v1/moves/{post('/v1/moves', request)['id']}"
+    take_over(GIMBAL)
+    cluster.wait_for(lambda status: status["healthy"], "the servers to be heard")
+    crash_the_target_of(move)
+    cluster[target].start()
+    post(f"{move}/resume", {})
+    assert await_end(move) == "done" and cluster.tablet(MOVED[1])["owner"] == target
+
+    target = request["to"] = cluster.outsiders(cluster.tablet(MOVED[0]))[0]
+    move = f"/v1/moves/{post('/v1/moves', request)['id']}"
+    crash_the_target_of(move)
+    cluster.wait_healthy(up={server.name for server in cluster.servers} - {target})
+    take_over(released)
+    assert await_end(move) == "overtaken"
+    cluster[target].start()
+    cluster.wait_settled()
+    assert_holds(cluster.client(), records)
+
+
 def test_the_released_proxy_works_with_new_servers(new_cluster, released):
     cluster = new_cluster(threads=2)
     cluster.program = released

@@ -143,7 +143,19 @@ class Operator {
   void ExpectToEnd(OperationId id) {
     paused_.erase(id);
     ends_.emplace_back("the operation to end", [=, this] {
-      return paused_.contains(id) || std::ranges::count(Running(), id, &OperationStatus::id) == 0;
+      return paused_.contains(id) || std::ranges::none_of(Running(), [&](const auto& one) {
+               return one.id == id && !WaitsForAStoppedServer(one);
+             });
+    });
+  }
+
+  // A move is held while its target is stopped or a member is in maintenance, and must say so. It
+  // has to end when the server is back.
+  bool WaitsForAStoppedServer(const OperationStatus& move) {
+    return std::ranges::any_of(s_.cluster.servers(), [&](const ServerProcess& server) {
+      const std::string& name = server.info().name;
+      return !server.alive() && (move.waits_for == name + " is down" ||
+                                 move.waits_for.ends_with("wait for " + name + " to come back"));
     });
   }
 

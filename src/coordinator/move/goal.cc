@@ -91,7 +91,7 @@ std::optional<std::string> FindShortfall(const Context& context, const Operation
                          static_cast<uint64_t>(tablet.operation));
     }
     if (map.CountCompleteCopies(tablet) < kCopies && map.IsRestoring(tablet)) {
-      return slots() + " are being repaired";
+      return DescribeRepair(context, tablet, tablet.slots.Intersect(move.request.slots));
     }
     if (!is_there) return slots() + " have yet to set out again";
   }

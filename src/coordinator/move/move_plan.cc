@@ -81,7 +81,7 @@ class Planner {
     if (absl::Status status = CheckTablet(context_, old); !status.ok()) return status;
     const bool is_repaired = HasOnlyCompleteCopies(old);
     if (!is_repaired && !MayTakeFromItsRepair(old, leg)) {
-      return Refusal("{} are being repaired", Describe(leg.slots));
+      return Refusal("{}", DescribeRepair(context_, old, leg.slots));
     }
     const double bytes_before = target_bytes_;
     const absl::StatusOr<Tablet> piece =
@@ -237,6 +237,12 @@ void ChooseWay(const Context& context, Way wanted, std::vector<Leg>& legs, Opera
 absl::StatusOr<std::vector<Leg>> PlanMove(const Context& context, const MoveRequest& request) {
   if (absl::Status status = CheckTarget(context, request); !status.ok()) return status;
   return Planner(context, request).Plan();
+}
+
+std::string DescribeRepair(const Context& context, const Tablet& tablet, SlotRange slots) {
+  if (tablet.stand_ins.empty()) return Describe(slots) + " are being repaired";
+  return fmt::format("{} wait for {} to come back", Describe(slots),
+                     context.List(tablet.absentees));
 }
 
 Replan PlanAgain(const Context& context, const MoveRequest& request,

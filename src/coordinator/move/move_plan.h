@@ -15,6 +15,9 @@ namespace gimbal::coordination {
 // nothing. kUnavailable if the tablets are changing hands, which is soon over.
 absl::StatusOr<std::vector<Leg>> PlanMove(const Context& context, const MoveRequest& request);
 
+// What those slots of a tablet that is under repair are waiting for.
+std::string DescribeRepair(const Context& context, const Tablet& tablet, SlotRange slots);
+
 struct Replan {
   std::vector<Leg> legs;
   // Why the target, or one of the strays, is not ready.
