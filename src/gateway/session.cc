@@ -357,7 +357,9 @@ void Session::OnResult(RelayedRequest& request, const client::Result& result) {
   terms_.lane().sessions_in_flight -= --in_flight_ == 0;
   const size_t reply_bytes = ReplyBytesOf(result);
   now_ = services_.clock.Now();
-  AccountForWait(reply_bytes, request.is_sweep && result.outcome == Outcome::kOk);
+  // Close() has freed the request.
+  AccountForWait(reply_bytes,
+                 link_ != nullptr && request.is_sweep && result.outcome == Outcome::kOk);
   if (link_ == nullptr) return;
   reserved_replies_ -= std::exchange(request.has_reserved_reply, false);
   writes_.Add(result);
