@@ -240,6 +240,6 @@ def test_a_secured_gateway_serves_while_other_servers_are_upgraded(new_cluster, 
     assert "user=reader" in clients_of_s1()
     with repeating(count_up):
         for name in ("s1", "s2", "s3"):
-            cluster.admin("restart", name)
+            cluster.admin("restart", name, "--server-password-file", cluster.secrets["password"])
     count_up()
     assert "name=gateway" in clients_of_s1()
