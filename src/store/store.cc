@@ -14,6 +14,10 @@ constexpr double kDeadShareMin = 1.0 / 64;
 constexpr double kAmpleRoomShare = 0.5;
 constexpr double kHoleShareMax = 1.0 / 48;
 
+// In about two ticks of the shard.
+constexpr size_t kFastDonorsBytesMin = 2 * kMiB;
+constexpr size_t kRoomShareToKeepHoles = 4;
+
 // As the pool fills, a shard tolerates waste only in proportion to the room that is left. So
 // cleaning is as lazy as it can afford to be, and falls to the shards that have the waste.
 constexpr double kCrowdedRoomShare = 1.0 / 16;
@@ -98,6 +102,7 @@ size_t Store::DiscardedBytesLeft() const {
 }
 
 void Store::PublishGarbage() {
+  lately_pinned_bytes_ /= 2;
   const size_t garbage = usage_.GarbageBytes() + arena_.HoleBytes() + discarded_usage_.held_bytes;
   pool_.garbage_ += garbage - std::exchange(garbage_published_, garbage);
 }
@@ -112,6 +117,7 @@ Pin Store::PinRecords(std::span<const GatherList> lists) {
   const Pin pin = arena_.MakePin();
   for (const GatherList& list : lists) {
     if (list.account_ != nullptr) list.account_->PinWith(pin);
+    lately_pinned_bytes_ += list.Bytes();
   }
   return pin;
 }
@@ -178,7 +184,7 @@ void Store::Work() {
 Store::Chore Store::NextChore() const {
   if (!discarded_.empty() || arena_.CanFreeDeferred()) return Chore::kFree;
   const size_t holes = CanCompact() ? arena_.HoleBytes() : 0;
-  if (Excess(holes, kHoleShareMax) > 0) return Chore::kCompact;
+  if (Excess(holes, kHoleShareMax) > 0 && !IsAboutToFreeMore()) return Chore::kCompact;
   if (usage_.excess_descriptors > 0) return Chore::kPack;
   if (IsCrowded(kWastePerRoom)) {
     const size_t in_logs = usage_.dead_bytes + usage_.loose_bytes;
@@ -186,6 +192,13 @@ Store::Chore Store::NextChore() const {
     return in_logs > 0 ? Chore::kClean : Chore::kNone;
   }
   return Excess(usage_.dead_bytes, DeadShareTolerated()) > 0 ? Chore::kClean : Chore::kNone;
+}
+
+// A shard that gives data away fast frees it wave by wave. Compacting in between would mostly move
+// the slots that go next, and would copy as much again as the move itself.
+bool Store::IsAboutToFreeMore() const {
+  return compacting_after_discard_ && lately_pinned_bytes_ > kFastDonorsBytesMin &&
+         pool_.Room() > pool_.Budget() / kRoomShareToKeepHoles;
 }
 
 double Store::DeadShareTolerated() const {

@@ -101,6 +101,7 @@ class Store {
 
   Chore NextChore() const;
   bool CanCompact() const { return loans_ == 0 && arena_.CanCompact(); }
+  bool IsAboutToFreeMore() const;
   // Whether this shard wastes more than the pool can afford.
   bool IsCrowded(double waste_per_room) const;
   double DeadShareTolerated() const;
@@ -123,6 +124,8 @@ class Store {
   size_t cleaning_hand_ = 0;
   size_t packing_hand_ = 0;
   size_t loans_ = 0;
+  // A sum that halves with each PublishGarbage().
+  size_t lately_pinned_bytes_ = 0;
   size_t garbage_published_ = 0;
   size_t writes_ = 0;  // Since WorkUrgently().
   SlotSnapshots snapshots_{pool_};

@@ -257,6 +257,41 @@ TEST(StoreTest, PagesAreFaultedInForTheDataThatOneShardExpects) {
   EXPECT_LT(ResidentBytes(), before + kToCome + 10 * kMiB);
 }
 
+TEST(StoreTest, PagesThatWereMadeReadyStayWhileLessIsExpected) {
+  if (!kResidentSizeIsOurs) GTEST_SKIP();
+  constexpr size_t kToCome = 320 * kMiB;
+  const size_t before = ResidentBytes();
+  MemoryPool pool(1024 * kMiB, Backing::kMapped, {.keeps_freed_for = 1h});
+  Store filler(pool);
+  ASSERT_TRUE(Eventually([&] {
+    filler.Warm(0, kToCome);
+    return ResidentBytes() > before + kToCome;
+  }));
+  for (int wave = 0; wave < 100; ++wave) {
+    filler.Warm(0, kMiB);
+    std::this_thread::sleep_for(2ms);
+  }
+  EXPECT_GT(ResidentBytes(), before + kToCome - 16 * kMiB);
+}
+
+TEST(StoreTest, AFastDonorCompactsOnlyWhenItHasGivenAllAway) {
+  MemoryPool pool(1024 * kMiB, Backing::kHeap);
+  NumberedRecords shard(pool, 4);
+  shard.Load(200'000);
+  const size_t before = pool.Used();
+  GatherList list;
+  LogCursor cursor{};
+  shard.slots[0]->Export(cursor, SIZE_MAX, {}, list);
+  shard.store.PinRecords({&list, 1}).Release();
+  shard.store.Discard(std::move(shard.slots[0]));
+  Settle(shard.store);
+  EXPECT_GT(pool.Used(), before - before / 20);
+  EXPECT_GT(shard.store.DiscardedBytesLeft(), 0U);
+  for (int tick = 0; tick < 4; ++tick) shard.store.PublishGarbage();
+  Settle(shard.store);
+  EXPECT_LT(pool.Used(), before - before / 5);
+}
+
 // Each shard's top runs up and down through the pages that the pager is giving back.
 TEST(StoreTest, ShardsLoseNothingToThePager) {
   MemoryPool pool(1024 * kMiB, Backing::kMapped);

@@ -54,7 +54,7 @@ Parcel* BulkPort::Address(NodeId to, const Endpoint& port) {
 void BulkPort::Send(NodeId to, const Endpoint& port, const Message& message) {
   Parcel* parcel = Address(to, port);
   if (parcel == nullptr) return;
-  parcel->Pack(message);
+  PackForRelay(message, parcel->messages);
   dock_.outbound.Send(parcel);
 }
 

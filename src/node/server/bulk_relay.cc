@@ -25,11 +25,11 @@ constexpr int kIndexStepsPerTurn = 8;
 
 }  // namespace
 
-void Parcel::Pack(const Message& message) {
-  messages.assign(sizeof(uint32_t), '\0');
-  EncodeMessage(message, messages);
-  const auto size = static_cast<uint32_t>(messages.size() - sizeof(uint32_t));
-  std::memcpy(messages.data(), &size, sizeof size);
+void PackForRelay(const Message& message, std::string& out) {
+  out.assign(sizeof(uint32_t), '\0');
+  EncodeMessage(message, out);
+  const auto size = static_cast<uint32_t>(out.size() - sizeof(uint32_t));
+  std::memcpy(out.data(), &size, sizeof size);
 }
 
 BulkRelay::BulkRelay(const ServerInfo& server, Socket listener, PeerSecurity security,
@@ -110,11 +110,11 @@ bool BulkRelay::SendParcels() {
     if (parcel->pin) {
       const Message chunk = parcel->chunk.Gather(gathered_);
       parcel->pin->Release();
-      parcel->Pack(chunk);
+      PackForRelay(chunk, packed_);
     }
     sending_ = parcel;
-    mesh_.Send({parcel->peer.server},
-               Relayed{static_cast<uint16_t>(shard), parcel->peer.shard, parcel->messages});
+    mesh_.Send({parcel->peer.server}, Relayed{static_cast<uint16_t>(shard), parcel->peer.shard,
+                                              parcel->pin ? packed_ : parcel->messages});
     docks_[shard].outbound.Return(parcel);
   }
   return any;

@@ -17,11 +17,11 @@
 
 namespace gimbal {
 
+// Makes `out` the list of one string that Relayed carries.
+void PackForRelay(const Message& message, std::string& out);
+
 // A bulk message from one shard to one peer.
 struct Parcel {
-  // Makes `message` the parcel's contents, as the list of one string that Relayed carries.
-  void Pack(const Message& message);
-
   NodeId peer;
   Endpoint peer_port;
   // With a pin, the relay gathers and packs the chunk.
@@ -88,7 +88,9 @@ class BulkRelay final : private Mesh::Node {
   EventLoop loop_;
   Mesh mesh_;
   const Parcel* sending_ = nullptr;
+  // These serve every chunk, and so stay in the cache.
   std::string gathered_;
+  std::string packed_;
   // Each with the dock of its shard. A shard has only so many slots that wait for this.
   std::deque<std::pair<std::shared_ptr<IndexBuild>, Dock*>> indexes_;
   // Until then its thread looks for work at short intervals, so that shards need not wake it.

@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <array>
-#include <span>
+#include <bit>
+#include <cstring>
+#include <functional>
+#include <iterator>
 #include <utility>
 
 #include "store/index/slot_index.h"
@@ -31,13 +34,14 @@ void IndexBuild::Add(uint32_t hash, Location location) {
 }
 
 bool IndexBuild::Step() {
-  piles_.resize(SlotIndex::TablesFor(size_));
+  if (pile_sizes_.empty()) MakePiles();
   for (size_t cost = 0; cost < kEntriesPerStep;) {
     if (!batches_.empty() || !singles_.empty()) {
       cost += DealSome();
-    } else if (tables_.size() < piles_.size()) {
+    } else if (tables_.size() < SlotIndex::TablesFor(size_)) {
       cost += DraftNextTable();
     } else {
+      piles_.reset();
       is_done_.store(true, std::memory_order_release);
       return false;
     }
@@ -45,80 +49,94 @@ bool IndexBuild::Step() {
   return true;
 }
 
+void IndexBuild::MakePiles() {
+  const size_t piles = std::bit_ceil(SlotIndex::TablesFor(size_));
+  pile_bits_ = std::countr_zero(piles);
+  // Random hashes hardly ever overfill one.
+  const size_t mean = size_ / piles;
+  pile_capacity_ = mean + mean / 4;
+  pile_sizes_.resize(piles);
+  piles_ = std::make_unique_for_overwrite<char[]>(piles * pile_capacity_ * sizeof(IndexEntry));
+}
+
 size_t IndexBuild::DealSome() {
   if (batches_.empty()) {
-    Deal(singles_.front().Hash(), singles_.front().Where());
+    const Location at = singles_.front().Where();
+    const BulkRun::Entry entry{singles_.front().Hash(), at.offset};
+    Deal({&entry, 1}, at.segment);
     singles_.pop_front();
     return 1;
   }
   Batch& batch = batches_.front();
   const auto [number, first_entry, entries] = batch.segments.back();
-  for (const auto [hash, offset] : std::span(batch.entries).subspan(first_entry, entries)) {
-    Deal(hash, {number, offset});
-  }
+  Deal(std::span(batch.entries).subspan(first_entry, entries), number);
   batch.segments.pop_back();
   if (batch.segments.empty()) batches_.pop_front();
   return entries;
 }
 
-// An IndexEntry would be passed through memory, and reading that back stalls.
-inline void IndexBuild::Deal(uint32_t hash, Location location) {
-  const size_t table = SlotIndex::TableOf(hash, piles_.size());
-  std::vector<IndexEntry>& pile = piles_[table];
-  if (pile.empty()) {
-    const size_t mean = size_ >> SlotIndex::DepthOf(table, piles_.size());
-    pile.reserve(mean + mean / 8);
-  }
-  if (pile.size() < SlotIndex::kCutAtEntries) [[likely]] {
-    pile.emplace_back(hash, location);
-  } else {
-    leftovers_.emplace_back(hash, location);
+void IndexBuild::Deal(std::span<const BulkRun::Entry> entries, uint32_t segment) {
+  // A store through `cells` might change any member, as far as the compiler knows, so use copies.
+  IndexEntry* const cells = Pile(0).data();
+  uint32_t* const sizes = pile_sizes_.data();
+  const size_t capacity = pile_capacity_;
+  const int shift = 32 - pile_bits_;
+  for (const auto [hash, offset] : entries) {
+    const size_t pile = uint64_t{hash} >> shift;
+    if (sizes[pile] < capacity) [[likely]] {
+      std::construct_at(cells + pile * capacity + sizes[pile]++, hash, Location{segment, offset});
+    } else {
+      leftovers_.push_back({hash, {segment, offset}});
+    }
   }
 }
 
+std::span<IndexEntry> IndexBuild::Pile(size_t number) const {
+  auto* cells = reinterpret_cast<IndexEntry*>(piles_.get());
+  return {cells + number * pile_capacity_, pile_sizes_[number]};
+}
+
 size_t IndexBuild::DraftNextTable() {
-  const int depth = SlotIndex::DepthOf(tables_.size(), piles_.size());
-  std::vector<IndexEntry> pile = std::move(piles_[tables_.size()]);
-  const size_t cost = 1 + pile.size();
-  Sort(pile, depth);
-  size_t kept = 0;
-  for (const IndexEntry& entry : pile) {
-    if (kept > 0 && pile[kept - 1].Hash() == entry.Hash()) [[unlikely]] {
-      leftovers_.push_back(entry);
-    } else {
-      pile[kept++] = entry;
-    }
+  const int depth = SlotIndex::DepthOf(tables_.size(), SlotIndex::TablesFor(size_));
+  const size_t first = uint64_t{SlotIndex::FirstHashOf(tables_.size())} >> (32 - pile_bits_);
+  sorted_.clear();
+  Sort(Pile(first));
+  if (depth < pile_bits_) Sort(Pile(first + 1));
+  const size_t cost = 1 + sorted_.size();
+  for (auto twin = sorted_.begin();
+       (twin = std::ranges::adjacent_find(twin, sorted_.end(), {}, &IndexEntry::Hash)) !=
+       sorted_.end();
+       ++twin) {
+    leftovers_.push_back(*twin);
+    std::memset(static_cast<void*>(&*twin), IndexEntry::kEmpty, sizeof(IndexEntry));
   }
-  const std::span distinct = std::span(pile).first(kept);
-  if (tables_.emplace_back(IndexTable::DraftOf(depth, distinct)).size == 0) {
-    leftovers_.insert(leftovers_.end(), distinct.begin(), distinct.end());
+  if (tables_.emplace_back(IndexTable::DraftOf(depth, sorted_)).size == 0) {
+    std::ranges::copy_if(sorted_, std::back_inserter(leftovers_),
+                         std::not_fn(&IndexEntry::IsEmpty));
   }
   return cost;
 }
 
-void IndexBuild::Sort(std::vector<IndexEntry>& entries, int depth) {
-  if (entries.size() < kCountedEntriesMin) {
-    std::ranges::sort(entries, {}, &IndexEntry::Hash);
-    return;
-  }
-  const auto bucket_of = [depth](const IndexEntry& entry) {
-    return entry.Hash() << depth >> (32 - kBucketBits);
+void IndexBuild::Sort(std::span<const IndexEntry> pile) {
+  sorted_.insert(sorted_.end(), pile.begin(), pile.end());
+  const std::span out = std::span(sorted_).last(pile.size());
+  const auto bucket_of = [bits = pile_bits_](const IndexEntry& entry) {
+    return entry.Hash() << bits >> (32 - kBucketBits);
   };
+  if (pile.size() < kCountedEntriesMin) return void(std::ranges::sort(out, {}, &IndexEntry::Hash));
   std::array<uint16_t, size_t{1} << kBucketBits> starts{};
-  for (const IndexEntry& entry : entries) ++starts[bucket_of(entry)];
-  if (std::ranges::max(starts) > kBucketEntriesMax) {
-    std::ranges::sort(entries, {}, &IndexEntry::Hash);
-    return;
+  for (const IndexEntry& entry : pile) ++starts[bucket_of(entry)];
+  uint16_t fullest = 0;
+  for (uint16_t sum = 0; uint16_t & start : starts) {
+    fullest = std::max(fullest, start);
+    sum += std::exchange(start, sum);
   }
-  for (uint16_t sum = 0; uint16_t & start : starts) sum += std::exchange(start, sum);
-  sorted_.resize(entries.size(), entries.front());
-  for (const IndexEntry& entry : entries) sorted_[starts[bucket_of(entry)]++] = entry;
-  for (size_t next = 0; next < entries.size(); ++next) {
-    size_t at = next;
-    for (; at > 0 && entries[at - 1].Hash() > sorted_[next].Hash(); --at) {
-      entries[at] = entries[at - 1];
+  if (fullest > kBucketEntriesMax) return void(std::ranges::sort(out, {}, &IndexEntry::Hash));
+  for (const IndexEntry& entry : pile) out[starts[bucket_of(entry)]++] = entry;
+  for (size_t next = 1; next < out.size(); ++next) {
+    for (size_t at = next; at > 0 && out[at - 1].Hash() > out[at].Hash(); --at) {
+      std::swap(out[at - 1], out[at]);
     }
-    entries[at] = sorted_[next];
   }
 }
 

@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <memory>
+#include <span>
 #include <vector>
 
 #include "store/index/index_table.h"
@@ -46,16 +48,22 @@ class IndexBuild {
   std::deque<IndexEntry>& leftovers() { return leftovers_; }
 
  private:
+  void MakePiles();
   size_t DealSome();
-  void Deal(uint32_t hash, Location location);
+  void Deal(std::span<const BulkRun::Entry> entries, uint32_t segment);
+  std::span<IndexEntry> Pile(size_t number) const;
   size_t DraftNextTable();
-  void Sort(std::vector<IndexEntry>& entries, int depth);
+  // Appends them to `sorted_`.
+  void Sort(std::span<const IndexEntry> pile);
 
   size_t size_ = 0;
   std::deque<Batch> batches_;
   std::deque<IndexEntry> singles_;
-  // By table: the entries that have been dealt to it, until it is drafted.
-  std::vector<std::vector<IndexEntry>> piles_;
+  // The entries are dealt to piles by so many of their hashes' top bits. A table has one or two.
+  int pile_bits_ = 0;
+  size_t pile_capacity_ = 0;
+  std::vector<uint32_t> pile_sizes_;
+  std::unique_ptr<char[]> piles_;
   std::vector<IndexEntry> sorted_;
   std::deque<IndexTable::Draft> tables_;
   std::deque<IndexEntry> leftovers_;

@@ -56,14 +56,14 @@ IndexTable IndexTable::Build(Account& account, int depth, size_t expected, Entri
 IndexTable::Draft IndexTable::DraftOf(int depth, Entries entries) {
   IndexTable shape;
   shape.depth_ = static_cast<uint8_t>(depth);
-  shape.size_ = static_cast<uint32_t>(entries.size());
+  shape.size_ = static_cast<uint32_t>(CountIn(entries));
   // No roomier than a table that was told how many to expect.
   shape.capacity_ = static_cast<uint32_t>(
       std::min(CapacityFor(shape.size_, 0), CapacityFor(0, shape.size_) + kSmallStep));
   Draft draft{std::vector<char>(shape.capacity_ * sizeof(IndexEntry)), shape.size_, shape.depth_};
   auto* cells = reinterpret_cast<IndexEntry*>(draft.cells.data());
   shape.LayOut(entries, {}, cells);
-  if (entries.empty() || HasLongRun({cells, shape.capacity_})) return {.depth = shape.depth_};
+  if (shape.size_ == 0 || HasLongRun({cells, shape.capacity_})) return {.depth = shape.depth_};
   return draft;
 }
 

@@ -72,7 +72,7 @@ class IndexTable {
     uint32_t size = 0;
     uint8_t depth = 0;
   };
-  // Of sorted entries. It is empty if their hashes are crowded.
+  // Of sorted entries, among which empty ones may lie. It is empty if their hashes are crowded.
   static Draft DraftOf(int depth, Entries entries);
   static IndexTable CopyOf(Account& account, const Draft& draft);
 

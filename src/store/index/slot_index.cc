@@ -19,12 +19,6 @@ constexpr uint64_t kHashes = uint64_t{1} << 32;
 // The table that table `number` was split from.
 size_t ParentOf(size_t number) { return number - std::bit_floor(number); }
 
-uint32_t FirstHashOf(size_t number) {
-  uint32_t hash = 0;
-  for (int bit = 31; number != 0; number >>= 1, --bit) hash |= (number & 1) << bit;
-  return hash;
-}
-
 // The cells before the first entry with at least this hash, and the rest.
 std::pair<IndexTable::Entries, IndexTable::Entries> PartAt(IndexTable::Entries all, uint32_t hash) {
   const auto middle = std::ranges::find_if(
@@ -33,6 +27,12 @@ std::pair<IndexTable::Entries, IndexTable::Entries> PartAt(IndexTable::Entries a
 }
 
 }  // namespace
+
+uint32_t SlotIndex::FirstHashOf(size_t table) {
+  uint32_t hash = 0;
+  for (int bit = 31; table != 0; table >>= 1, --bit) hash |= (table & 1) << bit;
+  return hash;
+}
 
 void SlotIndex::Expect(size_t entries) {
   // Each gets its full size later, when its first few entries have come.

@@ -24,23 +24,10 @@ namespace gimbal {
 // cut off as a piece, which has the hashes from its first up to the next piece or table.
 class SlotIndex {
  public:
-  // No table of random hashes comes near this.
-  static constexpr size_t kCutAtEntries = 2048;
-
   static size_t TablesFor(size_t entries) {
     return (entries + kTableEntriesMax - 1) / kTableEntriesMax;
   }
-  // Tables are numbered by the top bits of the hash read backwards, so that splitting one only
-  // ever adds a table at the end.
-  static size_t TableOf(uint32_t hash, size_t tables) {
-    uint32_t reversed = __builtin_bswap32(hash);
-    reversed = (reversed & 0x0F0F0F0F) << 4 | (reversed >> 4 & 0x0F0F0F0F);
-    reversed = (reversed & 0x33333333) << 2 | (reversed >> 2 & 0x33333333);
-    reversed = (reversed & 0x55555555) << 1 | (reversed >> 1 & 0x55555555);
-    const size_t round = std::bit_floor(tables);
-    const size_t table = reversed & (2 * round - 1);
-    return table < tables ? table : table - round;
-  }
+  static uint32_t FirstHashOf(size_t table);
   // How many bits that table's hashes share: one more if it has been split in this round.
   static int DepthOf(size_t table, size_t tables) {
     const size_t round = std::bit_floor(tables);
@@ -119,6 +106,8 @@ class SlotIndex {
   // On average. The next table to split holds twice this, and takes some 10 us to rebuild.
   static constexpr size_t kTableEntriesMax = 768;
   static constexpr size_t kTableEntriesMin = kTableEntriesMax / 4;
+  // No table of random hashes comes near this.
+  static constexpr size_t kCutAtEntries = 2048;
 
   // By their first hash. None is empty, and their depth is 0.
   using Pieces = std::map<uint32_t, IndexTable>;
@@ -157,7 +146,17 @@ class SlotIndex {
   // Where the next piece or table begins.
   uint64_t EndOfHolder(uint32_t hash) const;
 
-  size_t TableOf(uint32_t hash) const { return TableOf(hash, tables_.Size()); }
+  // Tables are numbered by the top bits of the hash read backwards, so that splitting one only
+  // ever adds a table at the end.
+  size_t TableOf(uint32_t hash) const {
+    uint32_t reversed = __builtin_bswap32(hash);
+    reversed = (reversed & 0x0F0F0F0F) << 4 | (reversed >> 4 & 0x0F0F0F0F);
+    reversed = (reversed & 0x33333333) << 2 | (reversed >> 2 & 0x33333333);
+    reversed = (reversed & 0x55555555) << 1 | (reversed >> 1 & 0x55555555);
+    const size_t round = std::bit_floor(tables_.Size());
+    const size_t table = reversed & (2 * round - 1);
+    return table < tables_.Size() ? table : table - round;
+  }
 
   IndexTable Build(int depth, IndexTable::Entries low, IndexTable::Entries high = {});
   void Spread(IndexTable& table);

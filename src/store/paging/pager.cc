@@ -24,9 +24,6 @@ constexpr size_t kGrowthBytesMax = 32 * kMiB;
 constexpr size_t kMarginBytes = 2 * kMiB;
 constexpr size_t kBulkBytes = 12 * kMiB;
 constexpr auto kBulkLinger = 500ms;
-// On a core of its own it goes further ahead, into what is still to come. The pauses of a move then
-// pay for its bursts.
-constexpr size_t kBulkBytesMax = 256 * kMiB;
 // With less than this ready, a few slow faults would hold the data up.
 constexpr size_t kBulkLeadMin = 2 * kBulkBytes;
 // On a core of its own it looks this often meanwhile, and is not woken: on a virtual machine that
@@ -134,7 +131,9 @@ bool Pager::KeepFreedPages(Time now) {
   regions_.ForEach([&](Region& region) {
     Demand& demand = demands_[&region];
     if (period_ends) demand.earlier_peak = std::exchange(demand.peak, demand.top);
-    demand.peak = std::max(demand.peak, demand.top);
+    // What was made ready for bulk data is kept for as long as any comes.
+    const bool keeps_ready = options_.has_own_cpu && now < demand.bulk_until;
+    demand.peak = std::max(demand.peak, demand.top + (keeps_ready ? region.BytesAhead() : 0));
     region.SetKept(keeps ? std::max(demand.peak, demand.earlier_peak) : 0);
   });
   return keeps;
@@ -170,10 +169,12 @@ bool Pager::SizeReserves(Time now) {
   return raised;
 }
 
+// On a core of its own it goes ahead into all that is still to come. The pauses of a move, and the
+// time before it, then pay for its bursts.
 size_t Pager::BulkReserve(const Demand& demand, Time now) const {
   if (now >= demand.bulk_until) return 0;
   const size_t to_come = demand.expected_top - std::min(demand.expected_top, demand.top);
-  return options_.has_own_cpu ? std::clamp(to_come, kBulkBytes, kBulkBytesMax) : kBulkBytes;
+  return options_.has_own_cpu ? std::max(to_come, kBulkBytes) : kBulkBytes;
 }
 
 // A region may keep twice its reserve, and all of them together must stay within the budget.

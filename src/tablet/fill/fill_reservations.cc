@@ -23,6 +23,10 @@ constexpr Duration kSqueezeAfter = 5s;
 // A fill that ran into the pool's limit counts as short of memory for this long, so that one which
 // gets a little room now and then does not pass for healthy.
 constexpr Duration kShortOfMemoryFor = 1s;
+// The servers of a new cluster have their tablets by then.
+constexpr Duration kStandByAfter = 2s;
+// Of the budget. The pager keeps no more than half of what is unused.
+constexpr double kStandByShare = 0.45;
 // Of the budget. Two copies of the same records are never quite the same size.
 constexpr size_t kSizeErrorShare = 128;
 
@@ -218,7 +222,26 @@ void FillReservations::CountTheNextWave() {
   fills_.SetBytesOfNextWave(bytes);
 }
 
+// A server that has joined a running cluster, and has never held a tablet, is there to be filled.
+// On a virtual machine, pages that were never touched come at a fraction of a move's speed, so its
+// pager uses the wait.
+void FillReservations::StandBy(Instant now) {
+  const ServerInfo* server = context_.map.FindServer(context_.self.server);
+  if (!fills_.all().empty() || context_.pool.Used() > 0) {
+    stands_by_from_ = Instant::max();
+  } else if (server == nullptr || context_.map.tablets().empty()) {
+    return;
+  } else if (!stands_by_from_) {
+    stands_by_from_ = now + kStandByAfter;
+  } else if (now >= *stands_by_from_) {
+    context_.store.Warm(
+        0, static_cast<size_t>(kStandByShare * static_cast<double>(context_.pool.Budget())) /
+               server->shards);
+  }
+}
+
 void FillReservations::Tick(Instant now) {
+  StandBy(now);
   context_.store.PublishGarbage();
   queued_.Publish();
   if (context_.pool.Room() > 0) fills_.ForgiveOverdraft();

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -43,6 +44,7 @@ class FillReservations {
   bool IsPutOff(const Fill& fill) const;
   void TryToGrant(Fill& fill, const Tablet& tablet, Instant now) const;
   void CountTheNextWave();
+  void StandBy(Instant now);
   void Ask(Fill& fill, Instant now);
   size_t CountCompleteCopies(const Fill& fill) const;
   uint64_t BytesHeld(SlotRange slots) const;
@@ -58,6 +60,8 @@ class FillReservations {
   size_t loaded_when_measured_ = 0;
   Instant next_measuring_at_;
   Instant next_freeing_at_;
+  // Nothing until it has joined, and never once it has held anything.
+  std::optional<Instant> stands_by_from_;
 };
 
 }  // namespace gimbal

@@ -19,6 +19,8 @@ constexpr size_t kPullsPerWindow = 4;
 
 // A probe costs each shard about as much as a request.
 constexpr Duration kProbeSpacing = 1ms;
+// A window that is wide open has met no queue, and has nothing left to grow by.
+constexpr Duration kProbeSpacingWhenOpen = 4ms;
 // With these two, noise alone makes about one round in twenty late, however wide it is.
 constexpr int kProbesPerRound = 5;
 constexpr size_t kRoundsRemembered = 32;
@@ -80,7 +82,9 @@ std::optional<NodeId> LinkWindow::TakeProbe(NodeId donor, Instant now) {
   return probed_;
 }
 
-Instant LinkWindow::NextProbeAt() const { return probed_at_ + kProbeSpacing; }
+Instant LinkWindow::NextProbeAt() const {
+  return probed_at_ + (bytes_ == kWindowMax ? kProbeSpacingWhenOpen : kProbeSpacing);
+}
 
 void LinkWindow::OnEchoAtRest(const RoundTrip& trip, Instant now) {
   if (trip.met_requests) met_requests_at_ = now;
