@@ -38,6 +38,14 @@ bool HasPlentyOfRoom(const MemoryPool& pool) {
 
 bool IsFull(const MemoryPool& pool) { return pool.Room() < pool.Budget() / 64; }
 
+// A donor that has missed an epoch tells too small a size. If the true one cannot fit, going on
+// would only take the room of the writes.
+bool HasOutgrownItsGrant(const MemoryPool& pool, const Fill& fill, uint64_t granted) {
+  const auto promised = static_cast<double>(pool.Committed() + pool.Incoming());
+  return fill.reservation->bytes() > granted + pool.Budget() / kSizeErrorShare &&
+         promised > kFullnessToFinish * static_cast<double>(pool.Budget());
+}
+
 // Whether the tablet waits for only one copy, and another server then gets its memory back.
 bool ReleasesADonor(const ClusterMap& map, const Tablet& tablet) {
   return tablet.filling.size() == 1 && std::ranges::any_of(tablet.donors, [&](NodeId donor) {
@@ -156,6 +164,9 @@ void FillReservations::OnReply(const SizeReply& reply) {
   // It is granted by the least that it may lack, and then keeps the room for the most.
   const uint64_t arrived = held - (fill->reservation->granted() ? fill->bytes_newer : 0);
   fill->reservation->Resize(std::clamp(granted, beyond(arrived), beyond(arrived - tombstones)));
+  if (fill->reservation->granted() && HasOutgrownItsGrant(context_.pool, *fill, granted)) {
+    fill->reservation->Withdraw();
+  }
   fill->bytes_lacking = beyond(held - tombstones);
   const uint64_t reserved = fill->reservation->bytes();
   fill->reserves_all = reserved >= beyond(BytesOfNewCopies(slots_, reply.tablet.slots)) &&
