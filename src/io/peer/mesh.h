@@ -35,6 +35,8 @@ class Mesh final : public Outbox, private PeerLink::Owner {
     virtual std::optional<Address> Locate(NodeId peer) = 0;
     // No server has answered a dial there. It must not use the mesh either.
     virtual void OnDialFailed(const Address& /*address*/) {}
+    // No request waits while this thread reads bulk data.
+    virtual bool HasTimeForBulkData() const { return false; }
   };
 
   // A coordinator answers to any coordinator's id, since each server numbers them for itself.
@@ -94,6 +96,7 @@ class Mesh final : public Outbox, private PeerLink::Owner {
   void OnHello(PeerLink& link, const Hello& hello) override;
   void OnRefused(const PeerLink& link, std::string_view why) override;
   void OnMessage(PeerLink& link, const Message& message) override;
+  bool HasTimeForBulkData() const override { return node_.HasTimeForBulkData(); }
   void OnOutput(PeerLink& link) override { unflushed_.push_back(&link); }
   void OnClosed(PeerLink& link) override;
 

@@ -24,6 +24,8 @@ constexpr size_t kHandshakeReadBytesMax = 4096;
 // In one turn. Turns grow with the shard's tablets and requests, and a link that was read only once
 // in each would fall ever further behind.
 constexpr size_t kUrgentReadBytesMax = size_t{1024} * 1024;
+// A whole chunk or two, each of which is then checked while it is still in the cache.
+constexpr size_t kBulkReadBytesMax = size_t{512} * 1024;
 
 // Of what has skipped the queue. Bulk windows are far smaller, so only a stuck peer can fill it.
 constexpr size_t kBacklogBytesMax = 2 * kFramePayloadBytesMax;
@@ -134,7 +136,9 @@ void PeerLink::OnReady(Readiness ready) {
   if (!ready.read && !ready.failed) return;
   if (!handshake_.done()) return Read(kHandshakeReadBytesMax);
   const size_t piece = loop_.Scratch().size();
-  for (size_t left = lane_ == Lane::kUrgent ? kUrgentReadBytesMax / piece : 1; left > 0; --left) {
+  const size_t bulk_bytes_max = owner_.HasTimeForBulkData() ? kBulkReadBytesMax : piece;
+  const size_t bytes_max = lane_ == Lane::kUrgent ? kUrgentReadBytesMax : bulk_bytes_max;
+  for (size_t left = bytes_max / piece; left > 0; --left) {
     const uint64_t moved = stream_.BytesMoved();
     Read(piece);
     if (closed_ || stream_.BytesMoved() - moved < piece) break;

@@ -43,6 +43,8 @@ class PeerLink final : private Watcher {
     virtual void OnHello(PeerLink& link, const Hello& hello) = 0;
     virtual void OnRefused(const PeerLink& link, std::string_view why) = 0;
     virtual void OnMessage(PeerLink& link, const Message& message) = 0;
+    // If not, a bulk link reads only one piece in a turn.
+    virtual bool HasTimeForBulkData() const = 0;
     // Asks for a call to Flush() at the end of the turn.
     virtual void OnOutput(PeerLink& link) = 0;
     virtual void OnClosed(PeerLink& link) = 0;

@@ -47,6 +47,7 @@ class AddressCheck final : private PeerLink::Owner {
   void OnHello(PeerLink& /*link*/, const Hello& /*hello*/) override {}
   void OnRefused(const PeerLink& /*link*/, std::string_view /*why*/) override {}
   void OnMessage(PeerLink& /*link*/, const Message& /*message*/) override {}
+  bool HasTimeForBulkData() const override { return false; }
   void OnOutput(PeerLink& /*link*/) override { has_output_ = true; }
   void OnClosed(PeerLink& /*link*/) override {}
 

@@ -21,7 +21,7 @@ constexpr Duration kPollingTime = 5 * kPollInterval;
 constexpr Duration kPollingTimeOnItsOwnCore = 50ms;
 constexpr Duration kCrowdedWait = 50ms;
 // For more records than a turn can receive, and yet no connection waits long.
-constexpr int kIndexStepsPerTurn = 8;
+constexpr int kIndexStepsPerTurn = 16;
 
 }  // namespace
 

@@ -80,6 +80,7 @@ class BulkRelay final : private Mesh::Node {
   void OnMessage(NodeId from, const Message& message) override;
   std::optional<Address> Locate(NodeId peer) override;
   void OnDialFailed(const Address& address) override { resolver_.PassOver(address); }
+  bool HasTimeForBulkData() const override { return has_own_thread(); }
 
   std::atomic<bool> has_own_thread_;
   const Duration polling_time_;
