@@ -1,0 +1,64 @@
+# Slots move as segments
+
+**Problem.** A move of 9.9 GB took 30 s on one machine, and for 75% of that it waited for a timer. The timer, and a gentle share of the shards' time, were there to hide
+271 ms of the shards' work for each GB: the donor listed every record, and the filler indexed every record. With both removed, that path ran at 1.3 to 1.5 GB/s at 60% busy,
+but at 491 MB/s at 90%, and read 1.29 to 1.54 times the p99. A throwaway prototype that shipped raw segments cost the shards 2 ms a GB, and ran at 1.4 to 2.1 GB/s.
+It had no authentication, no faults and no TLS, and with the cleaner running it gave 1,135 wrong answers.
+
+## Options
+
+| | for | against |
+|---|---|---|
+| Raw segments on connections of their own, received in place, as in the prototype | no copy in user space | A second transport, which TLS copies anyway. Garbage travels, and takes the filler's memory. The whole slot stays pinned, with its cleaner stopped, for as long as the slowest link takes. |
+| **The relay sifts listed segments, and the filler builds a private store** | Pulls, cursors, timeouts, caps, checksums and TLS stay as they are. So do the bytes on the wire, and format 7 works in both directions. | Two copies at the filler, 80 ms a GB. |
+
+The second was built. Its two halves are independent: any sweep can feed a builder, and a sweep of segments can be merged.
+
+**The donor** sweeps along the log, which was always safe against the cleaner, since what that moves goes to the end. It lists whole segments unread, and pins them only until the relay has copied them.
+
+- A record that died between listing and copying would be left out, and if the cleaner had moved it past the sweep's end it was lost. That was the prototype's bug. Now pinned bytes never change:
+  the mark is noted, and made later. `store.marks_pinned_records` switches that off.
+- Each segment knows its oldest version, so a sweep passes over those that have only later writes.
+- The cleaner can still lengthen a slow sweep for ever. Holding it back needs state at the donor, and a limit for the garbage, beyond which the problem is back.
+  Instead the filler counts, and at one and a half times the slot's records begins again by hash.
+
+**The filler** keeps what arrives in a `SlotBuilder`, whose result is exactly what merging would have given. So it can also be finished early, when memory gets short, and the sweep go on by merging.
+At first it was dropped then, and a capped move of a large slot lost its race with its own tombstones.
+
+- The index is laid out on the heap from hashes alone, and the shard copies the tables in, for 6 ms a GB. That work shares no memory with the store, so it can be abandoned at any moment.
+  Equal and crowded hashes are left over for the shard's ordinary insertion, so there is no quadratic case.
+- The newer keys are merged by a sweep of the old store, which forbids writes in place behind it. Each slice also covers twice what was written since the last, so it ends for any hot slot.
+- Cursors of the old store lie before all of the new one. Otherwise a member that was itself giving the slot away would skip its first records.
+
+## What each change gave
+
+Moves of 5 GB in 16 waves, ownership first, between two of six servers on a quiet machine of 32 cores (AMD EPYC), over loopback, without disks. Each server had two pinned shards and a spare core.
+Sixteen stock clients ran auctions of 40. A ratio is the worst of four p99s over those at rest. **These are single moves, and two rests differed by up to 1.3 at 60% busy and 1.5 at 90%.**
+
+| | MB/s at 60% busy | ratios | MB/s at 90% | ratios |
+|---|---|---|---|---|
+| segments, with no timer or gentle share | 937 to 1,351 | 1.31 to 1.50 | 760 to 1,182 | 1.50 to 2.04 |
+| the same with no compaction at all | 1,221; 1,273 | 1.31, 1.36 | | |
+| compaction after the last wave; a quarter of the probes; a quicker index | 1,251 to 1,345 | 1.14 to 1.38 | | |
+| and 512 KB read at a time, for 64 | 1,384; 1,429 | 1.17, 1.96 (1.2% stolen) | 1,204; 1,454 | 1.31, 1.39 |
+| chunks of 128 or 512 KB, for 256 | 1,330 to 1,435 | 1.23 to 1.36 | | |
+| a window of 1 MB, for 4 | | | 596; 945 | 1.43, 1.26 |
+| the first move, into memory that was never touched | **270** | 1.09 | | |
+| the same to a server that has stood by for 40 s | **1,278** | 1.23 | | |
+
+The three changes of the third row were measured only together. By itself the index went from 112 to 83 ms a GB, when its entries were dealt into one array by their top bits. Prefetching there gained nothing.
+
+**Memory.** On a virtual machine a page that was never touched costs its thread 2.9 s a GB, so no work during a move can hide it. A server that joins a running cluster with `--cpus` now faults
+45% of its budget in while it waits. Doing so on every server would end the rule that resident memory follows the data.
+
+## What binds
+
+The target's relay is busy all the time, at 650 to 740 ms a GB. On a busy machine a profile gave, in ms a GB: the kernel 200, checking and hashing 105, the index 130 (since cut by a quarter), copies 95, and the checksum 23.
+The target's shards spent about 50, of which probes were 10.
+
+## Left
+
+- Receiving straight into lent blocks would save about 60 ms a GB, and a second relay would use a second spare core.
+- The first move to a server that already holds data is still bound by cold memory.
+- Saving a copy still sweeps its records on the shard, and loading does not use the builder.
+- While a slot is built, none of it can be read, and an interrupted sweep keeps nothing. That matters only for slots of gigabytes.
