@@ -1,6 +1,6 @@
 // Whole copies that travel as segments, and are built apart from the copy that serves.
 
-#include "sim/stories/story.h"
+#include "sim/stories/stories.h"
 
 namespace gimbal::sim {
 namespace {
