@@ -61,3 +61,5 @@ The same swarm on servers that are 40 to 70% full failed 11 of its first 300 see
 
 - A server that exits without an heir is a crash to its clients, and one of the two that are survived. The other two machines' crash then loses the writes since its exit. The older keys are on its disk, for `gimbal accept-loss`.
 - Its tablets are repaired onto the other two machines, as after a crash. SIGUSR2 and `gimbal maintenance` spare that copy.
+- A broken link between the two machines that are left takes a tablet off one of them, as it does after a crash. The loss of the other then loses keys. That is a third fault, but the swarms do not count the cut.
+  So 2 of 1,200 further seeds fail: `swarm-of-stopped-machines` 2519, and `swarm-of-stopped-full-machines` 2038, in which the leaver was the hub and its neighbour had no room. Refusing writes beside that cut would keep the keys.
