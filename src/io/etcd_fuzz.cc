@@ -21,7 +21,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     coordination::ReadHead(pair.value);
     coordination::ReadNote("move/2", pair.value);
     coordination::FromStored<coordination::Operation>(pair.value);
-    coordination::CommitRecord({{"commits", pair.value}, {"commits-since", pair.value}});
+    const coordination::CommitRecord commits(
+        {{"commits", pair.value}, {"commits-since", pair.value}});
     coordination::ReadMoveNote(pair.value);
     coordination::FromStored<std::vector<ServerId>>(pair.value);
     if (const auto update = coordination::ReadMapUpdate(pair.value)) map.Apply(*update);

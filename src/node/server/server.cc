@@ -156,6 +156,17 @@ ServerInfo NewIncarnation(const ServerOptions& options) {
   return info;
 }
 
+absl::Status ExplainFailedLoad(const absl::Status& failure, const ServerOptions& options) {
+  if (absl::IsResourceExhausted(failure)) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "the data in {} does not fit in --memory of {} MiB. The files are unchanged: start the "
+        "server with more memory, and drain it before you give it less",
+        options.data_dir, options.memory_bytes >> 20));
+  }
+  return absl::FailedPreconditionError(std::string(failure.message()) +
+                                       ". The files are unchanged");
+}
+
 }  // namespace
 
 std::vector<Endpoint> ServerOptions::CoordinatorsPeerPorts() const {
@@ -232,17 +243,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   server->announcer_ = AnnounceLoading(options, info);
   const absl::Status loaded = server->StartShards(std::move(setups), options.cpus);
   server->announcer_.request_stop();
-  if (absl::IsResourceExhausted(loaded)) {
-    return absl::ResourceExhaustedError(
-        fmt::format("the data in {} does not fit in --memory of {} MiB. The files are unchanged: "
-                    "start the server with "
-                    "more memory, and drain it before you give it less",
-                    options.data_dir, options.memory_bytes >> 20));
-  }
-  if (!loaded.ok()) {
-    return absl::FailedPreconditionError(std::string(loaded.message()) +
-                                         ". The files are unchanged");
-  }
+  if (!loaded.ok()) return ExplainFailedLoad(loaded, options);
   return server;
 }
 
