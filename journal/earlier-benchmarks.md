@@ -352,6 +352,30 @@ servers too, take turns at saturation. **TLS costs about 30% of the throughput, 
 the goal is 48. That is 8 s after loading them; at once it is up to 4 bytes more. With a budget of 3,018 MB 85% full, 20 s of overwrites of uneven sizes, at 430,000 to
 460,000 a second, left 2,894 MB resident (2,918 with disks), and none was refused.
 
+## Moves at 0.3.0's pace
+
+```sh
+./dev bench move each/mb=10000/moves=3 each each/busy=90/mb=300
+```
+
+Six servers take auctions from stock clients while a range moves back and forth with default flags. Each whole move stands [between two shams](../docs/bench.md#moves), and is void if one of them is off by more than 1.5.
+A ratio is of the p99 in the move over that at rest, for whichever is worst of all requests, the moving slots, writes and whole auctions. **Bold figures miss the bound of 1.5.**
+These are of 0.3.0 (commit 8fd03fdd), one series each; [the journal](each-move-by-itself.md#the-series) lists every move and sham.
+
+| moves | hottest shard, % busy | keys a second | MB/s | within 1.5 | over | void | the worst second |
+|---|---|---|---|---|---|---|---|
+| 10 GB, ownership first | 58 | 486,000 | 321 | 3: 1.22, 1.05, 1.06 | none | none | 7.1 |
+| 500 MB, copy first | 57 | 525,000 | 250 | 34, up to 1.35 | the first: **2.24** | 1 | 7.8 |
+| 300 MB, copy first | 84; set for 90 | 1,171,000 | 131 | 25 | 7: **1.51, 1.51, 1.64, 1.70, 1.77, 2.00, 3.18** | 4 | 4.1 |
+
+- With disks, six moves of 500 MB read up to 1.22, at 228 MB/s. Under Gimbal's client, six of 100 MB read up to 1.23, at 87 MB/s.
+- [A new cluster's first move](what-the-fixes-after-0-2-0-cost.md#failovers-and-moves), of 546 MB from a hot source, at commit d278499b and without shams: 4 of 15 missed, with **1.57, 1.66, 2.08 and 2.97**.
+- An independent generator, without shams, read 1.07, **1.71** and 1.49 for 546 MB from a hot source, at 330 MB/s. With that source near saturation it read **2.45**, and 0.57 to **6.5** in a run whose shams reached 2.4.
+- 0.2.0's pace was quicker and missed more often at 60% busy: 5 of 12 moves of 500 MB, at 877 MB/s. At 90% it missed 3 of 12, at 229 MB/s.
+- Two drains of 465 MB ran at 130 MB/s. Their shams were off, and the worse read **1.63**.
+
+Growth, TLS and slow links have been measured only [at 0.2.0's pace](#moves-at-020s-pace), where single moves of those kinds read up to **2.2**.
+
 ## Moves at 0.2.0's pace
 
 ```sh
