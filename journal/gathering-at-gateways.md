@@ -27,3 +27,56 @@ and its outcome overwrites the track's last. The number in that record is the fe
 
 There is no moment at which a whole cluster changes its format, so the mark of a track is a syntax error to 0.3.0. An old server can thus never run such a write a second time,
 and a client uses tracks only when all its servers know them.
+
+## Shared reads
+
+A read joins an equal one only while no attempt of that has left, so the answer is from after both began. The longer a link gathers, the more join.
+One key then bore 500,000 reads and 60,000 writes a second from 4,000 plain clients, on three servers of eight shards with no failure: the median took 10 ms and the p99 38.
+That is one run of 3 s (`./dev bench hot-key --cases rate/plain --generators 6`). It was not run without sharing.
+
+## Ticks that follow the queue
+
+Replication's ticks went by a shard's load, and a client held back only reads. On 60 machines the shards were 18% busy while the network was full, so writes had a packet each.
+Both ends now keep the running median of what round trips take beyond their links' least (`base/queueing.h`), and wait a multiple of that. With no queue nothing waits.
+
+All figures below are from a quiet machine of 32 cores (`./dev bench gateways`): 60 servers of one shard share 20 CPUs, and 300 clients have ten. Steps last 2 s.
+
+The first trials had plain clients at all 60 gateways, and one run each. At 20,000 auctions a second:
+
+| | median; p99, ms | packets for an auction |
+|---|---|---|
+| 0.3.0, a proxy beside each server | 37; 100 | 46 |
+| gateways, without the new ticks | 38; 98 | 49 |
+| with them | 33; 74 | 44 |
+| with twice the tick, and one for reads too | 21; 55 | 43 |
+
+A gateway that has 333 auctions a second for 60 links has little to gather. So the later trials enter in one zone, where 100,000 a second would be a gateway's full rate. Again one run each, at 20,000:
+
+| | median; p99, ms | packets for an auction |
+|---|---|---|
+| with the ticks | 39; 942 | 32 |
+| with twice the tick, and one for reads too | 18; 56 | 36 |
+| fixed ticks: 2 ms for reads, and 4 for writes and the log | 15; 46 | 36 |
+| the same, and each thread sleeps for 0.5 ms between turns | 10; 20 | 41 |
+
+**The wrong guess was that a wait in proportion to the queue would empty it.** It settles where the CPUs are saturated and the queues long, since only a long queue buys a long tick.
+Fixed ticks did better with *more* packets, but would cost a light load milliseconds.
+
+## What binds
+
+A profile at 35,000 auctions a second, which is past saturation, with 14 packets and 570 µs of the servers' CPUs for each:
+
+| | in the kernel | in Gimbal and its libraries |
+|---|---|---|
+| shards | 32% | 27% |
+| gateways | 16% | 23% |
+
+- **Half is no longer packets.** A key costs a gateway about 3 µs, spread evenly over some thirty functions: it has two large objects, in the session and in the library, and three processes share each CPU's cache.
+  The bare model spent 217 µs on a whole auction. Next, an `MGET` should be one object in both, with a few words for each key.
+- **Wake-ups** are 15% of all the time, on the gateways' threads alone.
+- **Writes.** Without them 40,000 auctions a second had a median of 3.8 ms and a p99 of 9.4. A plain client sends each in a packet of its own, and its next `MGET` waits behind the reply.
+
+Four small cuts were made together: a key's slot is computed once and not three times; a turn's reads share one node of the timers' tree; a connection is not woken for a key in the middle of its `MGET`;
+and a read skips the table of commands. With the shared reads, a proxy in front of three servers spent 105 to 119 µs on an auction where 0.3.0's spent 139 to 144. That was on a very busy machine, where 0.3.0's fell behind.
+
+Not tried: passing writes through the zone's own copy, and replies in the packets of the other direction's requests.
