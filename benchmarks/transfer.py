@@ -173,9 +173,10 @@ def run(args: argparse.Namespace, folder: Path) -> list[Row]:
         # A restore of this would undo the auctions' own writes.
         words["backup"] = ["backup", folder / "backup of the auctions"]
         for name in args.beside:
-            if words[name][0] in ("import", "restore"):
-                timed(tool("flush"))
-                generator.load()
+            timed(tool("flush"))
+            if name in ("backup", "export"):
+                timed(tool("restore"))
+            generator.load()
             event = (
                 "--no-control",
                 "--after",

@@ -30,11 +30,20 @@ A file of commands must stop at its first failure, though its slots go side by s
 | | `SET` | `HSET` | `HINCRBY` | JSON Lines | backup | restore |
 |---|---|---|---|---|---|---|
 | 0.3.0 | 0.070 | 0.042 | | | 0.23 | 0.36 |
-| de8f0fe8 | 2.78 | 1.95 | 2.61 | 2.60 | 2.65 | 3.41 |
+| the lanes | 2.78 | 1.95 | 2.61 | 2.60 | 2.65 | 3.41 |
 | for each CPU of the tool | 1.38 | 0.80 | 1.24 | 0.75 | 2.09 | 2.45 |
 | beside auctions | | 0.16 | | | 0.94 | 0.43 |
 
-The `HSET`s went beside auctions at 13,000 a second for each shard, since each word was weighed at 64 bytes. The profile of a server says about 24.
+The `HSET`s went beside auctions at 13,000 a second for each shard, since each word was weighed at 64 bytes. The profile of a server suggests about 24, which gave 20,000.
+
+| goal | in the second run | |
+|---|---|---|
+| twice `--pipe` into Redis 8.8 | 3.9, 4.9 and 3.9 times, for strings, hashes and counters | met; but with twelve shards and eight CPUs of the tool, against one thread and one copy |
+| 1 M records a second for each CPU of the tool | 1.1 to 1.4 M; 0.81 M for `HSET`s, and 0.85 M for JSON Lines | **missed** for those two, whose files are large enough to be parsed again |
+| auctions within 1.5 times their p99 | 23 events of 24 | **One had 2.78.** It was the fresh machine's first, in a run whose CPUs waited 3.9 s for the host's, against 0.2 and 0.6. The cause was not found |
+| 3 billion records in five minutes on sixty servers | Beside auctions a restore grows with the servers, at 34,000 to 36,000 a second for each shard | 480 shards would take 3.1 minutes, and 5.3 for `HSET`s. **That is arithmetic.** One tool has not been seen above 4.4 M a second, which would take 11 minutes; a backup stays at 2.5 M |
+
+In that run the backup beside auctions found the smaller set of counters, and the benchmark divided by the wrong number, so its speed is left out.
 
 ## What each later change gained
 
