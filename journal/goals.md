@@ -44,15 +44,23 @@ Real processes on four CPUs of a busy machine, one run each. Every 6 s another o
 
 In the simulator, `--cases noise --trace 1` prints these times in seconds, without noise and with it.
 
-| | 200 servers |
-|---|---|
-| a move | 11.2; 11.0 |
-| five drains | 1.8; 1.5 |
-| twenty restarts | 27.4; 28.8 |
-| relief of a hot server | 4.4; 4.8 |
-| growth by half | 5.2; 5.3 |
+| | 200 servers | 1,000 servers |
+|---|---|---|
+| a move | 11.2; 11.0 | 8.0; 8.1 |
+| five drains | 1.8; 1.5 | 2.3; 2.1 |
+| twenty restarts | 27.4; 28.8 | 27.9; 27.6 |
+| relief of a hot server | 4.4; 4.8 | 19.7; 8.8 |
+| growth by half | 5.2; 5.3 | 14.2; 14.1 |
+
+Those are of the first seed, before drains lost their waves and fourth members. The 1,000 took 14 minutes of CPU time and 8.5 GB; why their hot server took longer at rest is not traced.
+Of four seeds among 200, the third failed: its move took 27.4 s. That is the length of one wait for a limping member, and was not traced further.
 
 The drains first took 8.1 s. A draining member ends its tablet's stand-ins, and the copy then waited 3 s for the absentee once more.
+
+## Drains, and the default way
+
+A draining shard took part in two copies at a time, which bounded the whole drain. Now only the members that stay are limited. A drained backup leaves the log at once, as on SIGTERM, so its tablet changes once instead of twice;
+and a step whose new owner is complete has no waves. Every move now passes ownership first. Neither change has been timed on real processes.
 
 ## What was deleted
 

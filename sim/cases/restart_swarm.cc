@@ -20,6 +20,9 @@ class RestartSwarm {
       scenario_.WriteSome(20, random_.OneOf<size_t>({100, 30'000}));
       Strike(cuts_power);
       scenario_.AwaitSettled();
+      // One that the fault has set back goes on once its tablets have settled.
+      scenario_.Await("every move to arrive", [&] { return scenario_.ActiveMoves().empty(); });
+      scenario_.AwaitSettled();
       scenario_.ExpectLatestState();
       if (random_.Chance(0.3)) {
         const ServerNumber number = AnyServer();

@@ -231,14 +231,25 @@ void ExpectServiceBy(Scenario& scenario, Instant deadline, Ballast* ballast) {
 void ExpectNoFlapping(Scenario& scenario, Ballast* ballast) {
   // Enough to finish a move that copies first, and to merge afterwards.
   constexpr uint32_t kChangesMax = 3;
+  // A move that a fault has set back may go its way once more: it sets out, and hands over.
+  constexpr uint32_t kChangesOfAResumedMove = 2;
+  const auto count_resumed = [&] {
+    const MarkCounts& marks = scenario.world.trace.marks();
+    return marks.contains("move.resumed") ? marks.at("move.resumed") : 0;
+  };
   const auto before = scenario.cluster.SharedMap();
+  const uint64_t resumed_before = count_resumed();
+  const std::vector<OperationStatus> moves = scenario.ActiveMoves();
   ExpectServiceBy(scenario, scenario.world.now() + 5s, ballast);
   for (const Tablet& tablet : scenario.cluster.map().tablets()) {
+    const auto has_it = [&](const auto& move) { return move.request.slots.Overlaps(tablet.slots); };
+    const bool has_resumed = count_resumed() > resumed_before && std::ranges::any_of(moves, has_it);
+    const uint32_t changes_max = kChangesMax + (has_resumed ? kChangesOfAResumedMove : 0);
     Epoch earlier{};
     for (const Tablet& old : before->Overlapping(tablet.slots)) {
       earlier = std::max(earlier, old.epoch);
     }
-    Expect(static_cast<uint32_t>(tablet.epoch) <= static_cast<uint32_t>(earlier) + kChangesMax,
+    Expect(static_cast<uint32_t>(tablet.epoch) <= static_cast<uint32_t>(earlier) + changes_max,
            "the membership flaps: {}", Describe(tablet));
   }
 }

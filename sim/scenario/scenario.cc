@@ -127,6 +127,14 @@ void Scenario::OrderCancel() {
   });
 }
 
+std::vector<OperationStatus> Scenario::ActiveMoves() {
+  CoordinatorProcess* active = cluster.ActiveCoordinator();
+  if (active == nullptr) return {};
+  std::vector<OperationStatus> moves = active->admin()->Moves();
+  std::erase_if(moves, [](const OperationStatus& move) { return move.phase >= Phase::kReleasing; });
+  return moves;
+}
+
 OperationStatus Scenario::LastMove() {
   const auto move = std::make_shared<OperationStatus>();
   const absl::Status status = Insist([this, move](Admin& admin, Admin::Done done) {

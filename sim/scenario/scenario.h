@@ -49,6 +49,8 @@ class Scenario {
   void OrderWaves(std::optional<uint32_t> waves);
   // Waits for a coordinator that can tell.
   OperationStatus LastMove();
+  // Those that have slots on their way, or are waiting to send them again. It lets no time pass.
+  std::vector<OperationStatus> ActiveMoves();
 
   // As `gimbal recover`, which must be accepted.
   void Recover();
