@@ -1,6 +1,8 @@
 """What a gateway makes of long pipelines, late keys and full servers."""
 
 import itertools
+import socket
+import struct
 import time
 
 import pytest
@@ -103,3 +105,26 @@ def test_a_full_cluster_takes_overwrites(new_cluster):
             pass
     assert not errors(proxy.pipeline([("SET", key, "new") for key in keys]))
     assert proxy.call("SET", "{k}another", "v" * 100_000).code == "OOM"
+
+
+@pytest.mark.sanitized
+def test_results_may_come_after_their_client_has_gone(cluster, proxy):
+    """Only a sanitizer sees it if the closed session's requests are then read."""
+    def gauge(name):
+        lines = cluster.request(f"127.0.0.1:{cluster['p1'].port + 1}", "GET", "/metrics")[1]
+        return sum(float(line.split()[-1]) for line in lines.splitlines()
+                   if line.startswith(f"gimbal_proxy_{name}"))
+
+    leaver = cluster.connect("p1")
+    assert leaver.call("PING") == "PONG"
+    pause_together(cluster.servers)
+    leaver.send("INCR", "k")
+    wait_until(lambda: gauge("requests_in_flight") == 1, "the write to leave")
+    # Without a reset it would look like a client that has closed only its sending half.
+    leaver.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    leaver.close()
+    wait_until(lambda: gauge("connections") == 1, "the session to close")
+    for server in cluster.servers:
+        server.resume()
+    wait_until(lambda: gauge("requests_in_flight") == 0, "the write's result")
+    assert proxy.call("GET", "k") == "1"
