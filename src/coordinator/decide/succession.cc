@@ -248,6 +248,13 @@ std::optional<Nodes> BackToADonor(const Context& context, const Census& census,
     }
     const Nodes three = {kept[0], kept[1], donor};
     if (context.detector.AnyBroken(three)) {
+      // Beside a leaver ChooseMembers() keeps a hub only for a machine that it would otherwise
+      // lack.
+      const auto stays = [&](NodeId node) { return Stays(context, node); };
+      if (!std::ranges::all_of(three, stays) &&
+          context.map().CountMachines(tablet.members) >= kCopies) {
+        continue;
+      }
       if (const auto hub = FindHub(context, tablet, three)) return OwnedBy(*hub, three);
     } else if (context.IsLeaving(id) && SharesAMachineWith(context, donor, {filler}) &&
                !census.memory().AllCopiesFitApartWithSlack()) {
