@@ -46,7 +46,7 @@ class RequestDeadlines {
     if (blocked) {
       lag_ = LagAt(now);
       blocked_at_ = now;
-    } else if (std::exchange(timed_out_, false) || now - blocked_at_ >= kOrdinaryWaitMax) {
+    } else if (std::exchange(timed_out_, false) || now - blocked_at_ >= ShortestLongBlock()) {
       lag_ += now - blocked_at_ + std::exchange(unread_for_, {});
       lag_ends_at_ = now + kBacklogTime;
     } else {
@@ -76,6 +76,11 @@ class RequestDeadlines {
   static constexpr Duration kOverdueLag = kHoldMax / 3;
   // To read what piled up during a block.
   static constexpr Duration kBacklogTime = 200ms;
+
+  // On a link that loses packets, block after block ends just short of an ordinary wait.
+  Duration ShortestLongBlock() const {
+    return lag_ >= kOverdueLag ? kOrdinaryWaitMax / 2 : kOrdinaryWaitMax;
+  }
 
   Duration LagAt(Instant now) const { return now < lag_ends_at_ ? lag_ : Duration{}; }
 
