@@ -103,3 +103,19 @@ Independent model testers, which wrote none of these changes, read them.
 |---|---|---|
 | `ALoadThatKeepsNewerKeysGoesByTheCollectionsVersion` and `TheNotesOfExpiredFieldsAreSmallAndGoWithTheirHashes` (b12a67a0) | A restore's notes must stay when their keys go. | The old checks were wrong: they demanded the loss of notes that row 192 needs. Otherwise as strict: an exact count, only such notes, and none after 30 days. |
 | `test_every_statefulset_rolls_under_load` (417d9f1d) | Waits for every tablet to be in three zones, where it looked once after `healthy`. | The old check demanded too much: `healthy` leaves zones out, and row 77 makes them a preference. With the new `RollingZones` unit tests it is as strict as the promises, but **only those guard the bug**, since the balancer parts copies within seconds. |
+
+## From aa31933d
+
+A model that wrote none of these changes read them.
+
+| test | change | verdict |
+|---|---|---|
+| The queue of `./dev test` | One job for each test, with CPUs of its own; the swarms are jobs by themselves. | As strict: the same stages, marks and numbers of seeds. |
+| Tests of a move that a fault overtook: `move_test`, `operation_test`, `cancel_test`, `way_stories`, `pairs`, `test_crash_mid_move`, `test_stopping` | The move must wait, name the server that it waits for, and arrive once that is back. | The old ending is no longer the product's. Stricter: every swarm now also demands that each move reaches its goal. |
+| `ExpectNoFlapping` | A tablet of a move that has resumed in those 5 s may change five times, where any tablet could change three times. | **A looser count, for those tablets only.** A resumed move takes two changes by design. It was made after seeds had failed; two other failures with that message were real, and were fixed in the coordinator. |
+| `swarm-of-restarts` | It waits for resumed moves before it picks a server that has no copy. | Sound: only its set-up had failed. |
+| `AwaitLeavers`, `AWriteDuringAStopOnAFullThirdOutlivesTwoMachines` | A server with no heir on a third machine is killed, where it had to exit. | Right by the new rule, and only where `MustKeepAMachine` holds. |
+| `test_a_restart_stops_no_writes_on_three_half_full_machines` | Marked as a bug that seldom shows. | It guards less than it did. The issue stays listed. |
+| Three stories of glimpses and pages | They run with `builds_slots` off. | They are about a slot that arrives in pieces, which nearly full servers still do. One swarm in six runs so too. |
+| `test_proxy`, `test_proxy_timing`, `test_late_writes` | `SETV`, or `SET` with `GET`, in place of writes that are now joined. | As strict: they need writes that go singly. |
+| The scheduler's tests of the gentle share | Deleted with it. | Sound. |

@@ -178,7 +178,7 @@ def test_plain_clients_fail_no_auction_when_one_of_their_gateways_dies(new_clust
     proxies = [cluster.add_proxy("--timeout-ms", 30_000) for _ in range(2)]
     code, summary = bench(",".join(proxy.address for proxy in proxies), "--client", "plain", "--load",
                           "--auction", 40, "--patience", 40, "--read-back", "--no-control",
-                          "--event", f"kill -9 {proxies[1].pid}")
+                          "--rate", 10_000, "--event", f"kill -9 {proxies[1].pid}; sleep 0.2")
     proxies[1].wait()
     assert (code, failures(summary), summary["wrong_answers"]) == (0, 0, 0)
     assert summary["phases"]["after"]["auctions"]["count"] > 0 and summary["keys_read_back"] > 0
