@@ -62,6 +62,25 @@ A gateway that has 333 auctions a second for 60 links has little to gather. So t
 **The wrong guess was that a wait in proportion to the queue would empty it.** It settles where the CPUs are saturated and the queues long, since only a long queue buys a long tick.
 Fixed ticks did better with *more* packets, but would cost a light load milliseconds.
 
+## Beside 0.3.0: the goal is missed
+
+Three runs of each, in turn, entering in one zone. Each cell has the median run's median, and then the three p99s, in ms. A dash was not reached, or not tried.
+
+| auctions a second | 1,000 | 12,000 | 16,000 | 20,000 |
+|---|---|---|---|---|
+| Gimbal's client, at 0.3.0's servers | 0.51; 1.2, 1.0, 1.1 | 1.2; 4.0, 3.1, 3.3 | 2.3; 11, 6.2, 6.6 | 4.7; 57, 78, 21 |
+| Gimbal's client, now | 0.52; 1.1, 1.1, 1.3 | 1.3; 3.6, 3.4, 3.4 | 2.4; 6.6, 6.2, 7.1 | 5.1; 20, 244, 46 |
+| 0.3.0's proxies | 0.96; 2.1, 1.9, 1.7 | 6.0; 20, 22, 19 | 11; 37, 42, 34 | - |
+| **gateways** | 0.89; 1.8, 1.9, 2.5 | 7.4; 19, 32, 25 | 13 and 17; 39, -, 41 | - |
+| *not kept:* a steep tick for each of a gateway's links, and rests between its turns | - | - | 11; 29, 36, 39 | 19; 514, -, - |
+| *not kept:* the same at the shards too | - | - | 11; 25, 40, 33 | 17; 49, -, - |
+
+The goal was twice the client's rate within a p99 of 30 ms. **Gateways have about three quarters of it, and no more than 0.3.0's proxies**: the new ticks gain nothing that this machine can show.
+At a light load an auction takes 0.37 ms longer than a direct one, where the goal was 0.2. The steep ticks (eight times the queue beyond 0.3 ms, up to 4 ms) lie within the noise.
+
+Here the direct clients' work is on ten other CPUs, and the gateways' on the servers' twenty. At 12,000 a gateway also has an eighth of its full rate, so its packets are still nearly empty.
+Whether the ticks help where the network binds, which they were made for, needs many machines.
+
 ## What binds
 
 A profile at 35,000 auctions a second, which is past saturation, with 14 packets and 570 µs of the servers' CPUs for each:
