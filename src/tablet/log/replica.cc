@@ -119,8 +119,14 @@ void Replica::Adopt(const LogTail& tail, const Install& install,
     copy->pending = {};
     copy->promises = nullptr;
     copy->RememberDeletions();
+    if (const auto own = voids.find(slot); own != voids.end()) {
+      // A recovery has accepted this copy. An idle backup would otherwise keep its date, and a
+      // later recovery would hold the same failure of its disk against it again.
+      const auto is_new = [&](const Void& one) { return one.epoch > copy->installed; };
+      if (std::ranges::any_of(own->second, is_new)) copy->as_of = std::max(copy->as_of, as_of);
+      copy->voids = own->second;
+    }
     copy->installed = ref_.epoch;
-    if (const auto own = voids.find(slot); own != voids.end()) copy->voids = own->second;
     // The disk gets the new epoch together with the entries that it inherits, or it would show them
     // as abandoned.
     for (auto at = first; at != end && copy->watcher != nullptr; ++at) {
