@@ -6,10 +6,25 @@
 
 #include "base/marks.h"
 #include "command/collection/upkeep.h"
+#include "command/multi/multi.h"
 #include "command/table.h"
 
 namespace gimbal {
 namespace {
+
+// Calls `add` with the key of each sampled command. A gateway sends a busy key's writes together in
+// one TRANSACT, and each of them must count.
+template <typename Add>
+void SampleKeys(const Route& route, Args args, HotKeys::Sampler& sampler, Add add) {
+  if (route.commands == 1 || route.key_at == 0) {
+    if (sampler.TakesThisRequest() && route.key_at != 0) add(args[route.key_at]);
+    return;
+  }
+  const TransactArguments transact = *TransactArguments::Of(args.subspan(route.key_at - 1));
+  for (const Args request : transact.requests) {
+    if (sampler.TakesThisRequest()) add(request[FindCommand(request[0])->keys.first]);
+  }
+}
 
 using View = SlotTransaction::View;
 
@@ -331,10 +346,9 @@ void Executor::Count(const Call& call, Args args, SlotState& state) {
     key_counts_.hits += transaction_.hits();
     key_counts_.misses += transaction_.misses();
   }
-  if (sampler_.TakesThisRequest() && call.route.key_at != 0) {
-    hot_keys_.Add(*call.route.slot, args[call.route.key_at], transaction_.wrote(),
-                  context_.clock.Now());
-  }
+  SampleKeys(call.route, args, sampler_, [&](std::string_view key) {
+    hot_keys_.Add(*call.route.slot, key, transaction_.wrote(), context_.clock.Now());
+  });
   TabletTraffic& traffic = state.replica->traffic();
   transaction_.wrote() ? ++state.writes : ++state.shared.reads;
   ++(transaction_.wrote() ? traffic.writes : traffic.reads);
