@@ -7,7 +7,7 @@ simulators at 1,826, the unit tests at 2,148 and `cluster` at 2,642. The simulat
 Each part waited for the slowest job of the one before: ASan's unit tests held up everything for 321 s, on two cores. Nothing was cached,
 and a failure's logs were lost. [The earlier entry](quick-ci.md) has the batches, and why idle priority does not protect a test.
 
-All figures here are from a machine with a load of 60 to 110, so most are CPU-seconds. Those that are compared ran at the same time.
+But for the whole run, the figures are from a machine with a load of 60 to 110, so most are CPU-seconds. Those that are compared ran at the same time.
 
 ## The simulator
 
@@ -53,6 +53,27 @@ The times are a file in the repository and not a cache, so that a fresh machine 
 
 clang-tidy's key covers the whole text of every included file. The preprocessed text would have been simpler, but it lacks
 `NOLINT` comments and unused macros. Five files of `src/wire` took 43 CPU-seconds, and 1 from the cache.
+
+## A whole run
+
+It took 2,084 s on 26 CPUs, with the caches mostly cold and other work on the remaining six. The jobs held 52,300 CPU-seconds, so the least for this
+division of the CPUs is 2,013 s. The last three stages ended within 3 s of each other.
+
+| stage | jobs | from, s | to, s | CPU-seconds held | used |
+|---|---|---|---|---|---|
+| builds | 5 | 0 | 396 | 5,928 | 4,788 |
+| `sim` | 106 | 0 | 1,020 | 10,825 | 10,525 |
+| `lint` | 640 | 24 | 1,025 | 4,892 | 4,761 |
+| `planted` | 5 | 354 | 825 | 1,107 | 1,102 |
+| `asan` | 104 | 363 | 2,082 | 5,673 | 4,544 |
+| `cluster` | 982 | 1,017 | 1,820 | 13,218 | 3,396 |
+| `unit` | 43 | 1,044 | 1,553 | 324 | 141 |
+| `tsan` | 65 | 1,059 | 1,820 | 3,038 | 861 |
+| `open` | 79 | 1,145 | 2,084 | 1,390 | 381 |
+| `faults` | 193 | 1,816 | 2,081 | 5,947 | 2,007 |
+
+Without the builds and clang-tidy that is about 42,000, or 22 to 23 minutes on 32 CPUs. Fifteen are out of reach this way: the stages that go by real clocks hold
+24,000 and use 6,800, and that slack is their protection. It also costs some coverage. On three CPUs shards often stop busy-polling, since they compete for them.
 
 ## What was not changed
 
