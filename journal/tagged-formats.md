@@ -43,3 +43,12 @@ or a report without its server would have passed for one from server 0.
 every value and version, and again after a restart with both formats in it. `upgrade_from_release.py` ran with the real 60206d1: the
 upgrade, the way back, a rolling upgrade that is refused and undone, both routes for a cluster without disks, and the old client library
 through a move and a crash. With 20,000 records on a crowded machine the outage was 4.0 s, of which 3 s are the wait above.
+
+## Format 8
+
+0.4.0 works beside 0.3.0 only, so what served running programs of 0.1.0 and 0.2.0 went: the shutdown of a cluster of 0.1.0 by a new program, the flush
+that scans plainly, and log members stored as moves for a standby of 0.2.0. Reading the last stays, since 0.3.0 wrote it. The guard that keeps a new
+coordinator from displacing an older cluster stays too.
+
+CI no longer builds those two versions, so seven scripts of open bugs went with them. Four were about the upgrade from 0.1.0, and their issues are no
+longer listed; the changelog of 0.2.0 has its steps. The issues of the other three are still listed. `tests/test_upgrade_from_release.py` rolls from the real 0.3.0.
