@@ -63,3 +63,9 @@ The same swarm on servers that are 40 to 70% full failed 11 of its first 300 see
 - Its tablets are repaired onto the other two machines, as after a crash. SIGUSR2 and `gimbal maintenance` spare that copy.
 - A broken link between the two machines that are left takes a tablet off one of them, as it does after a crash. The loss of the other then loses keys. That is a third fault, but the swarms do not count the cut.
   So 2 of 1,200 further seeds fail: `swarm-of-stopped-machines` 2519, and `swarm-of-stopped-full-machines` 2038, in which the leaver was the hub and its neighbour had no room. Refusing writes beside that cut would keep the keys.
+
+## A hub and a full recruit took turns
+
+Beside a broken link a tablet left its hub for a recruit that would accept the copy by giving up its room to serve. Such a recruit grants the memory only after a wait,
+so after a second the seat went back to the donor; the tablet settled, forgot the recruit's failure, and left its hub again. Seed 573 of `swarm-sigterm-memory` showed it
+at 8f3a4333. Remembering the failed recruit had mended only the turns before the tablet settles. A tablet now leaves a hub only for a recruit that keeps its room to serve.

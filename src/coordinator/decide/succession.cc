@@ -275,11 +275,14 @@ std::optional<Nodes> ChooseMembers(const Context& context, const Placement& plac
   const std::optional<Nodes> around = AroundAHub(context, tablet);
   const auto stays = [&](NodeId node) { return Stays(context, node); };
   const bool all_stay = around && std::ranges::all_of(*around, stays);
-  // One that has failed to complete its copy may fit by the figures. BackToADonor() would take its
-  // seat away again, and the two would take turns for as long as the link is broken.
+  // A recruit that must give up its room to serve grants the memory only after a wait, and one that
+  // has failed to complete its copy may fit by the figures. BackToADonor() would take either's seat
+  // away again, and it and the donor would take turns for as long as the link is broken.
   const auto lacks_room = [&](NodeId recruit) {
+    const MemoryAccount& memory = placement.census().memory();
     return NodeOn(tablet.partial_donors, recruit.server) ||
-           !placement.census().memory().WouldAccept(recruit.server, tablet.slots, kCopies - 1);
+           memory.RoomAfter(recruit.server, tablet.slots) < 0 ||
+           !memory.WouldAccept(recruit.server, tablet.slots, kCopies - 1);
   };
   const bool hub_is_better =
       all_stay && (!linked || IsOnFewerMachines(context, *linked, *around) ||
