@@ -81,3 +81,8 @@ Without the builds and clang-tidy that is about 42,000, or 22 to 23 minutes on 3
   believes "healthy". Asking over HTTP would need a second copy of that rule, and of the search for the active coordinator. And a test's cost is now the time for which it holds its CPUs.
 - **A cluster takes 1 s to start.** Half of it is the first coordinator's patience, and a quarter is etcd's election. The harness's own part is 0.03 s.
 - **ASan keeps the stack of each allocation.** Without them, 20 runs of the simulator took 56 CPU-seconds instead of 60.
+
+## With warm caches
+
+From a fresh clone of 38fef469, on 32 cores with nothing else running, `.ci/run` passed its 2,225 jobs in 1,405 s. That is one run.
+The builds ended at 81 s and the simulator at 552 s; the tests that go by real clocks took the rest.
