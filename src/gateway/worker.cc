@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "io/cpu_wait_clock.h"
 
 namespace gimbal::gateway {
 namespace {
@@ -51,6 +52,7 @@ Worker::Worker(const Setup& setup, const Team& team, MemoryPool& pool)
       map_(MapOfOneNode(self_)),
       commands_(*this, setup.users, setup.shared),
       memory_(pool, setup.memory_shares),
+      scheduler_(clock_, setup.busy_poll),
       sessions_{clock_, commands_, lanes_, setup.timeouts, setup.cluster.requests_max},
       services_{loop_, memory_, sessions_},
       spread_(setup.spread),
@@ -61,11 +63,17 @@ Worker::Worker(const Setup& setup, const Team& team, MemoryPool& pool)
 
 Worker::~Worker() { Stop(); }
 
-void Worker::Start() {
-  thread_ = std::thread([this] {
-    pthread_setname_np(pthread_self(), "gateway");
-    while (!stopping_) Turn();
-  });
+void Worker::Start() { thread_ = std::thread(&Worker::Run, this); }
+
+void Worker::Run() {
+  pthread_setname_np(pthread_self(), "gateway");
+  const CpuWaitClock waits;
+  while (!stopping_) {
+    const uint64_t commands = sessions_.traffic.commands;
+    Turn();
+    scheduler_.EndForeground(loop_.Now(), sessions_.traffic.commands != commands);
+    if (scheduler_.WantsCpuWait()) scheduler_.NoteCpuWait(waits.Read());
+  }
 }
 
 void Worker::Stop() {
@@ -91,10 +99,13 @@ void Worker::Turn() {
   Duration sleep = leave_by_ || services_.handover ? kDrainInterval : Pauses::kInterval;
   for (const SocketLane* lane : socket_lanes_) sleep = std::min(sleep, lane->NextTimeout());
   const Instant now = loop_.Now();
-  // Input gets as much time as replies took, or large replies would starve it.
   const Instant wake_at = std::min({now + sleep, services_.unread.ReadyAt(), spread_at_});
-  loop_.Poll(services_.woken.empty() && sessions_.costly.empty() ? wake_at : Instant{},
-             std::max(kInputTimeMin, now - began));
+  const bool has_work = !services_.woken.empty() || !sessions_.costly.empty() || wake_at <= now;
+  const bool polls = !has_work && scheduler_.IsPolling();
+  // Input gets as much time as replies took, or large replies would starve it.
+  const bool found_input =
+      loop_.Poll(has_work || polls ? Instant{} : wake_at, std::max(kInputTimeMin, now - began));
+  if (polls && !found_input) PauseBetweenPolls();
 }
 
 // Only a gateway that checks its own clients may claim the rights of a peer. One without users

@@ -21,6 +21,7 @@
 #include "io/loop/event_loop.h"
 #include "io/net/acceptor.h"
 #include "scheduler/load_spread.h"
+#include "scheduler/scheduler.h"
 #include "shard/client_memory.h"
 
 namespace gimbal::gateway {
@@ -40,6 +41,8 @@ class Worker final : private NodeView {
     Users users;
     bool scripts_are_off = false;
     size_t workers = 1;
+    // As for a shard: waking a thread twice is much of a short request's time.
+    BusyPoll busy_poll = BusyPoll::kOff;
     // Each worker is assured of one of this many parts of the memory for clients.
     size_t memory_shares = 1;
     // Nothing in a proxy, all of whose lanes have the login in `cluster`.
@@ -82,6 +85,7 @@ class Worker final : private NodeView {
   void Stop();
 
  private:
+  void Run();
   void Turn();
   std::shared_ptr<Lane> OpenLane(const Lane::Key& key);
   void PollLanes();
@@ -121,6 +125,8 @@ class Worker final : private NodeView {
   EventLoop loop_;
   Commands commands_;
   ClientMemory memory_;
+  // It has no background work, and only decides when to poll.
+  Scheduler scheduler_;
   std::vector<SocketLane*> socket_lanes_;
   // What the lanes that have been closed had counted.
   client::Counters closed_lanes_;

@@ -44,6 +44,7 @@ absl::Status Run(ServerOptions options) {
   const auto budget = ChooseMemoryBudget(options.memory_bytes, MachineMemory::Read());
   if (!budget.ok()) return budget.status();
   options.memory_bytes = *budget;
+  options.gateway.busy_poll = options.busy_poll;
   if (options.threads == 0) {
     options.threads = options.cpus.empty() ? DefaultThreads() : options.cpus.size();
   }
@@ -101,9 +102,10 @@ Action Define(CLI::App& app) {
                  "Where it keeps its data on disk [only in memory]")
       ->type_name("DIR");
   app.add_option("--busy-poll", options->busy_poll,
-                 "Whether a shard polls for requests instead of sleeping, which lowers latency and "
+                 "Whether a shard or the gateway polls for requests instead of sleeping, which "
+                 "lowers latency and "
                  "uses a whole core. With auto it does while it has requests, if the server has a "
-                 "core to spare and nothing else needs the shard's [auto]")
+                 "core to spare and nothing else needs the thread's [auto]")
       ->transform(CLI::CheckedTransformer(std::map<std::string, BusyPoll>{{"auto", BusyPoll::kAuto},
                                                                           {"on", BusyPoll::kOn},
                                                                           {"off", BusyPoll::kOff}})

@@ -8,6 +8,9 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/cpu_pause.h"
+
+#include <thread>
 
 namespace gimbal {
 namespace {
@@ -26,6 +29,12 @@ void AskForPreciseWakeUps() {
 }
 
 }  // namespace
+
+void PauseBetweenPolls() {
+  constexpr int kPauses = 48;
+  std::this_thread::yield();
+  PauseCpu(kPauses);
+}
 
 EventLoop::EventLoop()
     : scratch_(kScratchBytes), doorbell_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {

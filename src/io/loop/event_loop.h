@@ -25,6 +25,10 @@ class Watcher {
 // Those for background work are served as ordinary ones, but leave the loop idle.
 enum class Priority : uint8_t { kOrdinary, kUrgent, kBackground };
 
+// Between two polls that find nothing, for a microsecond or two. It leaves the CPU to whoever waits
+// for it, and the core to its other hardware thread.
+void PauseBetweenPolls();
+
 // One thread's sockets. Its owner writes the loop, `while (...) { loop.Poll(deadline); ... }`, and
 // so decides what else a turn does. Only Post() may be called from other threads.
 class EventLoop final : private Watcher {

@@ -2,7 +2,6 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <fcntl.h>
 #include <sched.h>
 
 #include <algorithm>
@@ -56,17 +55,6 @@ Duration ThreadCpuTime() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
-CpuWaitClock::CpuWaitClock() : file_(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)) {}
-
-// Nanoseconds on a CPU, nanoseconds waiting for one, and a count.
-Duration CpuWaitClock::Read() const {
-  std::array<char, 64> text{};
-  if (pread(file_.get(), text.data(), text.size() - 1, 0) <= 0) return {};
-  const std::pair<absl::string_view, absl::string_view> fields = absl::StrSplit(text.data(), ' ');
-  int64_t waited = 0;
-  return absl::SimpleAtoi(fields.second, &waited) ? std::chrono::nanoseconds(waited) : Duration{};
 }
 
 }  // namespace gimbal

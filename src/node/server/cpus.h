@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "base/time.h"
-#include "io/descriptor.h"
 
 namespace gimbal {
 
@@ -26,17 +25,5 @@ size_t CountCores(const std::filesystem::path& root = "/");
 
 // How long the calling thread has been on a CPU.
 Duration ThreadCpuTime();
-
-// How long the thread that made it has been ready to run, but waiting for a CPU.
-class CpuWaitClock {
- public:
-  CpuWaitClock();
-
-  // Zero on a kernel that does not count it.
-  Duration Read() const;
-
- private:
-  Descriptor file_;
-};
 
 }  // namespace gimbal

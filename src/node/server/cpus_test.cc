@@ -8,6 +8,8 @@
 #include <fstream>
 #include <thread>
 
+#include "io/cpu_wait_clock.h"
+
 namespace gimbal {
 namespace {
 

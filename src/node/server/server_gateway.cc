@@ -6,6 +6,8 @@
 #include <system_error>
 #include <utility>
 
+#include "node/server/cpus.h"
+
 namespace gimbal {
 namespace {
 
@@ -39,6 +41,9 @@ gateway::Worker::Setup SetupFor(const GatewayFlags& flags, const ServerInfo& ser
                     shards->Deal(kPrimaryPort, {std::move(duct), nullptr, SystemClock().Now()});
                   }};
   setup.shared->rate_limits = node.rate_limits;
+  const bool must_sleep =
+      flags.busy_poll == BusyPoll::kAuto && CountCores() <= server.shards + threads;
+  setup.busy_poll = must_sleep ? BusyPoll::kOff : flags.busy_poll;
   setup.memory_shares = 3 * threads;
   return setup;
 }

@@ -18,6 +18,8 @@ struct GatewayFlags {
   std::optional<Endpoint> announced;
   // Zero for one to every four shards.
   uint16_t threads = 0;
+  // The server's.
+  BusyPoll busy_poll = BusyPoll::kAuto;
 
   ClientAddress AddressForClients(const ServerInfo& server) const;
   // A server uses `ports_used` ports from its identity's.

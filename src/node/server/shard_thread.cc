@@ -8,7 +8,7 @@
 #include <csignal>
 #include <mutex>
 
-#include "base/cpu_pause.h"
+#include "io/cpu_wait_clock.h"
 #include "node/server/cpus.h"
 #include "wire/timing.h"
 
@@ -17,14 +17,6 @@ namespace {
 
 // Bulk data that has arrived takes memory until it is merged.
 constexpr int kBulkShares = 4;
-
-// Between two polls that find nothing, for a microsecond or two. It leaves the CPU to whoever waits
-// for it, and the core to its other hardware thread.
-void PauseBetweenPolls() {
-  constexpr int kPauses = 48;
-  std::this_thread::yield();
-  PauseCpu(kPauses);
-}
 
 Mesh::Ticks LinkTicks(Shard& shard, const InputQueue& input) {
   const Scheduler& scheduler = shard.scheduler();
