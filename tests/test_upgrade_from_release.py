@@ -209,6 +209,7 @@ def test_the_released_proxy_works_with_new_servers(new_cluster, released):
         assert connection.pipeline([("INCR", f"n{i % 50}") for i in range(500)])[-1] == 20
         assert connection.call("MGET", "n0", "n1", "none") == ["20", "20", None]
         assert connection.call("DBSIZE") == 51
+        assert connection.call("SCAN", 0, "COUNT", 1)[0] != "0"
 
 
 def test_a_secured_gateway_serves_while_other_servers_are_upgraded(new_cluster, released, tmp_path):
@@ -243,3 +244,20 @@ def test_a_secured_gateway_serves_while_other_servers_are_upgraded(new_cluster, 
             cluster.admin("restart", name, "--server-password-file", cluster.secrets["password"])
     count_up()
     assert "name=gateway" in clients_of_s1()
+
+
+@pytest.mark.parametrize("fault", ["move", "crash"])
+def test_the_released_client_library_fails_no_request(new_cluster, released, fault):
+    cluster = new_cluster(threads=2)
+    target = cluster.outsiders(cluster.tablet(0))[0]
+    event = {"move": f"{GIMBAL} move 0-3000 --to {target} --at {cluster.at}",
+             "crash": f"kill -9 {cluster['s5'].pid}"}[fault]
+    cluster.program = released
+    done = cluster.run("bench", "--servers", cluster["s1"].address, "--client", "gimbal", "--json",
+                       "--load", "--keys", 20000, "--rate", 3000, "--before", 1, "--after", 2,
+                       "--no-control", "--event", f"{event} && sleep 0.2")
+    cluster.program = GIMBAL
+    if fault == "crash":
+        cluster["s5"].wait()
+    assert done.returncode == 0, done.stderr
+    assert not any(phase["all"]["failed"] for phase in json.loads(done.stdout)["phases"].values())
