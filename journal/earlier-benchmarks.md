@@ -424,3 +424,40 @@ Gimbal's p99s there are from three later runs, at 190,000 to 290,000 requests a 
 
 The runs of 97d6fac1 that gave outages of 43, 45 and 28 ms had a p99 of 1,112, 952 and 1,051 µs before the kill, and 1,174, 1,150 and 1,150 µs in the repair.
 Shards then [batched their replication](cheap-writes.md) at light loads too.
+
+## 0.3.0 beside earlier versions
+
+0.1.0 is commit 60206d1, and 0.2.0 is 389f8540. [The benchmarks](../docs/benchmarks.md) have the methods.
+
+Capacity:
+
+| millions of keys a second | 0.3.0 (commit c7ffb9b8) | 0.2.0 |
+|---|---|---|
+| capacity | 1.77, 1.75, 1.82 | 1.78, 1.83, 1.73 |
+| saturation | 2.45, 2.76, 3.02 | 2.16, 2.60, 2.80 |
+
+The ranges overlap, here and in [two earlier series](what-the-fixes-after-0-2-0-cost.md). Compare figures only within a series: 0.2.0 itself read from 1.72 to 2.19 in the three.
+
+This series is of a commit shortly before 0.2.0. Redis had a primary and two others' replicas on each server's cores, and does not wait for its replicas.
+
+| thousands of keys a second | Gimbal | 0.1.0 | Redis 8.8 |
+|---|---|---|---|
+| capacity | 1,925, 2,020, 1,996 | 1,684, 1,885, 1,957 | 1,082, 1,284, 1,415 |
+| saturation | 2,545, 3,176, 2,832 | 2,648, 3,226, 3,078 | 1,750, 2,335, 2,287 |
+| capacity with 4,000 connections asked for: [another series](one-request-path.md#capacity-the-goal-was-missed) | 1,360, 1,411, 1,339 | 1,138, 1,206, 1,055 | |
+
+By the medians, capacity is 1.55 times Redis's. It is 1.06 times 0.1.0's, with ranges that overlap, and 1.2 times with many connections: **the goal of 1.4 is missed**.
+Saturation is lower than 0.1.0's in each pair, and with many connections the p99 below capacity is worse. The limit on open files can hold those 4,000 to about 3,200.
+
+A crash:
+
+| | 0.3.0 (commit d278499b) | 0.2.0 |
+|---|---|---|
+| the longest outage of any slots after one kill, ms | 30, 25, 28 | 33, 35, 38 |
+| after two kills, ms | 53, 49, 87 | 36, 52, 46 |
+| the repair after one, MB/s, counted from the kill | 319, 316, 311 | 330, 286, 305 |
+| p99 before that kill, µs | 243, 216, 240 | 289, 275, 271 |
+| p99 in that repair, µs | 521, 469, 517 | 536, 453, 492 |
+
+In [an earlier series](earlier-benchmarks.md#a-crash-before-020), 0.1.0 had outages of over 400 ms and repairs of a third the speed, but **a lower p99 in them**, of 239 to 331 µs.
+Before 0.2.0, pipelined writes cost about a fifth more CPU than in 0.1.0.

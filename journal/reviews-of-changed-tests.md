@@ -119,3 +119,16 @@ A model that wrote none of these changes read them.
 | Three stories of glimpses and pages | They run with `builds_slots` off. | They are about a slot that arrives in pieces, which nearly full servers still do. One swarm in six runs so too. |
 | `test_proxy`, `test_proxy_timing`, `test_late_writes` | `SETV`, or `SET` with `GET`, in place of writes that are now joined. | As strict: they need writes that go singly. |
 | The scheduler's tests of the gentle share | Deleted with it. | Sound. |
+
+Another model read the tests that were deleted or lost most lines.
+
+| test | verdict |
+|---|---|
+| `upgrade_from_release.py`, from 0.1.0 | Replaced by the upgrade from 0.3.0. That had lost the released proxy's `SCAN`, and the released client's run through a move and a crash; both are back. |
+| The script of SIGUSR2 on three machines | **Weaker.** With disks, its replacement writes only after the server's exit, and crashes one other machine. Only the case without disks loses both. |
+| The script of the firewalled machine | Comparable. Its replacement rejects packets where the script dropped them, and has one wiped restart for two with disks. |
+| Four scripts that needed 0.1.0 or 0.2.0 | Their bugs remain, and **no test shows them now**. One had been taken off the known issues by mistake, and is back. |
+| `test_a_long_pipeline_has_one_timeout` | **Weaker:** one timely attempt in 20 s passes. |
+| The pipeline of writes to one key | It counts commands, and no longer checks a time. |
+| An older coordinator reading log members | Deleted with the form that 0.2.0 needed. **No test has 0.3.0 read format 8's log members**; by reading, it does. |
+| `test_mending.py`, `conftest.py`, `test_security.py`, `test_tutorial.py` | As strict, or stricter. |

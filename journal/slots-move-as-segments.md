@@ -59,6 +59,14 @@ The goal was 1,500 MB/s within 1.2. At 89% the worst figure was always that of w
 A drain of 2.8 GB took 1.1 s, where 0.3.0 took 4.7, but read 2.27 for 1.11; a second read 1.85. The prototype's drains read the same when all tablets began together.
 Our guess, which is not measured, is the handovers, which the timer had kept apart and which now fall into one second. A repair was already near this speed, and gained a tenth.
 
+| | took | the limit | half; 90%; the last | computing and waiting |
+|---|---|---|---|---|
+| 9.9 GB at 59% busy | 6.4 to 8.0 s | 4.1 s | one target | its relay computed all the time |
+| 9.9 GB at 89% busy | 7.4 to 8.3 s | 4.1 s | one target | not sampled apart |
+| a drain of 2.8 GB | 1.1 s | about 0.25 s | not measured | not measured |
+
+The limit is the bytes over one bare stream for each server at the narrower end. That stream, of 2.4 GB/s, was measured on such a machine earlier, and not in this series. The moves' times are their bytes over their rates.
+
 ## What binds
 
 The target's relay is busy all the time, at 650 to 740 ms a GB. On a busy machine a profile gave, in ms a GB: the kernel 200, checking and hashing 105, the index 130 (since cut by a quarter), copies 95, and the checksum 23.

@@ -50,5 +50,5 @@ through a move and a crash. With 20,000 records on a crowded machine the outage 
 that scans plainly, and log members stored as moves for a standby of 0.2.0. Reading the last stays, since 0.3.0 wrote it. The guard that keeps a new
 coordinator from displacing an older cluster stays too.
 
-CI no longer builds those two versions, so seven scripts of open bugs went with them. Four were about the upgrade from 0.1.0, and their issues are no
-longer listed; the changelog of 0.2.0 has its steps. The issues of the other three are still listed. `tests/test_upgrade_from_release.py` rolls from the real 0.3.0.
+CI no longer builds those two versions, so seven scripts of open bugs went with them. Three were about the upgrade from 0.1.0, and their issues are no
+longer listed; the changelog of 0.2.0 has its steps. The issues of the other four are still listed. `tests/test_upgrade_from_release.py` rolls from the real 0.3.0.

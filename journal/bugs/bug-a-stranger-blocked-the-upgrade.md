@@ -12,4 +12,4 @@ Those ids are random, but users can see them, so a former user who can reach the
 
 `test_with_a_secret_only_the_older_clusters_own_servers_hold_a_coordinator_up` fails without the fix.
 
-`tests/open/scripts/peer_with_a_servers_id_blocks_the_upgrade.py` shows what is left, with the id that `CLUSTER MYID` gives. A real 0.1.0 on a copy of a server's folder does not, since it draws a new id at each start.
+`tests/open/scripts/peer_with_a_servers_id_blocks_the_upgrade.py`, at aa31933d, shows what is left, with the id that `CLUSTER MYID` gives. A real 0.1.0 on a copy of a server's folder does not, since it draws a new id at each start.
