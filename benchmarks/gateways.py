@@ -22,7 +22,7 @@ from .auctions import AUCTION_KEYS, cpus_busy
 from .rig.bad_link import enter_private_network
 from .rig.cores import Cores, confined_to
 from .rig.generator import Generator, size
-from .rig.gimbal import gimbal_cluster
+from .rig.gimbal import gateways_of, gimbal_cluster
 from .rig.table import show
 
 Figures = dict[str, Any]
@@ -66,10 +66,8 @@ def entries(args: argparse.Namespace, cluster: Cluster) -> list[Process]:
 def flags_for(way: str, args: argparse.Namespace, cluster: Cluster) -> list[Any]:
     if way == "client":
         return [cluster["s1"].address, "--client", "gimbal", "--maps", args.clients]
-    # A gateway has the port after its server's own.
-    ports = ([server.port + 2 * args.threads + 2 for server in entries(args, cluster)]
-             if way == "gateway" else [proxy.port for proxy in cluster.proxies])
-    return [",".join(f"127.0.0.1:{port}" for port in ports), "--client", "plain"]
+    proxies = ",".join(proxy.address for proxy in cluster.proxies)
+    return [proxies if way == "proxy" else gateways_of(entries(args, cluster)), "--client", "plain"]
 
 
 def measure(args: argparse.Namespace, cluster: Cluster, generator: Generator, way: str,
@@ -118,13 +116,8 @@ def climb(args: argparse.Namespace, cores: Cores, cluster: Cluster, folder: Path
 def run(args: argparse.Namespace, folder: Path) -> list[Figures]:
     enter_private_network()
     cores = Cores(args, crowded=True)
-
-    def make_cluster(*shape: Any) -> Cluster:
-        cluster = Cluster(*shape)
-        cluster.gateways = "gateway" in args.ways
-        return cluster
-
-    with gimbal_cluster(args, cores, folder, "1G", zone_of, kind=make_cluster) as cluster:
+    with gimbal_cluster(args, cores, folder, "1G", zone_of,
+                        gateways="gateway" in args.ways) as cluster:
         Generator(args, cores, folder, cluster["s1"].address, "--keys", args.records).load()
         return [row for way in args.ways for row in climb(args, cores, cluster, folder, way)]
 

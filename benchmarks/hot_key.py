@@ -4,6 +4,7 @@
                              4,000 stock clients ask for one key as fast as it is served.
   rate/stock, rate/gimbal    One key gets 500,000 reads and 60,000 writes a second from 4,000
                              clients, one to a message, on three servers of eight threads.
+  rate/plain                 The same through those servers' gateways.
 """
 
 import argparse
@@ -16,12 +17,12 @@ from harness import Cluster
 
 from .rig.cores import Cores, cpus_flag
 from .rig.generator import Generator, size
-from .rig.gimbal import gimbal_cluster
+from .rig.gimbal import gateways_of, gimbal_cluster
 from .rig.recording import Recording, Tally
 
 Figures = dict[str, Any]
 
-CASES = ["others/read", "others/write", "rate/stock", "rate/gimbal"]
+CASES = ["others/read", "others/write", "rate/stock", "rate/gimbal", "rate/plain"]
 SHAPES = {"others": {"servers": 6, "threads": 1}, "rate": {"servers": 3, "threads": 8}}
 HOT_SLOT = 16383
 HOT_KEY = ["--range", f"{HOT_SLOT}-{HOT_SLOT},keys=1"]
@@ -87,6 +88,9 @@ def measure_rate(args: argparse.Namespace, cores: Cores, cluster: Cluster, folde
                     connections=args.clients * args.threads)
     hot.load()
     rate = args.reads + args.writes
+    if client == "plain":
+        hot = Generator(args, cores, folder, gateways_of(cluster.servers), *HOT_KEY,
+                        connections=args.clients * args.threads)
     summary = hot.run(f"rate-{client}", "--client", client, "--maps", args.clients, "--rate", rate,
                       "--writes", args.writes / rate, "--duration", args.seconds, quiet=True)
     phase = summary["phases"]["before"]
@@ -103,7 +107,7 @@ def run(args: argparse.Namespace, folder: Path) -> list[Figures]:
         shape = {name: getattr(args, name) or usual for name, usual in SHAPES[kind].items()}
         shaped = argparse.Namespace(**{**vars(args), **shape})
         cores = Cores(shaped, crowded=True)
-        with gimbal_cluster(shaped, cores, folder, "2G") as cluster:
+        with gimbal_cluster(shaped, cores, folder, "2G", gateways=variant == "plain") as cluster:
             cluster.admin("balancer", "on")
             measure = measure_others if kind == "others" else measure_rate
             rows.append({"case": case, **measure(shaped, cores, cluster, folder, variant)})

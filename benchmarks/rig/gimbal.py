@@ -33,13 +33,13 @@ def add_server(args, cores, cluster, *flags):
 
 @contextlib.contextmanager
 def gimbal_cluster(args, cores, folder, memory, flags_of=lambda name: [], before_init=None, servers=None,
-                   kind=Cluster):
+                   kind=Cluster, gateways=False):
     """Yields a harness.Cluster that serves, with the balancer off."""
     port_count = args.servers * (2 * args.threads + 2 + ENTRY_PORTS) + CONTROL_PORTS
     cluster = kind(Path(tempfile.mkdtemp(prefix="cluster-", dir=folder)), args.threads, memory, not args.no_disk,
                    port_count)
     try:
-        cluster.start(servers=0, init=False)
+        cluster.start(servers=0, init=False, gateways=gateways)
         for index in range(servers or args.servers):
             add_server(args, cores, cluster, *flags_of(f"s{index + 1}"))
         if before_init:
@@ -50,6 +50,11 @@ def gimbal_cluster(args, cores, folder, memory, flags_of=lambda name: [], before
         cluster.stop()
         for process in cluster.processes:
             shutil.rmtree(cluster.folder / process.name, ignore_errors=True)
+
+
+def gateways_of(servers):
+    """For --servers of a plain client."""
+    return ",".join(server.gateway_address for server in servers)
 
 
 def owned_ranges(cluster: Cluster, server: str, keys: int, skipped_slots: int = 0) -> list[str]:
