@@ -237,6 +237,7 @@ Duration Client::NextTimeout() const { return parts_->router.environment().NextT
 bool Client::ready() const { return parts_->router.ready(); }
 const std::string& Client::last_trouble() const { return parts_->router.last_trouble(); }
 bool Client::has_only_current_servers() const { return parts_->router.routes().all_know_tracks(); }
+Duration Client::tick() const { return parts_->router.tick(); }
 uint16_t Client::TabletOf(uint16_t slot) const {
   return parts_->router.routes().PlaceOf(slot % kSlotCount).tablet_first;
 }

@@ -91,6 +91,7 @@ void Worker::Turn() {
   Duration sleep = leave_by_ || services_.handover ? kDrainInterval : Pauses::kInterval;
   for (const SocketLane* lane : socket_lanes_) sleep = std::min(sleep, lane->NextTimeout());
   const Instant now = loop_.Now();
+  if (services_.woken.empty() && sessions_.costly.empty() && sleep > 0ns) Rest(now - began);
   // Input gets as much time as replies took, or large replies would starve it.
   const Instant wake_at = std::min({now + sleep, services_.unread.ReadyAt(), spread_at_});
   loop_.Poll(services_.woken.empty() && sessions_.costly.empty() ? wake_at : Instant{},
@@ -118,6 +119,19 @@ std::shared_ptr<Lane> Worker::OpenLane(const Lane::Key& key) {
       close);
   socket_lanes_.push_back(opened.get());
   return {opened, &opened->lane()};
+}
+
+// While requests wait for their links' ticks anyway, the thread is not woken for each packet. A
+// wake-up costs its sender, and often preempts a thread whose cache is warm.
+void Worker::Rest(Duration worked) const {
+  constexpr int kTurnsInATick = 8;
+  constexpr Duration kWorthASleep = 50us;
+  Duration tick{};
+  for (const SocketLane* lane : socket_lanes_) {
+    if (lane->cluster().unfinished() > 0) tick = std::max(tick, lane->cluster().tick());
+  }
+  const Duration rest = tick / kTurnsInATick - worked;
+  if (rest > kWorthASleep) std::this_thread::sleep_for(rest);
 }
 
 void Worker::PollLanes() {

@@ -84,6 +84,7 @@ class Worker final : private NodeView {
  private:
   void Turn();
   std::shared_ptr<Lane> OpenLane(const Lane::Key& key);
+  void Rest(Duration worked) const;
   void PollLanes();
   void RunOneCostlyCommand();
   void FinishConnectionsTurns();

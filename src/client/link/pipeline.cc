@@ -192,7 +192,7 @@ bool Pipeline::Release() {
                                              .unanswered_writes = writes_released_,
                                              .held_bytes = gathered_.size(),
                                              .holds_a_read = holds_a_read_},
-                                            remote_.all().queueing().usual());
+                                            remote_.all().queueing().usual(), remote_.all().Tick());
   if (settings_.gathers && now < until) {
     window_opens_.SetNoLaterThan(until);
     return false;

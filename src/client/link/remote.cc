@@ -192,6 +192,17 @@ void Remotes::SetCurrent(std::vector<Remote*> servers) {
   ReviewTracks();
 }
 
+// Waiting only for answers would keep the processors saturated, and their queues long. So the tick
+// rises steeply, until all links together send about as many packets as a tenth of a core can.
+Duration Remotes::Tick() const {
+  constexpr Duration kQueueingOfATurn = 300us;
+  constexpr int kQueuesInATick = 8;
+  constexpr Duration kTickForEachServer = 70us;
+  if (!settings_.carries_many) return {};
+  return std::clamp((queueing_.usual() - kQueueingOfATurn) * kQueuesInATick, 0ns,
+                    kTickForEachServer * std::ssize(current_));
+}
+
 void Remotes::ReviewTracks() {
   all_know_tracks_ = settings_.carries_many && !current_.empty() &&
                      std::ranges::none_of(current_, &Remote::MayLackTracks);

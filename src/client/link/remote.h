@@ -190,6 +190,8 @@ class Remotes {
 
   // Over all connections.
   Queueing& queueing() { return queueing_; }
+  // With RemoteSettings::carries_many, how far apart each connection's packets should be.
+  Duration Tick() const;
   ClusterTime& time() { return time_; }
   const ClusterTime& time() const { return time_; }
 

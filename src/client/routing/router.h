@@ -39,6 +39,7 @@ class Router final : Request::Owner, Environment::Flushable {
   // The first that a callback has thrown since the last call.
   void RethrowAny();
 
+  Duration tick() const { return remotes_.Tick(); }
   bool ready() const { return routes_.loaded(); }
   size_t unfinished() const { return unfinished_; }
   size_t room() const { return options_.requests_max - unfinished_; }

@@ -298,6 +298,8 @@ class Client {
   bool has_only_current_servers() const;
   // A number that the slots of one tablet share, as far as the client knows.
   uint16_t TabletOf(uint16_t slot) const;
+  // With Options::carries_many: how far apart it keeps its packets to each server, since they queue.
+  std::chrono::nanoseconds tick() const;
   size_t unfinished() const;
   const Counters& counters() const;
   // The servers' Unix time in milliseconds, within about a second, for dating a ONCE of one's own.
