@@ -1,3 +1,4 @@
+#include "base/knob.h"
 #include "gateway/worker.h"
 
 #include <pthread.h>
@@ -131,7 +132,7 @@ void Worker::Rest(Duration worked) const {
     if (lane->cluster().unfinished() > 0) tick = std::max(tick, lane->cluster().tick());
   }
   const Duration rest = tick / kTurnsInATick - worked;
-  if (rest > kWorthASleep) std::this_thread::sleep_for(rest);
+  if (KNOB("KG",1) && rest > kWorthASleep) std::this_thread::sleep_for(rest);
 }
 
 void Worker::PollLanes() {

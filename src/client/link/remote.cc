@@ -1,3 +1,4 @@
+#include "base/knob.h"
 #include "client/link/remote.h"
 
 #include <algorithm>
@@ -198,7 +199,7 @@ Duration Remotes::Tick() const {
   constexpr Duration kQueueingOfATurn = 300us;
   constexpr int kQueuesInATick = 8;
   constexpr Duration kTickForEachServer = 70us;
-  if (!settings_.carries_many) return {};
+  if (!settings_.carries_many || !KNOB("KC",1)) return {};
   return std::clamp((queueing_.usual() - kQueueingOfATurn) * kQueuesInATick, 0ns,
                     kTickForEachServer * std::ssize(current_));
 }

@@ -1,3 +1,4 @@
+#include "base/knob.h"
 #include "node/server/shard_thread.h"
 
 #include <fmt/format.h>
@@ -176,6 +177,7 @@ void ShardThread::Turn() {
   const bool stays_awake =
       has_input || has_output || shard_.scheduler().StaysAwake() || !shard_.inbox().BeginSleep();
   if (!stays_awake && next_flush != Instant::max()) link_tick_.Set(next_flush);
+  if (KNOB("KN",0) && !stays_awake) { const Duration nap = loop_.woke_at()+ std::min<Duration>(shard_.tablets().peers().CongestionTick()/8,500us) - loop_.Now(); if (nap>50us) std::this_thread::sleep_for(nap); }
   const bool found_input = loop_.Poll(
       stays_awake ? Instant{} : std::min(shard_.NextDeadline(), clients_.input_queue().ReadyAt()),
       Scheduler::kTurnBudget);

@@ -1,3 +1,4 @@
+#include "base/knob.h"
 #include "tablet/log/peers.h"
 
 #include <algorithm>
@@ -32,6 +33,7 @@ constexpr Duration kCongestionTickMax = 20ms;
 }  // namespace
 
 Duration Peers::CongestionTick() const {
+ if (KNOB("KS",0)) { const Duration x=queueing_.usual()-kQueueingOfATurn; return std::clamp(std::max(2*x, std::min<Duration>(8*x,4ms)),0ns,kCongestionTickMax); }
   return std::clamp((queueing_.usual() - kQueueingOfATurn) * kQueuesInATick, 0ns,
                     kCongestionTickMax);
 }
