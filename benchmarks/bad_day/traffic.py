@@ -9,7 +9,7 @@ import subprocess
 import time
 
 from ..rig.cores import confined_to, cpus_flag
-from ..rig.generator import GENERATOR
+from ..rig.generator import AS_BIDDERS, GENERATOR
 from ..rig.recording import Recording, Tally
 from .events import Interval, waking_ranges
 from .machine import Machine
@@ -18,8 +18,6 @@ from .plan import Plan
 # The least time that a generator is given to load the map for each of its clients.
 CONNECT_SECONDS = 2
 READ_BACK_SECONDS_MAX = 120
-# A plain client turns to another gateway after two auctions' budgets, as the example bidders do.
-GATEWAY_PATIENCE_SECONDS = 0.02
 # The share of a process's descriptors that its clients' connections may take.
 DESCRIPTOR_SHARE = 0.8
 # The written keys that one machine's generators remember, at 16 bytes each.
@@ -40,7 +38,7 @@ class Traffic:
         bidders = math.ceil(plan.bidders / plan.clients)
         descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[0] * DESCRIPTOR_SHARE
         is_plain = self._kind == "plain"
-        connections_each = 1 if is_plain else len(plan.servers) * plan.threads
+        connections_each = 2 if is_plain else len(plan.servers) * plan.threads
         count = math.ceil(bidders * connections_each / descriptors)
         self._rate = plan.rate / plan.clients / count
 
@@ -49,7 +47,7 @@ class Traffic:
         waking = (word for when in timetable for text in waking_ranges(plan, when, origin)
                   for word in ("--range", text))
         flags = ["--servers", plan.gateways if is_plain else plan.seeds, "--client", self._kind,
-                 "--patience", GATEWAY_PATIENCE_SECONDS, "--auction", 40, "--driven",
+                 *AS_BIDDERS * is_plain, "--auction", 40, "--driven",
                  *plan.record_flags, *waking, *plan.skew_flags, "--rate", self._rate,
                  "--start-at", origin, "--window", window_seconds(plan),
                  "--remember", REMEMBERED_KEYS // count,

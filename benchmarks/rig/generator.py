@@ -15,6 +15,9 @@ GENERATOR = Path(os.environ.get("GIMBAL_GENERATOR", Path(__file__).parents[2] / 
 RECORD_BYTES = 22 + 200
 # The same on average. A write that keeps a record's size leaves the cleaner nothing to do.
 UNEVEN_VALUES = ["--value-size", "180-220"]
+# Plain clients that act as the example bidders do. The deadline is the whole budget, so that an auction
+# is late by the same rule for every client.
+AS_BIDDERS = ["--patience", 0.02, "--read-deadline", 0.01]
 # To all shards together: most of the descriptors that a process is commonly allowed.
 CONNECTIONS_MAX = 15_000
 

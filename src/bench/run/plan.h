@@ -30,9 +30,13 @@ struct Schedule {
 // Clients that know nothing of clusters.
 struct PlainClients {
   std::vector<Endpoint> gateways;
-  // A client turns to the next gateway when its own has been silent for this long. A running one
-  // answers within 2 s.
+  // A client's reads turn to the next gateway when theirs has been silent for this long. A running
+  // one answers within 2 s.
   Duration patience = 2s;
+  // Its writes wait at least this long, since they cannot be hurried through a failover.
+  Duration write_patience = 2s;
+  // If not 0, gateways are asked to answer each read by then, with errors for the late keys.
+  Duration read_deadline{};
 };
 
 struct Plan {

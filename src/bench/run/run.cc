@@ -73,8 +73,8 @@ absl::Status SendTraffic(const Plan& plan, const Generators& generators, Instant
 absl::StatusOr<Recording> Run(const Plan& plan) {
   AnswerChecker checker(KeyPicker(plan.workload).key_count(), plan.other_writers,
                         plan.workload.churn, plan.remembered_keys);
-  // A plain client has one connection, and opens it at once.
-  if (absl::Status fits = CheckDescriptors(plan, plan.plain ? 1 : 0); !fits.ok()) return fits;
+  // A plain client has two connections, and opens them at once.
+  if (absl::Status fits = CheckDescriptors(plan, plan.plain ? 2 : 0); !fits.ok()) return fits;
   Generators generators(plan.threads);
   const absl::Status connected = Join(OnEachThread(plan, [&](size_t thread) {
     generators[thread] = std::make_unique<Generator>(plan, thread, checker);

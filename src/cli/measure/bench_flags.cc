@@ -55,10 +55,14 @@ void BenchPlanFlags::DefineClient(CLI::App& app) {
   app.add_option(
          "--client", client_,
          "Behave as stock Redis Cluster clients do, as Gimbal's, or as plain Redis clients, "
-         "which have one connection and send an auction as one MGET")
+         "which send an auction as one MGET, and their writes on a second connection")
       ->check(CLI::IsMember({"stock", "gimbal", "plain"}));
   AddSeconds(app, "--patience", plain_.patience,
-             "A plain client turns to the next gateway after this much silence", 0.001);
+             "A plain client's reads turn to the next gateway after this much silence, and its "
+             "writes after at least 2 s; a bidder's is 0.02",
+             0.001);
+  AddSeconds(app, "--read-deadline", plain_.read_deadline,
+             "A plain client has the gateway give up its reads after this long; 0 is never");
   AddSeconds(app, "--timeout", plan_.client.timeout, "A request fails after this long", 0.001);
   app.add_option("--hedge-share", plan_.client.hedge_share,
                  "The share of reads that Gimbal's client may send twice")
@@ -133,7 +137,7 @@ void BenchPlanFlags::DefineLoad(CLI::App& app) {
                  "With --rate 0: requests, batches or auctions in flight")
       ->check(kCount);
   app.add_option("--connections", plan_.connections,
-                 "To each node, from all clients together; plain clients have one each")
+                 "To each node, from all clients together; or the number of plain clients")
       ->check(kCount);
   app.add_option("--maps", plan_.maps, "Independent clients, each with a slot map of its own")
       ->check(kCount);
