@@ -61,8 +61,28 @@ The same swarm on servers that are 40 to 70% full failed 11 of its first 300 see
 
 - A server that exits without an heir is a crash to its clients, and one of the two that are survived. The other two machines' crash then loses the writes since its exit. The older keys are on its disk, for `gimbal accept-loss`.
 - Its tablets are repaired onto the other two machines, as after a crash. SIGUSR2 and `gimbal maintenance` spare that copy.
-- A broken link between the two machines that are left takes a tablet off one of them, as it does after a crash. The loss of the other then loses keys. That is a third fault, but the swarms do not count the cut.
-  So 2 of 1,200 further seeds fail: `swarm-of-stopped-machines` 2519, and `swarm-of-stopped-full-machines` 2038, in which the leaver was the hub and its neighbour had no room. Refusing writes beside that cut would keep the keys.
+- A server that comes back frees the copies that it loaded once their tablets have settled elsewhere, which may be on two machines. Its absence still counts as a crash then. Keeping them would take the room that its new copies need.
+
+## A cut beside a stop
+
+Three seeds among about 1,500 that CI does not run lost keys with only two machines' crash. Each had a stop and a broken link together.
+
+| seed | what the repair did |
+|---|---|
+| `swarm-of-stopped-machines` 2519 | With the third machine gone, it put a tablet on three servers at one end of the cut. |
+| `swarm-of-stopped-full-machines` 2038 | The hub stopped. It dropped one end, where the hub's neighbour could have taken over. |
+| `swarm-of-stopped-full-machines` 3089 | A filler ran out of memory, and its seat went to a second machine, since a donor was leaving. |
+
+The rule missed all three because a donor is stranded only if it reaches the members. `MustAwaitAHub` covers the donor that does not: while a server on a third machine is expected back, no choice may leave out an end of the cut.
+
+| option | why not |
+|---|---|
+| Go on at one end, and refuse writes | Deletions still run, and the crash of that end leaves an epoch with no member, so an operator must accept a loss. |
+| Go on at one end, and keep the other as a donor | The same, and the writes since are lost. |
+| Wait after a real crash too | A crash and a machine that is cut off are two losses, after which tablets must serve within 2 s. |
+
+The cost is an outage for as long as both last, ten minutes at most. With two servers on a machine those tablets could not serve before either.
+Guarding only the first choice was not enough: the search for a hub then seated three servers of one machine, which all reach each other.
 
 ## A hub and a full recruit took turns
 

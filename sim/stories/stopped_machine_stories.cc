@@ -126,11 +126,37 @@ void ALeaverWhoseHeirCrashesGetsItsSeatBack(Story& s) {
   s.Await("the server to exit", [&] { return !leaver.alive(); });
 }
 
-void AHubsMachineThatIsToldToStopStaysTheHub(Story& s) {
-  s.See("SET old kept", "+OK");
+void CutTheFirstTwoMachinesApart(Story& s) {
   for (ServerNumber one = 0; one < 4; ++one) {
     for (ServerNumber other = 4; other < 8; ++other) s.faults.Cut(one, other);
   }
+}
+
+// Either end has the three servers that a tablet needs, so it could go on there alone.
+template <bool kHubReturns>
+void ACutBesideAStoppedMachineLeavesBothEndsTheirCopies(Story& s) {
+  s.See("SET old kept", "+OK");
+  for (const ServerNumber number : kThird) s.faults.Terminate(s.cluster.server(number));
+  s.Await("the servers to exit",
+          [&] { return !s.cluster.server(8).alive() && !s.cluster.server(9).alive(); });
+  s.AwaitSettled();
+  CutTheFirstTwoMachinesApart(s);
+  s.RunFor(3s);
+  for (const Tablet& tablet : s.cluster.map().tablets()) {
+    Expect(s.cluster.map().CountMachines(tablet.members) == 2, "a tablet is on one machine");
+  }
+  if (kHubReturns) {
+    for (const ServerNumber number : kThird) s.cluster.StartServer(number);
+  } else {
+    for (ServerNumber number = 0; number < 4; ++number) s.faults.Crash(s.cluster.server(number));
+  }
+  ExpectServiceBy(s, s.world.now() + kRecoveryBound);
+  s.See("GET old", "kept");
+}
+
+void AHubsMachineThatIsToldToStopStaysTheHub(Story& s) {
+  s.See("SET old kept", "+OK");
+  CutTheFirstTwoMachinesApart(s);
   ExpectServiceBy(s, s.world.now() + kRecoveryBound);
   for (const ServerNumber number : kThird) s.faults.Terminate(s.cluster.server(number));
   s.RunFor(3s);
@@ -192,6 +218,10 @@ std::vector<Script> StoppedMachineStories() {
        without_disks},
       {"a-hubs-machine-that-is-told-to-stop-stays-the-hub", AHubsMachineThatIsToldToStopStaysTheHub,
        without_disks},
+      {"a-cut-beside-a-stopped-machine-and-a-crash-lose-nothing",
+       ACutBesideAStoppedMachineLeavesBothEndsTheirCopies<false>, with_disks},
+      {"a-stopped-machine-returns-as-the-hub-of-a-cut",
+       ACutBesideAStoppedMachineLeavesBothEndsTheirCopies<true>, with_disks},
       {"two-members-that-stop-do-not-oust-the-third", TwoMembersThatStopDoNotOustTheThird,
        with_disks},
       {"a-firewalled-machine-gets-its-copies-back", AFirewalledMachineGetsItsCopiesBack,

@@ -25,12 +25,15 @@ bool ExpectsThreeMachines(const Context& context) {
   return false;
 }
 
+bool IsHeard(const Context& context, ServerId id) {
+  return context.reports.Hears(id) && !context.reports.HasHungUp(id, Duration{});
+}
+
 // A seat for any other would stop the writes, so its machine counts as one that has crashed.
 bool CouldServeWith(const Context& context, ServerId id, const Nodes& members) {
   const FailureDetector& detector = context.detector;
-  return context.reports.Hears(id) && !context.reports.HasHungUp(id, Duration{}) &&
-         !detector.IsAccusedWithoutCause(id) && !detector.addresses().IsUnreachableNewcomer(id) &&
-         detector.Reaches(id, members);
+  return IsHeard(context, id) && !detector.IsAccusedWithoutCause(id) &&
+         !detector.addresses().IsUnreachableNewcomer(id) && detector.Reaches(id, members);
 }
 
 }  // namespace
@@ -44,6 +47,26 @@ bool LackTheMachineOf(const Context& context, const Nodes& members, ServerId hol
          !context.HasStopped(holder) &&
          context.Server(holder).absence != PlannedAbsence::kMaintenance &&
          !IsGivenUp(context, holder) && ExpectsThreeMachines(context);
+}
+
+bool MustAwaitAHub(const Context& context, const Tablet& tablet, const Nodes& members) {
+  if (context.roster == nullptr || Planted("machines.cut_end_is_given_up")) return false;
+  const auto serves = [&](ServerId id) { return context.IsRunning(id) && !context.HasStopped(id); };
+  const auto awaits_a_hub = [&](NodeId holder) {
+    const ServerId id = holder.server;
+    if (!LackTheMachineOf(context, members, id) || !IsHeard(context, id)) return false;
+    std::set<std::string_view> ends = {context.Server(id).host};
+    for (const ServerId peer : context.detector.CutOffFrom(id)) {
+      if (serves(peer)) ends.insert(context.Server(peer).host);
+    }
+    const auto is_awaited = [&](const auto& entry) {
+      return !ends.contains(entry.second.host) && context.roster->IsRestarting(entry.first);
+    };
+    // A machine that is cut off from two counts as crashed.
+    return ends.size() == 2 && std::ranges::any_of(context.map().servers(), is_awaited);
+  };
+  return std::ranges::any_of(tablet.members, awaits_a_hub) ||
+         std::ranges::any_of(NotIn(tablet.partial_donors, tablet.donors), awaits_a_hub);
 }
 
 std::optional<NodeId> FindStrandedDonor(const Context& context, const Tablet& tablet) {

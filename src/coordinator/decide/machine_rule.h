@@ -18,6 +18,12 @@ namespace gimbal::coordination {
 // by force, nor in a cluster of one or two machines.
 bool LackTheMachineOf(const Context& context, const Nodes& members, ServerId holder);
 
+// Whether these members would leave out the machine at one end of a broken link, while a server on
+// a third has been told to stop and is expected back. That machine can be the hub. The tablet waits
+// for it, without serving if need be, since fewer crashes would lose what had been taken off that
+// end.
+bool MustAwaitAHub(const Context& context, const Tablet& tablet, const Nodes& members);
+
 // A donor that must be a member again, before the tablet may settle and so free its copy.
 std::optional<NodeId> FindStrandedDonor(const Context& context, const Tablet& tablet);
 

@@ -48,7 +48,8 @@ std::optional<Tablet> ProposeWithout(const Context& context, const Placement& pl
   if (Includes(tablet.filling, member) && !Includes(next.partial_donors, member)) {
     next.partial_donors.push_back(member);
   }
-  const bool must_stay = FindStrandedDonor(context, next) == member;
+  const bool must_stay =
+      FindStrandedDonor(context, next) == member || MustAwaitAHub(context, tablet, chosen);
   return must_stay ? std::nullopt : std::optional(std::move(next));
 }
 

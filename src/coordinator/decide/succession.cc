@@ -289,6 +289,7 @@ std::optional<Nodes> ChooseMembers(const Context& context, const Placement& plac
                    std::ranges::any_of(NotIn(tablet.members, *linked), lacks_room));
   std::optional<Nodes> best = hub_is_better ? around : linked;
   if (!context.detector.IsAnyBroken()) return best;
+  if (best && MustAwaitAHub(context, tablet, *best)) best.reset();
   // After a stall no hub is tried while there is another way.
   if (best && (context.map().CountMachines(*best) >= kCopies || IsOverdue(context, tablet))) {
     return best;
@@ -298,8 +299,9 @@ std::optional<Nodes> ChooseMembers(const Context& context, const Placement& plac
   const auto is_missed = [&](NodeId node) { return LackTheMachineOf(context, *best, node.server); };
   if (best && around && std::ranges::any_of(*around, is_missed)) return around;
   if (best) return best;
-  return RecruitAroundAHub(context, placement, tablet,
-                           [&](const Nodes& three) { return FindHub(context, tablet, three); });
+  return RecruitAroundAHub(context, placement, tablet, [&](const Nodes& three) {
+    return MustAwaitAHub(context, tablet, three) ? std::nullopt : FindHub(context, tablet, three);
+  });
 }
 
 std::optional<Nodes> ChooseMembersAfterLoss(const Context& context, const Placement& placement,
