@@ -16,13 +16,15 @@ from . import (auctions, broken_move, bulk, comeback, connections, disk, failove
                libraries, loader, memory, move, overload, priority_pulls, saturation, share, silence, steady,
                tls, transfer, writes, zone_loss)
 from . import commands, gateways, reconnect
-from .bad_day import one_machine as bad_day
+from .bad_day import days, one_machine as bad_day
 from .rig import table
 from .rig.generator import GENERATOR
 
 BENCHMARKS = {
     "move": move,
     "bad-day": bad_day,
+    "bad-day-18": days.AMONG_18,
+    "bad-day-60": days.AMONG_60,
     "bulk": bulk,
     "transfer": transfer,
     "steady": steady,

@@ -173,6 +173,17 @@ def test_more_connections_than_it_may_open_are_refused(floor):
     assert result.returncode == 1 and "limit of 100 open files" in result.stderr
 
 
+def test_each_late_auction_is_traced_to_the_server_that_it_waited_for(floor, tmp_path):
+    late = tmp_path / "late"
+    _, summary = bench(f"127.0.0.1:{floor.port}", "--writes", 0, "--auction", 4, "--rate", 800, "--late", late,
+                       "--no-control", "--event", f"kill -STOP {floor.pid}; sleep 0.3; kill -CONT {floor.pid}")
+    lines = list(map(json.loads, late.read_text().splitlines()))
+    assert len(lines) >= sum(phase["late_auctions"] for phase in summary["phases"].values()) > 20
+    longest = max(lines, key=lambda line: line["waited_us"] - line["own_us"])
+    assert longest["waited_us"] > 200_000 and longest["detour"] == "none"
+    assert longest["server"].startswith("127.0.0.1:") and abs(longest["due"] - time.time()) < 100
+
+
 def test_plain_clients_fail_no_auction_when_one_of_their_gateways_dies(new_cluster):
     cluster = new_cluster(servers=3, disks=False)
     proxies = [cluster.add_proxy("--timeout-ms", 30_000) for _ in range(2)]

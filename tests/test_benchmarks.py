@@ -10,16 +10,17 @@ import time
 import xml.etree.ElementTree
 from pathlib import Path
 
+import pytest
+
 from harness import GIMBAL, pause_together, repeating
 
 ROOT = Path(__file__).parents[1]
 SMALL_MOVES = ["--seconds", 1, "--staying-mb", 1, "--connections", 2]
 
 
-def benchmark(folder, name, *words):
+def benchmark(folder, name, *words, cpus=("--no-pin", "--generators", 1)):
     """Returns the rows of its results."""
-    command = [sys.executable, "-m", "benchmarks", name, *words,
-               "--no-pin", "--generators", 1, "--out", folder]
+    command = [sys.executable, "-m", "benchmarks", name, *words, *cpus, "--out", folder]
     environment = {**os.environ, "PYTHONPATH": str(ROOT / "tests"), "GIMBAL_GENERATOR": str(GIMBAL)}
     subprocess.run(list(map(str, command)), check=True, cwd=ROOT, env=environment)
     return json.loads((folder / name / "results.json").read_text())["rows"]
@@ -91,6 +92,8 @@ def test_the_bad_day_sees_the_auctions_that_stalls_make_late(namespaces, tmp_pat
     stock, gimbal = steady["late %"]
     assert stock > 5 and gimbal > 5 and day["late %"] == steady["late %"]
     assert "MISSED" in checks["text"]
+    for kind in ("stock", "gimbal"):
+        assert "server stalled" in checks["causes"][kind]["steady"]
 
 
 def test_the_cost_of_a_write_is_measured_at_the_rate_asked_for(tmp_path):
@@ -116,3 +119,45 @@ def test_the_bad_days_plain_clients_outlive_their_gateways(namespaces, tmp_path)
     assert crashes["down"] >= 2 and "NOT PLAYED" not in crashes["notes"]
     assert crashes["late %"][0] < 100
     assert checks["wrong answers"] == 0 and checks["written keys read back"] > 100
+
+
+def test_a_zones_bidders_are_lost_with_it_and_the_others_take_their_traffic(namespaces, tmp_path):
+    loss, _, _, checks = benchmark(
+        tmp_path, "bad-day-18", "--servers", 6, "--records", "20K", "--rate", 9000, "--bidders", 18,
+        "--unit", 2, "--events", "zone-loss,zone-return")
+    assert loss["down"] >= 2 and "NOT PLAYED" not in loss["notes"]
+    # In 6 s, each kind asks for 3,000 keys a second, or 400 auctions. Two zones' own are 267.
+    assert len(loss["auctions"]) == 3 and all(315 < each < 500 for each in loss["auctions"])
+    assert "server down" in checks["causes"]["stock"]["zone-loss"]
+    late = sum(each["auctions"] for each in checks["causes"]["stock"]["zone-loss"].values())
+    assert late == pytest.approx(loss["late %"][0] / 100 * loss["auctions"][0], abs=10)
+    assert len(list(tmp_path.glob("bad-day-18/machines/*/generator1.run"))) == 3
+    assert checks["wrong answers"] == 0 and checks["gimbal check"] == "passed"
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 10, reason="needs 10 CPUs")
+def test_pinned_servers_share_a_cpu_only_within_their_zone(namespaces, tmp_path):
+    cpus = {}
+
+    def look():
+        for file in tmp_path.glob("bad-day-60/machines/*/server.pid"):
+            with contextlib.suppress(IndexError, ProcessLookupError):
+                machine = int(file.parent.name.split("-")[1])
+                cpus[machine] = frozenset(os.sched_getaffinity(int(file.read_text().split()[0])))
+        time.sleep(0.2)
+
+    everywhere = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(everywhere)[-10:])
+    try:
+        with repeating(look):
+            steady, _, checks = benchmark(
+                tmp_path, "bad-day-60", "--servers", 6, "--records", "2K", "--rate", 3000,
+                "--kinds", "plain", "--clients", 3, "--bidders", 6, "--unit", 1,
+                "--events", "steady", cpus=("--generators", 3))
+    finally:
+        os.sched_setaffinity(0, everywhere)
+    *members, spare = (cpus[machine] for machine in sorted(cpus))
+    assert members[:3] == members[3:] and len({*members, spare}) == 4
+    assert {len(each) for each in cpus.values()} == {1}
+    assert steady["auctions"][0] > 50 and steady["busiest %"] > 0 and steady["stolen %"] >= 0
+    assert checks["wrong answers"] == 0

@@ -22,6 +22,8 @@ LOST_PERCENT = 3
 # A rolling restart is the same step for each server, so a few show what all would.
 RESTARTS = 3
 RELOAD_PIPELINES = 16
+# A zone's bidders get their traffic again after this share of its return.
+BIDDERS_RETURN = 0.6
 
 # Ranges with keys of their own: their slots, and their traffic beside the other records' 1.
 VIRAL_SLOTS, VIRAL_SHARE = "12000-12000", 0.1
@@ -143,9 +145,14 @@ def _crashes(machine: Machine, system: System, when: Interval) -> None:
 
 def _drop_between_zones(machine: Machine, system: System, percent: int) -> None:
     """Both ways between the unlucky zone and all other machines."""
-    inside = [server.host for server in _unlucky(system)]
-    outside = [address for address in machine.plan.addresses if address not in inside]
-    machine.drop_packets(outside if machine.address in inside else inside, percent)
+    plan = machine.plan
+    inside = [address for index, address in enumerate(plan.addresses)
+              if plan.zone_of(index) == UNLUCKY_ZONE]
+    outside = [address for address in plan.addresses if address not in inside]
+    if not plan.router:
+        machine.drop_packets(outside if machine.address in inside else inside, percent)
+    elif machine.is_control:
+        machine.drop_in_router(inside, outside, percent)
 
 
 def _packet_loss(machine: Machine, system: System, when: Interval) -> None:
@@ -192,10 +199,19 @@ EVENTS = {
     "restart": Event(4, _restart, _restarted),
     "crashes": Event(3, _crashes, _crashed),
     "packet-loss": Event(2, _packet_loss, _unlucky),
-    # The load is the same share of what two zones can do.
+    # Unless the bidders are in zones, the load is the same share of what two zones can do.
     "zone-loss": Event(3, _zone_loss, _unlucky, 2 / 3),
     "zone-return": Event(3, _zone_return, _unlucky, 2 / 3),
 }
+
+
+def traffic_shares(when: Interval, zone: str | None) -> list[tuple[float, float]]:
+    """The moments of this event at which that zone's bidders get another multiple of their rate."""
+    if zone is None:
+        return [(when.start, EVENTS[when.name].rate_share)]
+    after_the_loss = 0 if zone == UNLUCKY_ZONE else len(ZONES) / (len(ZONES) - 1)
+    return {"zone-loss": [(when.start, after_the_loss)],
+            "zone-return": [(when.at(BIDDERS_RETURN), 1.0)]}.get(when.name, [])
 
 
 def timetable(plan: Plan, start: float) -> list[Interval]:

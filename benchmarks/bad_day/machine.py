@@ -88,13 +88,24 @@ class Machine:
     def drop_packets(self, senders: Sequence[str], percent: int) -> None:
         """On the servers' and coordinator's ports. It replaces the last call, and 0 ends it."""
         ports = f"{self.plan.server_port}-{self.plan.server_port + SERVER_PORTS + 1}"
+        self._drop([], "input", percent, [
+            f"ip saddr {{ {', '.join(senders)} }} tcp {end} {ports}" for end in ("sport", "dport")])
+
+    def drop_in_router(self, side: Sequence[str], other_side: Sequence[str], percent: int) -> None:
+        """Both ways, for all machines at once, and without taking their CPUs to say so."""
+        self._drop(["nsenter", "--net", f"--target={self.plan.router}"], "forward", percent, [
+            f"ip saddr {{ {', '.join(senders)} }} ip daddr {{ {', '.join(receivers)} }}"
+            for senders, receivers in ((side, other_side), (other_side, side))])
+
+    @staticmethod
+    def _drop(enter: list[str], hook: str, percent: int, matches: list[str]) -> None:
         chance = f"numgen random mod 100 < {percent}" if percent < 100 else ""
-        rules = "".join(f"ip saddr {{ {', '.join(senders)} }} tcp {end} {ports} {chance} drop; "
-                        for end in ("sport", "dport"))
+        rules = "".join(f"{match} {chance} drop; " for match in matches)
         script = "add table ip bad_day\ndelete table ip bad_day\n"
         if percent:
-            chain = f"chain input {{ type filter hook input priority 0; {rules}}}"
+            chain = f"chain {hook} {{ type filter hook {hook} priority 0; {rules}}}"
             script += f"table ip bad_day {{\n{chain}\n}}\n"
-        done = subprocess.run(["nft", "-f", "-"], input=script, text=True, capture_output=True)
+        done = subprocess.run([*enter, "nft", "-f", "-"], input=script, text=True,
+                              capture_output=True)
         if done.returncode != 0:
             raise OSError(f"nft: {done.stderr.strip()[:100]}")

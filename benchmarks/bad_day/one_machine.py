@@ -13,37 +13,54 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from harness.network import Network, why_unavailable
 
 from ..rig.cores import USABLE, confined_to
+from .cpu_watch import CpuWatch, Watched
 from .events import timetable
-from .plan import Plan
+from .plan import ZONES, Plan
 from .report import LATE_PERCENT_GOAL, Day
 
 # For etcd, the coordinator, the bulk loader and the generators' bookkeeping.
 CONTROL_CPUS = 3
+# What pinned servers get however large the machine is, so that their fixed rates mean the same.
+PINNED_CPUS = 18
 # From a command to the day's start: for Python to start, and the clients to connect.
 LEAD_SECONDS = 3.5
 # Capacity is the highest rate at which requests keep this p99, and auctions their goal.
 P99_US_MAX = 3000
 LOAD_SHARE = 0.7
-FIRST_RATE, RATE_STEP, RATE_TRIES = 100_000, 1.5, 6
+FIRST_RATE, RATE_STEP, RATE_TRIES = 100_000, 1.5, 8
 TRIAL_UNIT_SECONDS = 1.5
 
 
+def _pinned(plan: Plan, cpus: list[int]) -> list[list[int]]:
+    """The spare has the last CPU. The others each serve one zone, so a lost zone lends no time."""
+    count = min(len(plan.members), (len(cpus) - 1) // len(ZONES) * len(ZONES))
+    if not count or plan.threads != 1:
+        raise SystemExit("pinned servers have one thread each, and need four CPUs: use --no-pin")
+    if count < min(len(plan.members), PINNED_CPUS):
+        print(f"The servers have only {count} CPUs, so this day does not compare with others.")
+    own = cpus[-1 - min(count, PINNED_CPUS):-1]
+    return [*([own[server.number % len(own)]] for server in plan.members), cpus[-1:]]
+
+
 def _cpus(args: argparse.Namespace, plan: Plan) -> list[list[int]]:
-    """For each machine. The servers share theirs."""
+    """For each machine."""
     generators = min(args.generators, (len(USABLE) - CONTROL_CPUS) // 2)
     if plan.no_pin:
         return [[]] * len(plan.addresses)
     if generators < plan.clients:
         raise SystemExit("there are too few CPUs to pin anything: use --no-pin")
     control, shared = USABLE[:CONTROL_CPUS], USABLE[CONTROL_CPUS:-generators]
+    servers = _pinned(plan, shared) if args.pin_servers else [shared] * len(plan.servers)
+    control += [cpu for cpu in shared if not any(cpu in cpus for cpus in servers)]
     os.sched_setaffinity(0, control)
     clients = (control[:1] + USABLE[-generators:][at::plan.clients] for at in range(plan.clients))
-    return [control, *clients, *[shared] * len(plan.servers)]
+    return [control, *clients, *servers]
 
 
 class Stage:
@@ -53,9 +70,32 @@ class Stage:
         # Servers that share CPUs must not spin on them.
         sleeping = "--busy-poll off " if args.system == "gimbal" else ""
         self.plan = Plan.parse(args, hosts=",".join(host.address for host in self._hosts),
-                               server_flags=sleeping + args.server_flags)
+                               server_flags=sleeping + args.server_flags,
+                               router=network.router.holder.pid if args.pin_servers else 0)
         timetable(self.plan, 0)  # Refuses unknown events before anything has started.
         self._cpus = _cpus(args, self.plan)
+        self._spun = {cpu for cpus in [self._cpus[0], *self._cpus[1 + args.clients:]]
+                      for cpu in cpus if args.pin_servers}
+
+    @contextlib.contextmanager
+    def cpus_awake(self) -> Iterator[None]:
+        """A virtual CPU that halts must wait for the host to wake it. These yield to any thread."""
+        with contextlib.ExitStack() as spinners:
+            for cpu in self._spun:
+                with confined_to([cpu]):
+                    spinner = spinners.enter_context(subprocess.Popen([
+                        "setpriv", "--pdeathsig", "KILL", "chrt", "--idle", "0",
+                        "sh", "-c", "while :; do :; done"]))
+                spinners.callback(spinner.kill)
+            yield
+
+    def _watch(self) -> CpuWatch:
+        plan = self.plan
+        threads = plan.threads + bool(plan.gateway_port) if plan.system == "gimbal" else 1
+        return CpuWatch({
+            server.host: Watched(self._scratch / f"{plan.system}-{index}/server.pid",
+                                 self._cpus[index], threads)
+            for index, server in enumerate(plan.servers, 1 + plan.clients)}, USABLE)
 
     def run(self, phase: str, *flags: object) -> None:
         """The same command on every machine at once."""
@@ -70,13 +110,16 @@ class Stage:
 
     def play(self, rate: float, *flags: object) -> Day:
         at = time.time() + LEAD_SECONDS
-        self.run("play", "--at", at, "--rate", round(rate), *flags)
-        return Day(self._results, f"play-{at:.0f}")
+        with self._watch() as watch:
+            self.run("play", "--at", at, "--rate", round(rate), *flags)
+        return Day(self._results, f"play-{at:.0f}", watch)
 
     def bears(self, rate: float) -> bool:
-        tallies = self.play(rate, "--events", "steady", "--unit", TRIAL_UNIT_SECONDS).tallies()
+        trial = self.play(rate, "--events", "steady", "--unit", TRIAL_UNIT_SECONDS)
+        tallies, row = trial.tallies(), trial.rows()[0]
         print(f"{rate / 1e3:.0f}K keys/s:", ", ".join(
-            f"p99 {each.p99_us():.0f} us and {each.late_percent:.2f}% late" for each in tallies))
+            f"p99 {each.p99_us():.0f} us and {each.late_percent:.2f}% late" for each in tallies)
+            + f"; busiest {row['busiest %']}%, stolen {row['stolen %']}%, lag {row['lag ms']} ms")
         return all(each.p99_us() <= P99_US_MAX and each.late_percent <= LATE_PERCENT_GOAL
                    for each in tallies)
 
@@ -89,12 +132,14 @@ class Stage:
                     math.sqrt(low * high) or high / RATE_STEP)
         if not low:
             raise SystemExit("the cluster bore no rate that was tried: give a --rate")
+        print(f"The capacity is {low:,.0f} keys/s.")
         return low
 
 
 def define(parser: argparse.ArgumentParser) -> None:
     parser.set_defaults(servers=60, threads=1, generators=10)
-    Plan.define(parser, but=("hosts", "threads", "no_disk", "no_pin", "server_flags"))
+    parser.add_argument("--pin-servers", action="store_true", help="each to one CPU")
+    Plan.define(parser, but=("hosts", "router", "threads", "no_disk", "no_pin", "server_flags"))
 
 
 def _play_day(stage: Stage) -> Day:
@@ -103,9 +148,11 @@ def _play_day(stage: Stage) -> Day:
     stage.run("start")
     if keeps_records:
         stage.run("load")
-    # The first traffic sets the balancer to work, so it is not judged.
-    stage.play(stage.plan.rate or FIRST_RATE, "--events", "steady", "--unit", stage.plan.unit / 2)
-    day = stage.play(stage.plan.rate or LOAD_SHARE * stage.capacity())
+    with stage.cpus_awake():
+        # The first traffic sets the balancer to work, so it is not judged.
+        stage.play(stage.plan.rate or FIRST_RATE, "--events", "steady",
+                   "--unit", stage.plan.unit / 2)
+        day = stage.play(stage.plan.rate or LOAD_SHARE * stage.capacity())
     if keeps_records:
         stage.run("verify")
     return day
@@ -124,7 +171,7 @@ def run(args: argparse.Namespace, folder: Path) -> list[dict]:
     day.draw().rename(folder / "day.svg")
     if not day.is_sound():
         raise SystemExit(day.text())
-    return [*day.rows(), {**day.checks(), "text": day.text()}]
+    return [*day.rows(), {**day.checks(), "causes": day.causes, "text": day.text()}]
 
 
 def render(rows: list[dict]) -> str:

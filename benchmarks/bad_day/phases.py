@@ -138,8 +138,6 @@ def play(machine: Machine, system: System, at: float) -> None:
     for when in day:
         sleep_until(when.start)
         try:
-            if traffic:
-                traffic.set_rate(EVENTS[when.name].rate_share)
             if witness:
                 system.begin_event()
             EVENTS[when.name].play(machine, system, when)

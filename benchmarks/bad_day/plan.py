@@ -12,6 +12,7 @@ from harness import SLOTS
 from ..rig.generator import RECORD_BYTES, UNEVEN_VALUES, size
 
 ZONES = "abc"
+KINDS = ("stock", "plain", "gimbal")
 # Kestrel's move of 20 GB is this many of its 60 servers' shares of the records.
 MOVED_SHARES = 1.8
 # Each system has ports of its own, so that the floor can run beside a loaded cluster.
@@ -50,6 +51,9 @@ class Plan:
     records: int = _setting(30_000_000, "of 222 bytes")
     bidders: int = _setting(400, "independent clients, in all")
     kinds: str = _setting("stock,gimbal", "of client, or plain; their machines take them in turn")
+    zoned: bool = _setting(False, "the clients' machines are in zones, and lost with them")
+    no_causes: bool = _setting(False, "for a generator that has no --late")
+    router: int = _setting(0, "a process whose namespace joins all hosts, and drops their packets")
     rate: int = _setting(0, "keys a second in all")
     zipf: float = _setting(0.99, "the skew of the keys")
     move_mb: int = _setting(0, f"of the move, if not {MOVED_SHARES} servers' shares")
@@ -74,6 +78,10 @@ class Plan:
             raise SystemExit(f"--system is one of {', '.join(PORT_OFFSETS)}")
         if plan.clients < 1 or len(plan.members) < 6 or len(plan.members) % len(ZONES):
             raise SystemExit("it takes a control machine, clients, 6, 9, 12... servers and a spare")
+        if unknown := set(plan.kinds.split(",")) - set(KINDS):
+            raise SystemExit(f"'{unknown.pop()}' is not a kind of client: {', '.join(KINDS)}")
+        if plan.zoned and plan.clients % (len(ZONES) * len(plan.kinds.split(","))):
+            raise SystemExit("--clients must give each of --kinds as many machines in every zone")
         return plan
 
     @property
@@ -100,6 +108,17 @@ class Plan:
     def spare(self) -> Server:
         return self.servers[-1]
 
+    def kind_of(self, index: int) -> str:
+        """Of the clients on that machine."""
+        kinds = self.kinds.split(",") if self.system == "gimbal" else ["stock"]
+        return kinds[(index - 1) // (len(ZONES) if self.zoned else 1) % len(kinds)]
+
+    def zone_of(self, index: int) -> str | None:
+        """Of that machine. The control machine is in none."""
+        if index > self.clients:
+            return self.servers[index - 1 - self.clients].zone
+        return ZONES[(index - 1) % len(ZONES)] if index and self.zoned else None
+
     @property
     def server_port(self) -> int:
         return self.port + PORT_OFFSETS[self.system]
@@ -111,11 +130,16 @@ class Plan:
     @property
     def gateway_port(self) -> int | None:
         """Servers have gateways only where some clients use them."""
-        return self.server_port + SERVER_PORTS - 1 if "plain" in self.kinds.split(",") else None
+        is_used = self.system == "gimbal" and "plain" in self.kinds.split(",")
+        return self.server_port + SERVER_PORTS - 1 if is_used else None
 
     @property
     def gateways(self) -> str:
-        return ",".join(f"{server.host}:{self.gateway_port}" for server in self.members)
+        return self.gateways_in(None)
+
+    def gateways_in(self, zone: str | None) -> str:
+        return ",".join(f"{server.host}:{self.gateway_port}" for server in self.members
+                        if zone in (None, server.zone))
 
     @property
     def moved_slots(self) -> tuple[int, int]:

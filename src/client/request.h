@@ -161,6 +161,7 @@ struct Request {
     int redirects = 0;
     int retries = 0;
     int times_late = 0;
+    Remote* first_asked = nullptr;
     Remote* failed_at = nullptr;
     // As of the first attempt that may have been applied.
     WritePlace place;

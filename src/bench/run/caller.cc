@@ -17,6 +17,17 @@ class ClusterCaller final : public Caller {
     return router_.Submit(operation, std::move(done));
   }
 
+  Journey JourneyOfThisRead() const override {
+    const client::Request& read = *router_.finishing();
+    const client::Request::Progress& progress = read.progress;
+    return {.server = progress.first_asked == nullptr ? "" : progress.first_asked->address(),
+            .detour = progress.retries > 0                ? Journey::kRetried
+                      : progress.redirects > 0            ? Journey::kRedirected
+                      : read.Awaits(progress.first_asked) ? Journey::kLeft
+                                                          : Journey::kNone,
+            .trouble = progress.trouble};
+  }
+
   std::optional<std::string> WhyUnready() const override {
     if (router_.ready()) return std::nullopt;
     return "could not load the cluster's map: " + router_.last_trouble();

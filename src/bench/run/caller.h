@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <optional>
 #include <string>
@@ -10,6 +12,24 @@
 #include "client/routing/slot_routes.h"
 
 namespace gimbal::bench {
+
+// The way that a read took.
+struct Journey {
+  enum Detour : uint8_t {
+    kNone,        // `server` had it all the time.
+    kLeft,        // `server` stayed silent, and another was asked.
+    kRedirected,  // By MOVED or ASK.
+    kRetried,     // After an error or a broken connection.
+  };
+  static constexpr std::array<const char*, 4> kDetourNames = {"none", "left", "redirected",
+                                                              "retried"};
+
+  // The first that was asked, as host:port. Empty if none could be.
+  std::string server;
+  Detour detour = kNone;
+  // The latest reason to retry it.
+  std::string trouble;
+};
 
 // One client of the many that a generator's thread stands for.
 class Caller {
@@ -22,6 +42,9 @@ class Caller {
   virtual void StartAuction(size_t /*keys*/) {}
   // False if there is no room; `done` is then never called.
   virtual bool Submit(const client::Operation& operation, client::Client::Callback done) = 0;
+
+  // Only from the callback of a read that Submit() took.
+  virtual Journey JourneyOfThisRead() const = 0;
 
   // Why it cannot send requests yet; nothing once it can.
   virtual std::optional<std::string> WhyUnready() const = 0;

@@ -32,7 +32,7 @@ GatewayConnection::GatewayConnection(client::Environment& environment,
       settings_(std::move(settings)),
       counters_(counters),
       stream_(environment.NewStream(*this)),
-      silence_(environment, [this] { TurnAway("no answer"); }),
+      silence_(environment, [this] { TurnAway(Journey::kLeft, "no answer"); }),
       redial_(environment, [this] { Connect(); }) {
   Connect();
 }
@@ -40,12 +40,19 @@ GatewayConnection::GatewayConnection(client::Environment& environment,
 void GatewayConnection::Send(Command command) {
   const Instant now = environment_.now();
   command.began = now;
+  command.first_gateway = gateway_;
   unfinished_ += command.done.size();
   if (is_connected_) {
     if (commands_.empty() && greetings_awaited_ == 0) silence_.Set(now + settings_.patience);
     Queue(command.encoded);
   }
   commands_.push_back(std::move(command));
+}
+
+Journey GatewayConnection::JourneyOfThisCommand() const {
+  return {.server = settings_.gateways[finishing_->first_gateway].ToString(),
+          .detour = finishing_->detour,
+          .trouble = finishing_->detour == Journey::kNone ? "" : trouble_};
 }
 
 void GatewayConnection::Queue(std::string_view bytes) {
@@ -74,13 +81,16 @@ void GatewayConnection::Connect() {
   for (const Command& command : commands_) Queue(command.encoded);
 }
 
-void GatewayConnection::TurnAway(std::string_view why) {
+void GatewayConnection::TurnAway(Journey::Detour detour, std::string_view why) {
   const std::string refusal = refusal_.empty() ? stream_->error() : std::exchange(refusal_, {});
   trouble_ = fmt::format("{}: {}", settings_.gateways[gateway_].ToString(),
                          refusal.empty() ? why : refusal);
   if (stream_->has_sent()) {
     for (Command& command : commands_) command.may_repeat = command.kind == Kind::kWrite;
     counters_.retries += unfinished_;
+  }
+  for (Command& command : commands_) {
+    if (command.detour == Journey::kNone) command.detour = detour;
   }
   stream_->Close();
   is_connected_ = false;
@@ -106,6 +116,7 @@ void GatewayConnection::FailOverdueCommands() {
       continue;
     }
     unfinished_ -= command.done.size();
+    finishing_ = &command;
     using enum client::Outcome;
     for (const auto& done : command.done) {
       done({.outcome = command.may_repeat ? kUncertain : kTimedOut, .error = trouble_});
@@ -154,6 +165,7 @@ bool GatewayConnection::OnReply(const RespValue& reply) {
 bool GatewayConnection::Answer(const Command& command, const RespValue& reply) {
   const bool has_elements = command.kind == Kind::kAuction && reply.type != RespValue::Type::kError;
   if (has_elements && reply.elements.size() != command.done.size()) return false;
+  finishing_ = &command;
   for (size_t i = 0; i < command.done.size(); ++i) {
     client::Result result = PlainResultOf(has_elements ? reply.elements[i] : reply);
     result.may_repeat = command.may_repeat;

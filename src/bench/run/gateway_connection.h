@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "bench/run/caller.h"
 #include "client/environment.h"
 #include "client/resp_reader.h"
 #include "gimbal/client.h"
@@ -34,6 +35,8 @@ class GatewayConnection final : private client::Stream::Listener,
     // One for each key.
     std::vector<client::Client::Callback> done;
     Instant began;
+    size_t first_gateway = 0;
+    Journey::Detour detour = Journey::kNone;
     // An earlier connection has carried it, and that copy may be applied too.
     bool may_repeat = false;
   };
@@ -43,6 +46,8 @@ class GatewayConnection final : private client::Stream::Listener,
                     Settings settings, client::Counters& counters);
 
   void Send(Command command);
+  // Only from a command's callback.
+  Journey JourneyOfThisCommand() const;
 
   // In keys.
   size_t unfinished() const { return unfinished_; }
@@ -51,16 +56,16 @@ class GatewayConnection final : private client::Stream::Listener,
 
  private:
   bool OnBytes(std::string_view bytes, Duration age) override;
-  void OnEnded() override { TurnAway("its connection has ended"); }
+  void OnEnded() override { TurnAway(Journey::kRetried, "its connection has ended"); }
   void Flush() override;
 
   void Queue(std::string_view bytes);
   void Connect();
-  void TurnAway(std::string_view why);
+  void TurnAway(Journey::Detour detour, std::string_view why);
   void FailOverdueCommands();
   // These return false if the reply does not fit what was asked.
   bool OnReply(const RespValue& reply);
-  static bool Answer(const Command& command, const RespValue& reply);
+  bool Answer(const Command& command, const RespValue& reply);
 
   client::Environment& environment_;
   const client::Options& options_;
@@ -83,6 +88,7 @@ class GatewayConnection final : private client::Stream::Listener,
   // Oldest first.
   std::deque<Command> commands_;
   size_t unfinished_ = 0;
+  const Command* finishing_ = nullptr;
 
   std::string output_;
   std::string input_;

@@ -25,6 +25,9 @@ constexpr Duration kLagBeforeSharing = 500us;
 // A second of a thread's top rate. Beyond it, requests fail without being sent.
 constexpr size_t kUnfinishedPerThreadMax = 1'000'000;
 constexpr size_t kExamplesPerPostMax = 2;
+// A turn of the loop that takes longer is a stall of the generator's own.
+constexpr Duration kUsualTurnMax = 1ms;
+constexpr std::string_view kNoRoom = "too many requests were unfinished";
 
 bool Served(const client::Result& result) {
   return result.outcome == Outcome::kOk || result.outcome == Outcome::kNotFound;
@@ -102,10 +105,12 @@ absl::Status Generator::Connect() {
 
 void Generator::Run(Instant start, const std::atomic<double>& rate, const std::stop_token& stop) {
   const bool spin = !plan_.cpus.empty();
-  next_due_ = Reactor::Now();
+  awake_at_ = next_due_ = Reactor::Now();
   Instant next_housekeeping = next_due_;
   while (!stop.stop_requested() || groups_.in_use() > 0) {
     const Instant now = Reactor::Now();
+    stalled_ = StalledUntil(now);
+    awake_at_ = now;
     if (now >= next_housekeeping) {
       next_housekeeping = now + kHousekeepingInterval;
       picker_.SetTime(Seconds(now - start));
@@ -115,7 +120,9 @@ void Generator::Run(Instant start, const std::atomic<double>& rate, const std::s
     const size_t samples = mailbox_.filling().samples.size();
     const size_t unfinished = accesses_.in_use();
     const Duration idle = stop.stop_requested() ? kHousekeepingInterval : SendWhatIsDue(now);
-    reactor_.Poll(spin ? 0ns : std::min(idle, kHousekeepingInterval));
+    const Duration sleep = spin ? 0ns : std::clamp(idle, Duration{}, kHousekeepingInterval);
+    awake_at_ += sleep;
+    reactor_.Poll(sleep);
     const bool worked =
         mailbox_.filling().samples.size() > samples || accesses_.in_use() > unfinished;
     if (spin && worked) busy_ += Reactor::Now() - now;
@@ -158,7 +165,8 @@ void Generator::SendGroup(Sender& sender, Instant due) {
   const bool is_auction = auctions && !random_.Chance(lone_write_chance_);
   const size_t size = is_auction ? workload.auction_keys : auctions ? 1 : workload.batch;
   Group& group = groups_.Acquire();
-  group = {&sender, due, size, is_auction, false};
+  const Instant now = is_auction ? Reactor::Now() : due;
+  group = {&sender, due, size, is_auction, false, now - due - StalledUntil(now)};
   if (is_auction && workload.hashes_per_slot == 0) sender.caller->StartAuction(size);
   for (size_t i = 0; i < size; ++i) {
     Send(group, auctions ? !is_auction : random_.Chance(workload.write_share));
@@ -187,7 +195,7 @@ void Generator::Send(Group& group, bool is_write) {
   outages_[is_write].NoteAsked(access.key.key.slot(), group.due);
   const auto done = [this, &access](const client::Result& result) { OnResult(access, result); };
   if (!group.sender->caller->Submit(operation, done)) {
-    done({.outcome = Outcome::kRefused, .error = "too many requests were unfinished"});
+    done({.outcome = Outcome::kRefused, .error = kNoRoom});
   }
 }
 
@@ -234,8 +242,23 @@ void Generator::OnResult(Access& access, const client::Result& result) {
     Check(access, result, now);
   }
   accesses_.Release(access);
+  if (!served || group.unfinished == 1) NoteIfLate(group, result, now);
   group.failed |= !served;
   if (--group.unfinished == 0) FinishGroup(group, now);
+}
+
+void Generator::NoteIfLate(const Group& group, const client::Result& result, Instant now) {
+  if (!group.is_auction || group.failed || plan_.late_path.empty()) return;
+  if (Served(result) && now - group.due <= plan_.auction_budget) return;
+  LateAuction late{group.due, now - group.due, group.own_delay_offset + StalledUntil(now)};
+  if (result.error != kNoRoom) late.journey = group.sender->caller->JourneyOfThisRead();
+  if (!Served(result)) late.journey.trouble = WhyFailed(result);
+  mailbox_.filling().late_auctions.push_back(std::move(late));
+}
+
+Duration Generator::StalledUntil(Instant now) const {
+  const Duration turn = now - awake_at_;
+  return stalled_ + (turn > kUsualTurnMax ? turn : 0ns);
 }
 
 void Generator::Check(const Access& access, const client::Result& result, Instant now) {

@@ -43,6 +43,8 @@ class Generator {
     size_t unfinished;
     bool is_auction;
     bool failed;
+    // Its lag, less StalledUntil() its sending.
+    Duration own_delay_offset;
   };
 
   struct Access {
@@ -58,6 +60,8 @@ class Generator {
   void Send(Group& group, bool is_write);
   void PrepareWrite(const Access& access, client::Operation& operation);
   void OnResult(Access& access, const client::Result& result);
+  void NoteIfLate(const Group& group, const client::Result& result, Instant now);
+  Duration StalledUntil(Instant now) const;
   void Check(const Access& access, const client::Result& result, Instant now);
   void FinishGroup(Group& group, Instant now);
 
@@ -75,6 +79,10 @@ class Generator {
   client::ObjectPool<Group> groups_;
   client::ObjectPool<Access> accesses_;
   Instant next_due_;
+  // When this turn began, or its sleep was to end.
+  Instant awake_at_;
+  // The sum of the earlier turns that were stalls.
+  Duration stalled_{};
   Duration busy_{};
   uint64_t busy_microseconds_reported_ = 0;
   std::string value_;

@@ -21,6 +21,8 @@ class PlainCaller final : public Caller {
   void StartAuction(size_t keys) override { auction_keys_left_ = auction_keys_ = keys; }
   bool Submit(const client::Operation& operation, client::Client::Callback done) override;
 
+  Journey JourneyOfThisRead() const override { return reads_.JourneyOfThisCommand(); }
+
   std::optional<std::string> WhyUnready() const override;
   const client::Counters& counters() const override { return counters_; }
 

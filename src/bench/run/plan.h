@@ -55,6 +55,8 @@ struct Plan {
 
   std::vector<SlotRange> moving;
   Duration auction_budget = 10ms;
+  // If not empty, this file gets a line of JSON for each late auction.
+  std::string late_path;
   Duration window = 200ms;
   bool other_writers = false;
   uint64_t remembered_keys = 500'000'000;  // The most places that the AnswerChecker may have.

@@ -1,6 +1,7 @@
 #include "bench/run/recorder.h"
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <utility>
 
 #include "client/net/reactor.h"
@@ -28,11 +29,22 @@ void KeepExamples(const std::vector<std::string>& examples, std::vector<std::str
   }
 }
 
+std::string LineOf(const LateAuction& late, double due_unix_seconds) {
+  const nlohmann::ordered_json line = {{"due", due_unix_seconds},
+                                       {"waited_us", late.waited / 1us},
+                                       {"own_us", late.own / 1us},
+                                       {"server", late.journey.server},
+                                       {"detour", Journey::kDetourNames[late.journey.detour]},
+                                       {"trouble", late.journey.trouble}};
+  return line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
+}
+
 }  // namespace
 
 // The last period is always open, and unmeasured until BeginPeriod() names it.
-Recorder::Recorder(Instant start, WallMs wall_start, Duration window)
+Recorder::Recorder(Instant start, WallMs wall_start, Duration window, std::ostream& late)
     : start_(start),
+      late_(late),
       recording_{.started = wall_start, .window = window, .periods = {{.end = Duration::max()}}} {}
 
 void Recorder::Add(const Samples& samples) {
@@ -45,6 +57,10 @@ void Recorder::Add(const Samples& samples) {
     if (window >= recording_.windows.size()) recording_.windows.resize(window + 1);
     AddTo(period->tally, sample);
     AddTo(recording_.windows[window], sample);
+  }
+  for (const LateAuction& late : samples.late_auctions) {
+    if (late.due < start_) continue;
+    late_ << LineOf(late, Seconds(recording_.started * 1ms + (late.due - start_)));
   }
   recording_.wrong_answers += samples.wrong_answers;
   KeepExamples(samples.wrong_examples, recording_.wrong_examples);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <ostream>
 
 #include "bench/report/recording.h"
 #include "bench/run/samples.h"
@@ -11,7 +12,8 @@ namespace gimbal::bench {
 class Recorder {
  public:
   // Nothing that is due before `start` counts, except a wrong answer.
-  Recorder(Instant start, WallMs wall_start, Duration window);
+  // `late` gets a line for each late auction.
+  Recorder(Instant start, WallMs wall_start, Duration window, std::ostream& late);
 
   void Add(const Samples& samples);
 
@@ -26,6 +28,7 @@ class Recorder {
  private:
   const Instant start_;
   std::mutex mutex_;
+  std::ostream& late_;
   Recording recording_;
   size_t event_ = 0;
 };

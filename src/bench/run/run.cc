@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <fstream>
 #include <iterator>
 #include <set>
 #include <thread>
@@ -75,6 +76,10 @@ absl::StatusOr<Recording> Run(const Plan& plan) {
                         plan.workload.churn, plan.remembered_keys);
   // A plain client has two connections, and opens them at once.
   if (absl::Status fits = CheckDescriptors(plan, plan.plain ? 2 : 0); !fits.ok()) return fits;
+  std::ofstream late;
+  const absl::Status late_unwritten = absl::UnavailableError("could not write " + plan.late_path);
+  if (!plan.late_path.empty()) late.open(plan.late_path);
+  if (!late) return late_unwritten;
   Generators generators(plan.threads);
   const absl::Status connected = Join(OnEachThread(plan, [&](size_t thread) {
     generators[thread] = std::make_unique<Generator>(plan, thread, checker);
@@ -92,10 +97,11 @@ absl::StatusOr<Recording> Run(const Plan& plan) {
   const Duration warmup = start_at == 0 ? plan.schedule.warmup : (start_at - wall_now) * 1ms;
   if (warmup < 0ns) return absl::DeadlineExceededError("--start-at has already passed");
   const Instant start = client::Reactor::Now() + warmup;
-  Recorder recorder(start, wall_now + warmup / 1ms, plan.window);
+  Recorder recorder(start, wall_now + warmup / 1ms, plan.window, late);
 
   const absl::Status finished = SendTraffic(plan, generators, start, recorder);
   if (!finished.ok()) return finished;
+  if (late.is_open() && !late.flush()) return late_unwritten;
   Recording recording = recorder.Finish();
   if (plan.read_back) {
     generators.clear();

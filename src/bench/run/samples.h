@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "bench/report/recording.h"
+#include "bench/run/caller.h"
 #include "gimbal/client.h"
 
 namespace gimbal::bench {
@@ -20,8 +21,20 @@ struct Sample {
   bool moving = false;
 };
 
+// What held an auction up: the first of its reads that failed, or else its last.
+struct LateAuction {
+  Instant due;
+  // Until that read ended.
+  Duration waited;
+  // Of that, the time before it was sent, and in which the generator looked at no socket.
+  Duration own;
+  Journey journey;
+};
+
 struct Samples {
   std::vector<Sample> samples;
+  // Only if Plan::late_path is set.
+  std::vector<LateAuction> late_auctions;
   uint64_t wrong_answers = 0;
   std::vector<std::string> wrong_examples;
   std::vector<std::string> failure_examples;

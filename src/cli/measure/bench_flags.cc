@@ -114,6 +114,9 @@ void BenchPlanFlags::DefineWorkload(CLI::App& app) {
       app.add_option("--auction", workload.auction_keys, "Read in auctions of this many keys")
           ->check(kCount);
   AddSeconds(app, "--budget", plan_.auction_budget, "An auction is late after this long");
+  app.add_option("--late", plan_.late_path,
+                 "Write a line of JSON to this file for each late auction: what it waited for")
+      ->type_name("FILE");
   app.add_option("--batch", workload.batch, "Send this many reads and writes together")
       ->check(kCount)
       ->excludes(auction);

@@ -180,6 +180,7 @@ void Router::SendTo(Request& request, Remote* remote, bool asking, Instant now) 
   if (remote != nullptr && !request.Awaits(remote) && remote->Send(request, asking, now)) {
     troubles_.counters.hedges += !request.awaited.empty();
     request.awaited.push_back(remote);
+    if (request.progress.first_asked == nullptr) request.progress.first_asked = remote;
   }
   if (request.awaited.empty()) return Retry(request, remote);
   request.alarm.Set(std::min(now + policy_->Patience(request), request.deadline));
@@ -368,6 +369,7 @@ void Router::Finish(Request& request, Result result) {
   }
   --unfinished_;
   if (request.progress.is_shared) shared_reads_.Close(request);
+  finishing_ = &request;
   Tell(std::exchange(request.done, nullptr), result);
   while (Request* sharer = SharedReads::TakeNext(request)) {
     if (result.outcome == Outcome::kTimedOut) {

@@ -48,6 +48,8 @@ class Router final : Request::Owner, Environment::Flushable {
   const ClusterTime& time() const { return remotes_.time(); }
   // The latest reason to retry anything.
   const std::string& last_trouble() const { return troubles_.latest; }
+  // The request whose callback is running. It means nothing outside of one.
+  const Request* finishing() const { return finishing_; }
   const SlotRoutes& routes() const { return routes_; }
   Environment& environment() const { return environment_; }
 
@@ -83,6 +85,7 @@ class Router final : Request::Owner, Environment::Flushable {
   ObjectPool<Request> requests_;
   uint64_t generation_ = 0;
   std::exception_ptr thrown_;
+  const Request* finishing_ = nullptr;
   // Submitted since the last flush, for the policy to place together.
   std::vector<Request*> new_reads_;
   SharedReads shared_reads_;
