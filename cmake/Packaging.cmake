@@ -7,9 +7,13 @@ install(TARGETS gimbal)
 install(DIRECTORY ${packaging}/systemd/ DESTINATION lib/systemd/system)
 install(FILES ${packaging}/sysusers.conf DESTINATION lib/sysusers.d RENAME gimbal.conf)
 install(DIRECTORY ${packaging}/etc ${packaging}/prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/gimbal)
-install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/gimbal)
-install(FILES CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/gimbal)
-install(FILES LICENSE DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/gimbal RENAME copyright)
+set(manual ${CMAKE_INSTALL_DATADIR}/doc/gimbal)
+install(DIRECTORY docs examples DESTINATION ${manual} USE_SOURCE_PERMISSIONS
+        PATTERN node_modules EXCLUDE PATTERN __pycache__ EXCLUDE)
+install(FILES README.md CHANGELOG.md DESTINATION ${manual})
+install(FILES LICENSE DESTINATION ${manual} RENAME copyright)
+install(CODE "set(manual \"\$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}/${manual}\")")
+install(SCRIPT cmake/UnlinkSources.cmake)
 # Only in the package, where dpkg keeps it from overwriting an operator's changes.
 install(DIRECTORY ${packaging}/etc/ DESTINATION /etc/gimbal COMPONENT settings EXCLUDE_FROM_ALL)
 

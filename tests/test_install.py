@@ -20,6 +20,16 @@ def test_an_install_stays_under_its_prefix_and_runs(tmp_path):
     assert run(tmp_path / "bin/gimbal", "--version").startswith("gimbal ")
 
 
+def test_the_installed_manual_has_the_examples_and_no_dead_link(tmp_path):
+    run("cmake", "--install", GIMBAL.parent, "--prefix", tmp_path)
+    manual = tmp_path / "share/doc/gimbal"
+    assert (manual / "README.md").exists() and (manual / "examples/bidders/bidder.py").exists()
+    links = [(page, target) for page in manual.rglob("*.md")
+             for target in re.findall(r"\]\(([\w./-]+)[)#]", page.read_text())]
+    assert len(links) > 100
+    assert [link for link in links if not (link[0].parent / link[1]).exists()] == []
+
+
 def test_the_package_has_units_and_settings_that_run_a_cluster_through_a_move(tmp_path, new_cluster):
     run("cpack", "--config", GIMBAL.parent / "CPackConfig.cmake", "-B", tmp_path)
     [package], root = tmp_path.glob("gimbal_*.deb"), tmp_path / "root"

@@ -50,6 +50,23 @@ def test_up_serves_down_leaves_nothing_running_and_up_resumes(tmp_path, port):
         assert_ports_free(port, port + 499)
 
 
+@pytest.mark.parametrize("flags", [["--no-disk"], ["--secure"]])
+def test_add_starts_a_server_like_the_others_or_says_why_not(tmp_path, port, flags):
+    assert "no cluster is running" in run_gimbal("local", "add", "--dir", tmp_path).stderr
+    started = run_gimbal("local", "up", "--dir", tmp_path, "--port", port, "--servers", 3,
+                         "--threads", 1, *flags)
+    assert started.returncode == 0, started.stderr
+    with socket.create_server(("127.0.0.1", port + 433)):
+        assert str(port + 433) in run_gimbal("local", "add", "--dir", tmp_path).stderr
+    for name in ("s4", "s5"):
+        added = run_gimbal("local", "add", "--dir", tmp_path)
+        assert added.returncode == 0 and f"{name} has joined" in added.stdout, added.stderr
+        assert (tmp_path / name / "data").exists() == (tmp_path / "s1/data").exists()
+    assert run_gimbal("local", "down", "--dir", tmp_path).returncode == 0
+    assert_ports_free(port, port + 499)
+    assert "no cluster is running" in run_gimbal("local", "add", "--dir", tmp_path).stderr
+
+
 def test_down_waits_for_slow_servers_to_save(tmp_path, port):
     """Without c1 it has only signals to stop them by."""
     assert up(tmp_path, port).returncode == 0

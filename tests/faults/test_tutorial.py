@@ -70,4 +70,5 @@ def test_the_tutorial_does_what_it_says(follow):
     assert "\n1\n1\n" in printed and "\nhi\n1\n" in printed
     assert "wrong answers: 0" in printed
     assert re.search(r"linearizable\W+kept", printed)
+    assert "s6 has joined" in printed and "A cluster of 6 servers is serving" in printed
     assert printed.endswith("\nhi\n")

@@ -2,10 +2,9 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
-#include <array>
 #include <csignal>
-#include <fstream>
 
+#include "cli/admin/admin_command.h"
 #include "cli/admin/init.h"
 #include "cli/admin/shutdown.h"
 #include "cli/flags.h"
@@ -14,8 +13,8 @@
 #include "cli/local/local_plan.h"
 #include "cli/local/local_process.h"
 #include "cli/local/local_secrets.h"
+#include "cli/local/local_shape.h"
 #include "cli/subcommand.h"
-#include "io/file/disk_folder.h"
 #include "io/net/socket.h"
 #include "io/system_clock.h"
 #include "node/server/cpus.h"
@@ -24,16 +23,11 @@
 
 namespace gimbal {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalOptions, servers, coordinators, etcd_members, threads,
-                                   memory_bytes, port, secure)
-
 namespace {
 
 namespace fs = std::filesystem;
 
 constexpr Duration kStartPatience = 60s;
-// Written once a cluster with disks has served; the folder is resumed from then on.
-constexpr const char* kShapeFile = "cluster.json";
 
 struct Flags {
   std::string dir;
@@ -44,12 +38,16 @@ struct Flags {
 
 volatile std::sig_atomic_t interrupted = 0;
 
-absl::Status CheckFree(const fs::path& dir, const LocalPlan& plan) {
+absl::Status CheckStopped(const fs::path& dir) {
   for (const LocalProcess& process : LocalProcess::In(dir)) {
     if (!process.RunningPid()) continue;
     return absl::FailedPreconditionError(fmt::format(
         "a cluster is running there; stop it with `gimbal local down --dir {}`", dir.string()));
   }
+  return absl::OkStatus();
+}
+
+absl::Status CheckPortsFree(const LocalPlan& plan, std::string_view advice) {
   std::vector<Endpoint> wanted = plan.gateways;
   for (const LocalPlan::Process& process : plan.processes) {
     for (int i = 0; i < process.port_count; ++i) {
@@ -59,30 +57,9 @@ absl::Status CheckFree(const fs::path& dir, const LocalPlan& plan) {
   for (const Endpoint& endpoint : wanted) {
     const auto probe = Socket::Listen(endpoint);
     if (probe.ok()) continue;
-    return absl::UnavailableError(std::string(probe.status().message()) +
-                                  "; choose another --port");
+    return absl::UnavailableError(std::string(probe.status().message()).append(advice));
   }
   return absl::OkStatus();
-}
-
-std::optional<LocalOptions> ReadShape(const fs::path& dir) try {
-  return nlohmann::json::parse(std::ifstream(dir / kShapeFile)).get<LocalOptions>();
-} catch (const nlohmann::json::exception&) {
-  return std::nullopt;
-}
-
-// A loss of power leaves all of it or none.
-absl::Status WriteShape(const fs::path& dir, const LocalOptions& options) {
-  const std::string draft = std::string(kShapeFile) + ".new";
-  const std::string text = nlohmann::json(options).dump();
-  DiskFolder folder(dir);
-  absl::Status status = folder.Create(draft);
-  if (status.ok()) status = folder.Append(std::array<std::string_view, 1>{text});
-  if (status.ok()) status = folder.Sync();
-  if (!status.ok()) return status;
-  std::error_code error;
-  fs::rename(dir / draft, dir / kShapeFile, error);
-  return error ? absl::ErrnoToStatus(error.value(), (dir / draft).string()) : SyncDirectory(dir);
 }
 
 // Where the folder's servers keep their data.
@@ -247,14 +224,15 @@ absl::Status Up(Flags flags, const CLI::App& up) {
   }
   const auto plan = LocalPlan::For(flags.options);
   if (!plan.ok()) return plan.status();
-  if (absl::Status free = CheckFree(dir, *plan); !free.ok()) return free;
+  if (absl::Status stopped = CheckStopped(dir); !stopped.ok()) return stopped;
+  if (auto free = CheckPortsFree(*plan, "; choose another --port"); !free.ok()) return free;
   absl::Status clear = resumes ? absl::OkStatus() : ClearEarlierCluster(dir, *plan);
   if (!clear.ok()) return clear;
 
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { interrupted = 1; });
   absl::Status serving = SecureEtcdsPeers(dir, *plan);
   if (serving.ok()) serving = StartAndInit(dir, *plan, flags.options);
-  const bool has_new_shape = resumes ? up.count("--memory") > 0 : !flags.options.no_disk;
+  const bool has_new_shape = !resumes || up.count("--memory") > 0;
   if (serving.ok() && has_new_shape) serving = WriteShape(dir, flags.options);
   if (serving.ok()) {
     PrintWelcome(flags, *plan);
@@ -271,6 +249,49 @@ absl::Status Up(Flags flags, const CLI::App& up) {
 // Otherwise its port may be another cluster's by now.
 bool CoordinatorRuns(const fs::path& dir, const LocalOptions& shape) {
   return LocalPlan::For(shape).ok() && LocalProcess(dir / "c1").RunningPid();
+}
+
+absl::Status AwaitJoining(AdminClient& client, const LocalProcess& server) {
+  const auto is_it = [&](const Json& listed) {
+    return listed["name"] == server.folder().filename().string() && listed["state"] == "up";
+  };
+  const Instant deadline = SystemClock().Now() + kStartPatience;
+  const auto status = Follow(client, "/v1/status", [&](const Json& now) {
+    return std::ranges::any_of(now["servers"], is_it) || !server.RunningPid() ||
+           SystemClock().Now() >= deadline;
+  });
+  if (absl::Status alive = CheckAlive({server}); !alive.ok()) return alive;
+  if (!status.ok() || std::ranges::any_of((*status)["servers"], is_it)) return status.status();
+  return absl::UnavailableError(server.folder().string() + " runs, but has not joined");
+}
+
+absl::Status Add(const Flags& flags) {
+  const fs::path dir = flags.dir;
+  std::error_code error;
+  std::optional<LocalOptions> shape = ReadShape(dir, !fs::exists(dir / kShapeFile, error));
+  if (!shape || CheckStopped(dir).ok()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "no cluster is running there; start it with `gimbal local up --dir {}`", flags.dir));
+  }
+  ++shape->servers;
+  auto plan = LocalPlan::For(*shape);
+  if (!plan.ok()) return plan.status();
+  plan->processes = {LocalPlan::Process(plan->processes.back())};
+  plan->gateways = {Endpoint(plan->gateways.back())};
+  if (absl::Status free = CheckPortsFree(*plan, ""); !free.ok()) return free;
+  // First, since the server may be given data as soon as it runs, and must then be resumed too.
+  if (absl::Status written = WriteShape(dir, *shape); !written.ok()) return written;
+
+  const LocalPlan::Process& added = plan->processes.front();
+  const LocalProcess server(dir / added.name);
+  if (absl::Status started = server.Start(added.command); !started.ok()) return started;
+  AdminClient client(plan->coordinators, LoginFor(dir, *shape));
+  if (absl::Status joined = AwaitJoining(client, server); !joined.ok()) return joined;
+  const std::string gateway = plan->gateways.front().ToString();
+  fmt::print("{}\n",
+             flags.json ? Json{{"name", added.name}, {"gateway", gateway}}.dump()
+                        : fmt::format("{} has joined. Its gateway is at {}.", added.name, gateway));
+  return absl::OkStatus();
 }
 
 // DATA_LOSS if some server has ended without saving. After any other error, those that have not
@@ -351,8 +372,10 @@ Action Define(CLI::App& app) {
   app.require_subcommand(1);
   CLI::App* up = app.add_subcommand(
       "up", "Start a cluster, or resume the folder's, and return when it serves");
+  CLI::App* add = app.add_subcommand(
+      "add", "Start one more server like the others; the balancer gives it its share");
   CLI::App* down = app.add_subcommand("down", "Stop it, with its data saved in the folder");
-  for (CLI::App* verb : {up, down}) {
+  for (CLI::App* verb : {up, add, down}) {
     verb->add_option("--dir", flags->dir, "Where its data, logs and pids are kept")->required();
     // It gains output that a program can read. It is off because people read text more easily; turn
     // it on in scripts. No gain was measured, and the journal has no entry for it.
@@ -364,20 +387,22 @@ Action Define(CLI::App& app) {
   // journal/bugs/bug-local-down-saved-nothing.md.
   down->add_flag("--force", flags->force, "Even if some server cannot save its data");
   up->footer("Example:\n  gimbal local up --dir /tmp/gimbal --servers 6 --memory 512M");
+  add->footer("Example:\n  gimbal local add --dir /tmp/gimbal");
   down->footer("Example:\n  gimbal local down --dir /tmp/gimbal");
   app.footer(
       "Example:\n  gimbal local up --dir /tmp/gimbal\n  gimbal local down --dir /tmp/gimbal");
-  return [flags, up] {
+  return [flags, up, add] {
     // Nor may others write what is made in the folder.
     umask(umask(0) | S_IWGRP | S_IWOTH);
     const auto folder = OwnFolder(flags->dir, /*make=*/up->parsed());
     if (!folder.ok()) return folder.status();
     flags->dir = *folder;
-    return up->parsed() ? Up(*flags, *up) : Down(*flags);
+    if (up->parsed()) return Up(*flags, *up);
+    return add->parsed() ? Add(*flags) : Down(*flags);
   };
 }
 
-const Subcommand kLocal("local", "Run a whole cluster on this machine: up, down", Define);
+const Subcommand kLocal("local", "Run a whole cluster on this machine: up, add, down", Define);
 
 }  // namespace
 }  // namespace gimbal
