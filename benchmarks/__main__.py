@@ -17,6 +17,7 @@ from . import (auctions, broken_move, bulk, comeback, connections, disk, failove
                tls, transfer, writes, zone_loss)
 from . import commands, gateways, reconnect
 from .bad_day import days, one_machine as bad_day
+from .fleet import one_machine as fleet
 from .rig import table
 from .rig.generator import GENERATOR
 
@@ -25,6 +26,7 @@ BENCHMARKS = {
     "bad-day": bad_day,
     "bad-day-18": days.AMONG_18,
     "bad-day-60": days.AMONG_60,
+    "fleet": fleet,
     "bulk": bulk,
     "transfer": transfer,
     "steady": steady,

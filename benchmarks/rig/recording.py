@@ -64,8 +64,11 @@ class Tally:
         return 100 * self.counts["late_auctions"] / (self.count("auctions") or math.nan)
 
     def p99_us(self, series: str = "all") -> float:
-        """Infinite if over 1% failed, and not a number if there were no requests."""
-        rank = 0.99 * self.count(series)
+        return self.quantile_us(0.99, series)
+
+    def quantile_us(self, share: float, series: str) -> float:
+        """Infinite if that request failed, and not a number if there were none."""
+        rank = share * self.count(series)
         for bucket, here in sorted(self.buckets[series].items()):
             if 0 < rank <= here:
                 if bucket == FAILED:

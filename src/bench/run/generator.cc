@@ -39,10 +39,11 @@ AnswerChecker::WriteEnd EndOf(const client::Result& result) {
   return Served(result) ? kApplied : kNotApplied;
 }
 
-// Between auctions, writes come one by one, often enough to be their share of the keys.
+// Between auctions, writes come in batches, often enough to be their share of the keys.
 double LoneWriteChance(const Workload& workload) {
   if (workload.auction_keys == 0) return 0;
-  const double writes = workload.write_share * static_cast<double>(workload.auction_keys);
+  const double writes = workload.write_share * static_cast<double>(workload.auction_keys) /
+                        static_cast<double>(workload.batch);
   return writes / (writes + 1 - workload.write_share);
 }
 
@@ -50,10 +51,11 @@ double LoneWriteChance(const Workload& workload) {
 double GroupGapSeconds(const Plan& plan, double rate) {
   if (rate <= 0) return 0;
   const Workload& workload = plan.workload;
+  const auto batch = static_cast<double>(workload.batch);
   const double keys_per_group =
       workload.auction_keys > 0
-          ? std::lerp(static_cast<double>(workload.auction_keys), 1.0, LoneWriteChance(workload))
-          : static_cast<double>(workload.batch);
+          ? std::lerp(static_cast<double>(workload.auction_keys), batch, LoneWriteChance(workload))
+          : batch;
   return keys_per_group * static_cast<double>(plan.threads) / rate;
 }
 
@@ -163,7 +165,7 @@ void Generator::SendGroup(Sender& sender, Instant due) {
   const Workload& workload = plan_.workload;
   const bool auctions = workload.auction_keys > 0;
   const bool is_auction = auctions && !random_.Chance(lone_write_chance_);
-  const size_t size = is_auction ? workload.auction_keys : auctions ? 1 : workload.batch;
+  const size_t size = is_auction ? workload.auction_keys : workload.batch;
   Group& group = groups_.Acquire();
   const Instant now = is_auction ? Reactor::Now() : due;
   group = {&sender, due, size, is_auction, false, now - due - StalledUntil(now)};

@@ -76,7 +76,7 @@ struct Workload {
   double write_share = 1.0 / 9;
   double absent_share = 0;  // Of reads.
   size_t auction_keys = 0;  // If not 0, reads come in auctions of this many.
-  size_t batch = 1;         // Otherwise, this many reads and writes are sent together.
+  size_t batch = 1;         // This many of the other requests are sent together.
 };
 
 }  // namespace gimbal::bench

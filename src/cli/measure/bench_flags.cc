@@ -110,16 +110,15 @@ void BenchPlanFlags::DefineWorkload(CLI::App& app) {
                  "The share of writes to those that set an expiry; needs Gimbal's servers")
       ->check(kFraction);
   AddSeconds(app, "--ttl", churn.ttl, "Such a key expires after this long", 0.001);
-  auto* auction =
-      app.add_option("--auction", workload.auction_keys, "Read in auctions of this many keys")
-          ->check(kCount);
+  app.add_option("--auction", workload.auction_keys, "Read in auctions of this many keys")
+      ->check(kCount);
   AddSeconds(app, "--budget", plan_.auction_budget, "An auction is late after this long");
   app.add_option("--late", plan_.late_path,
                  "Write a line of JSON to this file for each late auction: what it waited for")
       ->type_name("FILE");
-  app.add_option("--batch", workload.batch, "Send this many reads and writes together")
-      ->check(kCount)
-      ->excludes(auction);
+  app.add_option("--batch", workload.batch,
+                 "Send this many reads and writes together; with --auction, this many writes")
+      ->check(kCount);
   plan_.seed = std::random_device()();
   app.add_option("--seed", plan_.seed, "For the choice of keys and times")->default_str("random");
 }

@@ -1,0 +1,109 @@
+"""Notes once a second where one machine's time goes. Every figure is a running total."""
+
+import collections
+import contextlib
+import fcntl
+import os
+import re
+import socket
+import struct
+import threading
+import time
+from pathlib import Path
+
+from ..bad_day.machine import Machine, sleep_until
+from ..bad_day.plan import SERVER_PORTS
+from ..rig.api import Api
+
+METRICS = re.compile(
+    r"^gimbal_(busy_seconds_total|filled_bytes_total|overloaded_seconds_total|requests_total|"
+    r"gateway_(?:hedges_total|retries_total|map_loads_total|(?:read|write)_seconds_(?:sum|count)))"
+    r"(?:{.*})? (\S+)$", re.M)
+SIOCGIFADDR = 0x8915
+
+Sample = dict[str, float]
+
+
+def _interface_of(address: str) -> str:
+    with socket.socket() as probe:
+        for _, name in socket.if_nameindex():
+            with contextlib.suppress(OSError):
+                answer = fcntl.ioctl(probe, SIOCGIFADDR, struct.pack("256s", name.encode()))
+                if socket.inet_ntoa(answer[20:24]) == address:
+                    return name
+    return "lo"
+
+
+def _kernel(interface: str) -> Sample:
+    user, nice, system, _, _, irq, softirq, stolen = (
+        int(ticks) / os.sysconf("SC_CLK_TCK")
+        for ticks in Path("/proc/stat").read_text().split()[1:9])
+    device = Path("/proc/net/dev").read_text().split(f"{interface}:")[1].split()
+    tcp = dict(zip(*(line.split() for line in Path("/proc/net/snmp").read_text().splitlines()
+                     if line.startswith("Tcp:"))))
+    return {"cpu": user + nice + system + irq + softirq, "stolen": stolen,
+            "bytes in": int(device[0]), "packets in": int(device[1]),
+            "bytes out": int(device[8]), "packets out": int(device[9]),
+            "repeated": int(tcp["RetransSegs"]), "dials": int(tcp["ActiveOpens"])}
+
+
+class Sampler:
+    def __init__(self, machine: Machine) -> None:
+        plan = machine.plan
+        self._machine, self._interface = machine, _interface_of(machine.address)
+        self._api = Api(["--at", f"{plan.addresses[0]}:{plan.server_port + SERVER_PORTS}"])
+        self._members: dict[int, list[str]] = {}
+        self._changes: collections.Counter[str] = collections.Counter()
+        self._samples: dict[int, Sample] = {}
+        threading.Thread(target=self._run, daemon=True).start()
+
+    def between(self, start: int, end: int) -> dict[int, Sample]:
+        return {second: sample for second, sample in dict(self._samples).items()
+                if start <= second <= end}
+
+    def _run(self) -> None:
+        while True:
+            sleep_until(second := int(time.time()) + 1)
+            sample = self._samples[second] = {**_kernel(self._interface), **self._threads()}
+            with contextlib.suppress(OSError):
+                if self._machine.server:
+                    sample.update(self._metrics())
+                elif self._machine.is_control:
+                    sample.update(self._condition())
+
+    def _threads(self) -> Sample:
+        """Seconds run, and waited for a CPU, by the kind of thread."""
+        totals: Sample = collections.defaultdict(float)
+        for process in ("server", "generator", "coordinator"):
+            for task in Path(f"/proc/{self._machine.pid(process)}/task").glob("*"):
+                with contextlib.suppress(OSError):
+                    name = (task / "comm").read_text().strip().partition("-")[0]
+                    kind = name if process == "server" and name in ("gateway", "shard") else process
+                    ran, waited = (task / "schedstat").read_text().split()[:2]
+                    totals[f"{kind} cpu"] += int(ran) / 1e9
+                    totals[f"{kind} wait"] += int(waited) / 1e9
+        return totals
+
+    def _metrics(self) -> Sample:
+        plan = self._machine.plan
+        address = f"{self._machine.address}:{plan.server_port + 2 * plan.threads}"
+        totals: Sample = collections.defaultdict(float)
+        for name, value in METRICS.findall(self._api.fetch(address, "/metrics")[1].decode()):
+            totals[name] += float(value)
+        return totals
+
+    def _condition(self) -> Sample:
+        """A change that is undone within a second is missed."""
+        status = self._api.call("status")
+        members = {each["slots"][0]: [each["owner"], *each["backups"]]
+                   for each in status["tablets"]}
+        for slot in members.keys() & self._members.keys():
+            now, before = members[slot], self._members[slot]
+            self._changes["owners changed"] += now[0] != before[0]
+            self._changes["members changed"] += len(set(now) - set(before))
+        self._members = members
+        self._changes["seconds short of a copy"] += any(
+            each["state"] not in ("ok", "moving") for each in status["tablets"])
+        self._changes["seconds limping"] += sum(each["limping"] for each in status["servers"])
+        self._changes["seconds down"] += sum(each["state"] == "down" for each in status["servers"])
+        return dict(self._changes)
