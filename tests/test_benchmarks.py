@@ -161,3 +161,13 @@ def test_pinned_servers_share_a_cpu_only_within_their_zone(namespaces, tmp_path)
     assert {len(each) for each in cpus.values()} == {1}
     assert steady["auctions"][0] > 50 and steady["busiest %"] > 0 and steady["stolen %"] >= 0
     assert checks["wrong answers"] == 0
+
+
+def test_a_run_on_many_machines_climbs_and_counts_what_each_machine_did(namespaces, tmp_path):
+    load, step, verify = benchmark(tmp_path, "fleet", "--no-disk", "--flags",
+                                   "--stages start,load,climb,verify --rates 8K --step-seconds 2")
+    assert load["half s"] <= load["the last s"]
+    assert step["failed"] == 0 and 0.006 < step["served M/s"] < 0.01
+    # Eight keys of nine are read, and the two clients' machines share their 222 bytes each.
+    assert 0.5 < step["clients"]["MB in"][0] < 1.3 and step["servers"]["gateway"][0] > 0
+    assert verify["keys"] > 20_000 and verify["faults"] == 0

@@ -103,7 +103,7 @@ def _reload(machine: Machine, system: System, when: Interval) -> None:
         machine.note(f"{served / 1e3:,.0f}K writes/s")
 
 
-def _start_again(machine: Machine, system: System) -> None:
+def start_again(machine: Machine, system: System) -> None:
     assert machine.server
     while machine.pid("server"):
         time.sleep(0.02)
@@ -123,7 +123,7 @@ def _restart(machine: Machine, system: System, when: Interval) -> None:
     began = time.time()
     system.hand_over(when.end)
     machine.signal("server", signal.SIGTERM)
-    _start_again(machine, system)
+    start_again(machine, system)
     ready = holds_by(when.end, lambda: system.is_serving(server))
     outcome = f"{time.time() - began:.1f} s" if ready else "NOT READY"
     machine.note(f"{server.name} {outcome}")
@@ -140,7 +140,7 @@ def _crashes(machine: Machine, system: System, when: Interval) -> None:
         sleep_until(moment)
         machine.signal("server", signal.SIGKILL)
         sleep_until(when.at(0.5))
-        _start_again(machine, system)
+        start_again(machine, system)
 
 
 def _drop_between_zones(machine: Machine, system: System, percent: int) -> None:
@@ -177,7 +177,7 @@ def _zone_return(machine: Machine, system: System, when: Interval) -> None:
         _drop_between_zones(machine, system, 0)
     finally:
         if machine.server in _unlucky(system) and not machine.pid("server"):
-            _start_again(machine, system)
+            start_again(machine, system)
 
 
 @dataclasses.dataclass(frozen=True)

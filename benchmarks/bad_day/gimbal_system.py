@@ -23,7 +23,7 @@ class Gimbal(System):
         super().__init__(machine)
         self._control_port = self.plan.server_port + SERVER_PORTS
         self._at = f"{self.plan.addresses[0]}:{self._control_port}"
-        self._api = Api(["--at", self._at])
+        self.api = Api(["--at", self._at])
 
     def _listen_flags(self, port: int) -> list[object]:
         return ["--host", self.machine.address, "--bind", "0.0.0.0", "--port", port, "--insecure"]
@@ -43,15 +43,15 @@ class Gimbal(System):
     def form(self) -> None:
         super().form()
         if self.machine.server == self.plan.spare:
-            await_start(lambda: self._api.tablets() and not self._api.call("status")["balancer"],
+            await_start(lambda: self.api.tablets() and not self.api.call("status")["balancer"],
                         "the first layout")
             self.start_server(self.plan.spare)
         if self.machine.is_control:
             self._start_control()
-            finish_command(self._api.start_command("init", f"--servers={len(self.plan.members)}"))
-            self._api.call("balancer", {"on": False})
+            finish_command(self.api.start_command("init", f"--servers={len(self.plan.members)}"))
+            self.api.call("balancer", {"on": False})
             # So that repairs and the balancer leave it empty until the move.
-            await_start(lambda: self._api.call("drain", {"server": "spare"}), "the spare")
+            await_start(lambda: self.api.call("drain", {"server": "spare"}), "the spare")
 
     def _start_control(self) -> None:
         etcd, peer = (f"http://127.0.0.1:{self._control_port + offset}" for offset in (10, 11))
@@ -62,53 +62,55 @@ class Gimbal(System):
             "--initial-cluster", f"default={peer}")
         self.machine.launch("coordinator", GIMBAL, "coordinator", "--name", "c1", "--etcd", etcd,
                             *self._listen_flags(self._control_port))
-        await_start(lambda: self._api.call("status"), "the coordinator")
+        await_start(lambda: self.api.call("status"), "the coordinator")
 
     def begin_event(self) -> None:
-        self._api.call("balancer", {"on": True})
+        self.api.call("balancer", {"on": True})
+
+    def http_address(self, server: Server) -> str:
+        return f"{server.host}:{self.plan.server_port + 2 * self.plan.threads}"
 
     def is_serving(self, server: Server) -> bool:
-        address = f"{server.host}:{self.plan.server_port + 2 * self.plan.threads}"
-        return self._api.fetch(address, "/readyz")[0].status == 200
+        return self.api.fetch(self.http_address(server), "/readyz")[0].status == 200
 
     def is_replicated(self) -> bool:
-        return self._api.call("status")["replicated"]
+        return self.api.call("status")["replicated"]
 
     def has_lost_copies(self) -> bool:
         """A tablet that moves may not count as replicated, but its donor still has a copy."""
-        return any(tablet["state"] not in ("ok", "moving") for tablet in self._api.tablets())
+        return any(tablet["state"] not in ("ok", "moving") for tablet in self.api.tablets())
 
     def condition(self) -> tuple[bool, list[str]]:
-        status = self._api.call("status")
+        status = self.api.call("status")
         return (all(tablet["state"] == "ok" for tablet in status["tablets"]),
                 [each["name"] for each in status["servers"] if each["state"] == "down"])
 
     def _start_move(self, slots: tuple[int, int], **fields: int) -> str:
-        self._api.call("drain", {"server": "spare", "cancel": True})
-        return f"moves/{self._api.call('moves', {'slots': slots, 'to': 'spare', **fields})['id']}"
+        self.api.call("drain", {"server": "spare", "cancel": True})
+        return f"moves/{self.api.call('moves', {'slots': slots, 'to': 'spare', **fields})['id']}"
 
     def move(self, deadline: float) -> float:
         # It would fill the spare by itself meanwhile. The next event turns it on again.
-        self._api.call("balancer", {"on": False})
+        self.api.call("balancer", {"on": False})
         path = self._start_move(self.plan.moved_slots)
-        holds_by(deadline, lambda: self._api.call(path)["state"] != "running")
-        move = self._api.call(path)
+        holds_by(deadline, lambda: self.api.call(path)["state"] != "running")
+        move = self.api.call(path)
         if move["state"] not in ("running", "done"):
             raise OSError(f"the move was {move['state']}: {move['why']}")
         return move["bytes"]
 
     def drain(self, deadline: float) -> float:
         def on_spare() -> list[int]:
-            return [each["bytes"] for each in self._api.tablets()
+            return [each["bytes"] for each in self.api.tablets()
                     if "spare" in (each["owner"], *each["backups"], *each["donors"])]
 
         held = sum(on_spare())
-        self._api.call("drain", {"server": "spare"})
+        self.api.call("drain", {"server": "spare"})
         holds_by(deadline, lambda: not on_spare())
         return held - sum(on_spare())
 
     def be_moving_at(self, moment: float) -> None:
-        owned = [each for each in self._api.tablets() if each["owner"] == self.plan.members[0].name
+        owned = [each for each in self.api.tablets() if each["owner"] == self.plan.members[0].name
                  and each["state"] == "ok" and "spare" not in each["backups"]]
         if not owned:
             raise OSError("the first server has no tablet to move")
@@ -116,6 +118,6 @@ class Gimbal(System):
         seconds = 3 * max(moment - time.time(), 1)
         path = self._start_move(tablet["slots"], max_rate=int(tablet["bytes"] / seconds) + 1)
         sleep_until(moment - 0.05)
-        move = self._api.call(path)
+        move = self.api.call(path)
         self.machine.note(f"the move was {move['state']}, at {move['bytes'] / 1e6:.0f} MB "
                           f"of {tablet['bytes'] / 1e6:.0f}")

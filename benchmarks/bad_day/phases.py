@@ -4,7 +4,6 @@ import contextlib
 import dataclasses
 import json
 import shutil
-import signal
 import subprocess
 import threading
 import time
@@ -13,13 +12,12 @@ from harness import SLOTS
 
 from ..rig.generator import GENERATOR
 from .events import EVENTS, Interval, extra_ranges, timetable
+from .history import History
 from .machine import Machine, holds_by, sleep_until
 from .plan import SERVER_PORTS
 from .system import System
 from .traffic import Traffic, window_seconds
 
-CHECK_RATE = 300
-CLOCK_SKEW_SECONDS = 0.1
 LOAD_TRIES = 3
 
 
@@ -74,12 +72,17 @@ def load(machine: Machine, system: System, at: float) -> None:
         print(f"loading again, after: {done.stderr.strip()}")
 
 
+def audit(machine: Machine) -> dict:
+    """Of this server's machine's part of the records."""
+    done = _sweep(machine, "--verify", "--json")
+    unread = {"keys": 0, "faults": 1, "examples": [done.stderr]}
+    return json.loads(done.stdout) if done.stdout else unread
+
+
 def verify(machine: Machine, system: System, at: float) -> None:
     """Reads every record."""
     if machine.server:
-        done = _sweep(machine, "--verify", "--json")
-        unread = {"keys": 0, "faults": 1, "examples": [done.stderr]}
-        machine.save("verify", json.loads(done.stdout) if done.stdout else unread)
+        machine.save("verify", audit(machine))
 
 
 class Witness:
@@ -90,13 +93,7 @@ class Witness:
         self._conditions: list[tuple] = []
         self._watcher = threading.Thread(target=self._watch, daemon=True)
         self._watcher.start()
-        self._history, self._check = machine.scratch / "check.history", None
-        self._history.unlink(missing_ok=True)
-        if system.check_flags is not None:
-            self._check = machine.launch(
-                "check", GENERATOR, "check", "--cluster", machine.plan.seeds, *system.check_flags,
-                "--rate", CHECK_RATE, "--seconds", 1e6, "--record", self._history, "--no-judge",
-                "--wall-clock")
+        self._history = None if system.check_flags is None else History(machine, system.check_flags)
 
     def _watch(self) -> None:
         while time.time() < self._day[-1].end:
@@ -106,25 +103,12 @@ class Witness:
                 self._conditions.append((time.time(), False, []))
             time.sleep(window_seconds(self._machine.plan))
 
-    def _judge(self, check: subprocess.Popen) -> str:
-        """The report has the outages, so their length is not judged."""
-        check.send_signal(signal.SIGINT)
-        check.wait()
-        outages = self._machine.scratch / "outages.json"
-        outages.write_text(json.dumps([
-            {"host": server.host, "from_ns": round((when.start - CLOCK_SKEW_SECONDS) * 1e9),
-             "to_ns": round((when.end + CLOCK_SKEW_SECONDS) * 1e9)}
-            for when in self._day for server in EVENTS[when.name].victims(self._system)]))
-        judged = _run(GENERATOR, "check", self._history, "--outages", outages, "--allow-outages",
-                      "--json")
-        broken = json.loads(judged.stdout or "{}").get("violations", {judged.stderr: 1})
-        return "passed" if judged.returncode == 0 else "FAILED: " + ", ".join(
-            f"{name} {count}" for name, count in broken.items() if count)
-
     def finish(self) -> dict:
         self._watcher.join()
+        outages = ((server, when.start, when.end) for when in self._day
+                   for server in EVENTS[when.name].victims(self._system))
         return {"plan": dataclasses.asdict(self._machine.plan), "conditions": self._conditions,
-                "check": self._judge(self._check) if self._check else "not run"}
+                "check": self._history.judge(outages) if self._history else "not run"}
 
 
 def play(machine: Machine, system: System, at: float) -> None:

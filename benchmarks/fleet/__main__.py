@@ -32,6 +32,8 @@ def main() -> None:
     stages = args.stages.split(",")
     if not set(stages) <= STAGES.keys():
         parser.error(f"the stages are {', '.join(STAGES)}")
+    if "operate" in stages and not plan.rate:
+        parser.error("the stage operate needs a --rate")
     _, descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptors, descriptors))
     run = Run(Machine(plan, args.index, args.results, args.scratch), Settings.parse(args),
@@ -40,7 +42,7 @@ def main() -> None:
         STAGES[name](run)
         run.meeting.gather(None, lambda _: None)
     if not run.is_sound:
-        raise SystemExit("some answers were wrong")
+        raise SystemExit("an answer, a record or the history was wrong")
 
 
 main()

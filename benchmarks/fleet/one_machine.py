@@ -30,7 +30,8 @@ def run(args: argparse.Namespace, folder: Path) -> list[dict]:
             commands = [subprocess.Popen(host.command(
                 sys.executable, "-m", __package__, "--index", index, "--clients", CLIENTS,
                 "--hosts", ",".join(each.address for each in hosts), "--threads", args.threads,
-                f"--server-flags=--busy-poll off {args.server_flags}", *["--no-disk"] * args.no_disk,
+                f"--server-flags=--busy-poll off {args.server_flags}",
+                *["--no-disk"] * args.no_disk,
                 "--records", "20K", "--bidders", 12, "--generator-threads", 1, "--rate", "4K",
                 "--rates", "4K,8K", "--step-seconds", 1, "--hold-seconds", 2,
                 "--results", folder, "--scratch", folder / "machines",

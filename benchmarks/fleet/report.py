@@ -62,7 +62,7 @@ def _typical_use(parts: list[dict], role: str, period: Period) -> dict[str, tupl
 
 
 def account(period: Period, parts: list[dict], clients: int) -> dict:
-    """`parts` has the control machine's first. Requests count in the second in which they were due."""
+    """The control machine's part is first. A request counts in the second when it was due."""
     traffic = [part["traffic"] for part in parts if part["traffic"]]
     seconds = [Tally(Tally.decode(each["windows"][str(second)]) for each in traffic
                      if str(second) in each["windows"])
@@ -98,6 +98,6 @@ def line(figures: dict) -> str:
 
 def text(row: dict) -> str:
     own = {name: value for name, value in row.items()
-           if name != "name" and not isinstance(value, (dict, list)) and (value or name == "failed")}
+           if not isinstance(value, (str, dict, list)) and (value or name == "failed")}
     return (f"{row['name']}: {line(own)}\n  servers: {line(row['servers'])}\n"
             f"  clients: {line(row['clients'])}")

@@ -26,7 +26,8 @@ Step = tuple[str, float, int | Callable[[], None]]
 class Run:
     def __init__(self, machine: Machine, settings: Settings, results: Path) -> None:
         self.machine, self.plan, self.settings = machine, machine.plan, settings
-        self.system, self.meeting, self._sampler = Gimbal(machine), Meeting(machine), Sampler(machine)
+        self.system, self.meeting = Gimbal(machine), Meeting(machine)
+        self._sampler = Sampler(self.system)
         self._results = results / "fleet.jsonl"
         # The highest rate that it is known to bear.
         self.capacity: float = self.plan.rate
@@ -69,6 +70,8 @@ class Run:
     def under_traffic(self, steps: Sequence[Step], reads_back: bool = False) -> list[bool]:
         """Plays them without a break. Returns for each whether its rate was borne."""
         machine = self.machine
+        if machine.is_control:
+            self.system.begin_event()
         start = self.meeting.next_second() + WARM_UP_SECONDS
         bidders = (Bidders(machine, self.settings, steps[0][1], start, reads_back)
                    if machine.is_client else None)

@@ -11,9 +11,9 @@ import threading
 import time
 from pathlib import Path
 
-from ..bad_day.machine import Machine, sleep_until
-from ..bad_day.plan import SERVER_PORTS
-from ..rig.api import Api
+from ..bad_day.gimbal_system import Gimbal
+from ..bad_day.machine import sleep_until
+from ..bad_day.plan import Server
 
 METRICS = re.compile(
     r"^gimbal_(busy_seconds_total|filled_bytes_total|overloaded_seconds_total|requests_total|"
@@ -48,10 +48,9 @@ def _kernel(interface: str) -> Sample:
 
 
 class Sampler:
-    def __init__(self, machine: Machine) -> None:
-        plan = machine.plan
-        self._machine, self._interface = machine, _interface_of(machine.address)
-        self._api = Api(["--at", f"{plan.addresses[0]}:{plan.server_port + SERVER_PORTS}"])
+    def __init__(self, system: Gimbal) -> None:
+        self._system, self._machine = system, system.machine
+        self._interface = _interface_of(self._machine.address)
         self._members: dict[int, list[str]] = {}
         self._changes: collections.Counter[str] = collections.Counter()
         self._samples: dict[int, Sample] = {}
@@ -67,7 +66,7 @@ class Sampler:
             sample = self._samples[second] = {**_kernel(self._interface), **self._threads()}
             with contextlib.suppress(OSError):
                 if self._machine.server:
-                    sample.update(self._metrics())
+                    sample.update(self._metrics(self._machine.server))
                 elif self._machine.is_control:
                     sample.update(self._condition())
 
@@ -84,17 +83,16 @@ class Sampler:
                     totals[f"{kind} wait"] += int(waited) / 1e9
         return totals
 
-    def _metrics(self) -> Sample:
-        plan = self._machine.plan
-        address = f"{self._machine.address}:{plan.server_port + 2 * plan.threads}"
+    def _metrics(self, server: Server) -> Sample:
+        text = self._system.api.fetch(self._system.http_address(server), "/metrics")[1].decode()
         totals: Sample = collections.defaultdict(float)
-        for name, value in METRICS.findall(self._api.fetch(address, "/metrics")[1].decode()):
+        for name, value in METRICS.findall(text):
             totals[name] += float(value)
         return totals
 
     def _condition(self) -> Sample:
         """A change that is undone within a second is missed."""
-        status = self._api.call("status")
+        status = self._system.api.call("status")
         members = {each["slots"][0]: [each["owner"], *each["backups"]]
                    for each in status["tablets"]}
         for slot in members.keys() & self._members.keys():

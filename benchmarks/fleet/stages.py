@@ -3,6 +3,8 @@
 from collections.abc import Callable
 
 from ..bad_day import phases
+from .operations import operate
+from .report import line
 from .run import Run
 
 CALM_SECONDS = 5
@@ -45,6 +47,16 @@ def overload(run: Run) -> None:
             ("recovery", usual, RECOVERY_SECONDS), ("after", usual, CALM_SECONDS)])
 
 
+def verify(run: Run) -> None:
+    """Reads every record."""
+    def conclude(audits: list[dict | None]) -> None:
+        sums = {name: sum(each[name] for each in audits if each) for name in ("keys", "faults")}
+        run.is_sound &= sums["faults"] == 0
+        run.record({"name": "verify", **sums}, f"verify: {line(sums)}")
+
+    run.meeting.gather(run.machine.server and phases.audit(run.machine), conclude)
+
+
 STAGES: dict[str, Callable[[Run], None]] = {
-    "start": _phase("start"), "load": load, "climb": climb, "hold": hold, "overload": overload,
-    "stop": _phase("stop")}
+    "start": _phase("start"), "stream": _phase("stream"), "load": load, "operate": operate,
+    "climb": climb, "hold": hold, "overload": overload, "verify": verify, "stop": _phase("stop")}
