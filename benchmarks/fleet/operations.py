@@ -69,7 +69,7 @@ class Operations:
                     each["state"] in ("ok", "moving") for each in self._system.api.tablets(slots))))
 
     def _come_back(self, servers: list[Server], since: float) -> None:
-        if (server := self._machine.server) and server in servers:
+        for server in (each for each in servers if each == self._machine.server):
             start_again(self._machine, self._system)
             self._await(f"{server.name} was ready", lambda: self._system.is_serving(server))
         self._run.meeting.gather(None, lambda _: None)

@@ -46,8 +46,8 @@ class Run:
         # The last sample has been taken by then.
         sleep_until(periods[-1].end + 0.3)
         role = "client" if machine.is_client else "server" if machine.server else "control"
-        part = {"role": role, "notes": machine.take_notes(), "traffic": None, **more,
-                "samples": self._sampler.between(periods[0].start, periods[-1].end)}
+        part: dict = {"role": role, "notes": machine.take_notes(), "traffic": None, **more,
+                      "samples": self._sampler.between(periods[0].start, periods[-1].end)}
         return self.meeting.gather(json.loads(json.dumps(part)), conclude)
 
     def time_on_servers(self, name: str, work: Callable[[], None]) -> None:

@@ -39,8 +39,9 @@ def _kernel(interface: str) -> Sample:
         int(ticks) / os.sysconf("SC_CLK_TCK")
         for ticks in Path("/proc/stat").read_text().split()[1:9])
     device = Path("/proc/net/dev").read_text().split(f"{interface}:")[1].split()
-    tcp = dict(zip(*(line.split() for line in Path("/proc/net/snmp").read_text().splitlines()
-                     if line.startswith("Tcp:"))))
+    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines()
+                     if line.startswith("Tcp:"))
+    tcp = dict(zip(names, values))
     return {"cpu": user + nice + system + irq + softirq, "stolen": stolen,
             "bytes in": int(device[0]), "packets in": int(device[1]),
             "bytes out": int(device[8]), "packets out": int(device[9]),
