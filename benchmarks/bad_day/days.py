@@ -6,8 +6,8 @@ from . import one_machine
 
 # 70% of the capacity of release 0.3.0 with Gimbal's client, on 32 cores. Every version and peer
 # gets these rates, so do not change them. journal/a-bad-day.md has the searches.
-RATE_AMONG_18 = 100_000
-RATE_AMONG_60 = 100_000
+RATE_AMONG_18 = 434_000
+RATE_AMONG_60 = 158_000
 
 
 class PinnedDay:
