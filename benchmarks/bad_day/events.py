@@ -187,6 +187,7 @@ class Event:
     # The servers that need not answer meanwhile.
     victims: Callable[[System], list[Server]] = lambda system: []
     rate_share: float = 1
+    more_units_if_zoned: int = 0
 
 
 EVENTS = {
@@ -196,7 +197,8 @@ EVENTS = {
     "move": Event(2, _transfer),
     "drain": Event(2, _transfer),
     "reload": Event(2, _reload),
-    "restart": Event(4, _restart, _restarted),
+    # A server goes on for 5 s after its handover if there are gateways, as those days have.
+    "restart": Event(4, _restart, _restarted, more_units_if_zoned=2),
     "crashes": Event(3, _crashes, _crashed),
     "packet-loss": Event(2, _packet_loss, _unlucky),
     # Unless the bidders are in zones, the load is the same share of what two zones can do.
@@ -219,6 +221,7 @@ def timetable(plan: Plan, start: float) -> list[Interval]:
     for name in plan.events.split(",") if plan.events else EVENTS:
         if name not in EVENTS:
             raise SystemExit(f"'{name}' is not one of the events: {', '.join(EVENTS)}")
-        table.append(Interval(name, start, start + EVENTS[name].units * plan.unit))
+        units = EVENTS[name].units + plan.zoned * EVENTS[name].more_units_if_zoned
+        table.append(Interval(name, start, start + units * plan.unit))
         start = table[-1].end
     return table

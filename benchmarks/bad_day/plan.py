@@ -58,7 +58,7 @@ class Plan:
     zipf: float = _setting(0.99, "the skew of the keys")
     move_mb: int = _setting(0, f"of the move, if not {MOVED_SHARES} servers' shares")
     marked_reload: bool = _setting(False, "have the reload say that it is a batch job")
-    unit: float = _setting(10.0, "seconds; an event lasts two to four of these")
+    unit: float = _setting(10.0, "seconds; an event lasts two to six of these")
     events: str = _setting("", "with commas, if not the whole day")
 
     @classmethod
