@@ -41,6 +41,11 @@ else()
            swarm-collections-with-disks:840
            swarm-compound:840
            swarm-crowded-moves:60
+           swarm-feed:200
+           swarm-feed-collections:60
+           swarm-feed-lists:40
+           swarm-feed-waves:100
+           swarm-feed-with-disks:30
            swarm-limping:840
            swarm-lists-and-sets:400
            swarm-memory:840

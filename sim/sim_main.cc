@@ -65,6 +65,13 @@ std::vector<Case> AllCases() {
   all.push_back(SwarmCase("swarm-collections-with-disks", {.disks = true, .collections = true}));
   all.push_back(SwarmCase("swarm-collections-memory", {.collections = true, .memory = true}));
   all.push_back(SwarmCase("swarm-lists-and-sets", {.scripts = true, .collections = true}));
+  all.push_back(SwarmCase("swarm-feed", {.feed = true}));
+  all.push_back(SwarmCase("swarm-feed-collections", {.collections = true, .feed = true}));
+  all.push_back(
+      SwarmCase("swarm-feed-lists", {.scripts = true, .collections = true, .feed = true}));
+  all.push_back(SwarmCase("swarm-feed-waves", {.compound = true, .waves = true, .feed = true}));
+  all.push_back(
+      SwarmCase("swarm-feed-with-disks", {.disks = true, .sigterms = true, .feed = true}));
   all.push_back(SwarmCase("swarm-scripts", {.scripts = true}));
   all.push_back(SwarmCase("swarm-proxies", {.proxies = true}));
   all.push_back(SwarmCase("swarm-proxies-clocks", {.clocks = true, .proxies = true}));

@@ -9,6 +9,7 @@
 #include "sim/clients/late_repeats.h"
 #include "sim/clients/scanner.h"
 #include "sim/scenario/checks.h"
+#include "sim/scenario/feed_audit.h"
 
 namespace gimbal::sim {
 namespace {
@@ -42,6 +43,8 @@ class Swarm {
         scenario_.world, scenario_.cluster, [this] { return scenario_.faults.count() > 0; },
         std::move(keys));
   }
+
+  void AddFeed() { feed_.emplace(scenario_, hot_).KeepRestarting(); }
 
   void PlanRestarts() { nemesis_.PlanRestarts(); }
 
@@ -121,6 +124,8 @@ class Swarm {
     if (scanner_) scenario_.Await("the scans to end", [&] { return scanner_->IsIdle(); });
     const Tally tally = Conclude(scenario_, Losses::kBeyondPromise);
     ExpectClusterDownOnlyIn(scenario_, beyond_two_losses_);
+    // In a move only the owner may know what an edit of a large collection has replaced.
+    if (feed_) feed_->Conclude(/*keepers=*/scale_ > 1 ? 1 : kCopies);
     return tally;
   }
 
@@ -445,6 +450,7 @@ class Swarm {
   Scenario scenario_;
   Nemesis nemesis_;
   std::optional<Scanner> scanner_;
+  std::optional<FeedAudit> feed_;
   std::optional<LateRepeats> late_repeats_;
   std::optional<Ballast> ballast_;
   // From each storm's third loss until the copies have had their time to return.
@@ -476,6 +482,7 @@ Tally RunSwarm(World& world, SwarmOptions options) {
   if (options.memory) swarm.AddBallast(options.crowded_moves);
   if (options.compound) swarm.AddScans();
   if (options.waves) swarm.AddWaves();
+  if (options.feed) swarm.AddFeed();
   return options.crowded_moves ? swarm.RunCrowdedMoves() : swarm.Run();
 }
 

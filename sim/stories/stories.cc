@@ -21,6 +21,7 @@ std::vector<Script> GatewayStories();
 std::vector<Script> ClockStories();
 std::vector<Script> DealingStories();
 std::vector<Script> EvidenceStories();
+std::vector<Script> FeedStories();
 std::vector<Script> GapStories();
 std::vector<Script> GoalStories();
 std::vector<Script> VoidStories();
@@ -76,6 +77,7 @@ std::vector<Case> Stories() {
   for (const Script& script : GoalStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : RerunStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : ClientStories()) cases.push_back(CaseOf("story", script));
+  for (const Script& script : FeedStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : GatewayStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : PlacingStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : TombstoneStories()) cases.push_back(CaseOf("story", script));

@@ -1,4 +1,4 @@
-gimbal_layer(client gimbal_base gimbal_crypto gimbal_io)
+gimbal_layer(client gimbal_base gimbal_command gimbal_crypto gimbal_io)
 target_include_directories(gimbal_client PUBLIC ${CMAKE_CURRENT_SOURCE_DIR}/include)
 gimbal_fuzzer(reply gimbal_client)
 
@@ -10,7 +10,8 @@ set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/GimbalClient)
 
 set_target_properties(gimbal_client PROPERTIES POSITION_INDEPENDENT_CODE ON)
 add_library(client_package STATIC $<TARGET_OBJECTS:gimbal_client> ../base/slot.cc ../base/wait_aof.cc
-            ../base/written_slots.cc ../crypto/tls.cc ../io/net/address_lookup.cc ../io/net/resolver.cc)
+            ../base/written_slots.cc ../crypto/tls.cc ../io/net/address_lookup.cc ../io/net/resolver.cc
+            ../command/collection/head.cc ../store/record/record.cc)
 target_link_libraries(client_package PUBLIC ssl crypto pthread)
 set_target_properties(client_package PROPERTIES
                       OUTPUT_NAME gimbal-client EXPORT_NAME client POSITION_INDEPENDENT_CODE ON)

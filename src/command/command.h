@@ -153,6 +153,9 @@ struct SalvageStep {
 
 class Commands;
 class DiskCounts;
+namespace feed {
+class ChangeLog;
+}
 
 // What commands without keys may know of the shard that runs them.
 class NodeView {
@@ -164,6 +167,8 @@ class NodeView {
   virtual NodeFacts Facts() const = 0;
   // Null at a proxy, which runs no procedures.
   virtual DiskCounts* disk_counts() { return nullptr; }
+  // Null at a gateway, which applies no writes.
+  virtual feed::ChangeLog* change_log() { return nullptr; }
   // The same for all the shards of a server.
   virtual Instant MonotonicNow() const = 0;
   // The clock that is told to others, and on which they set deadlines. It also counts the time for

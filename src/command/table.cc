@@ -344,6 +344,14 @@ constexpr Command kCluster[] = {
     Needing(Rights::kNone,
             Node("gimbal|prove signature", 3, h::GimbalProve,
                  "Logs a gateway in, by its proof of the peer secret for that challenge.", kOwn)),
+    Node("gimbal|changes cluster map positions committed", 6, h::GimbalChanges,
+         "For [the change feed](changes.md): the encoded writes that this server has after those "
+         "positions, and the servers if its map is newer.",
+         kOwn),
+    Node("gimbal|slotstate cluster slot reader step version", 7, h::GimbalSlotState,
+         "For the change feed: as SLOTSNAPSHOT, but with many steps in a reply, and only the "
+         "user's own keys.",
+         kOwn),
     Node("gimbal|format", 2, h::GimbalFormat,
          "Returns the number of the format in which this server speaks to its peers.", kOwn),
     Node("gimbal|multiplex", 2, h::GimbalMultiplex,

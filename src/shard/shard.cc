@@ -102,6 +102,9 @@ void Shard::AddBackgroundTasks() {
                   .has_work = [this] { return expirer_.HasWork(); },
                   .run_slice = [this] { expirer_.Work(); },
                   .is_urgent = [this] { return expirer_.HasUrgentWork(); }});
+  scheduler_.Add({.shares = 2,
+                  .has_work = [this] { return change_log_.HasWork(); },
+                  .run_slice = [this] { change_log_.Work(); }});
   if (disk_ == nullptr) return;
   scheduler_.Add({.shares = 4,
                   .has_work = [this] { return disk_->HasWork(); },
@@ -220,7 +223,13 @@ void Shard::On(NodeId from, const ExpiryWanted& wanted) {
 
 void Shard::On(NodeId from, const Ping& ping) {
   map_follower_.OnPeerVersion(from, ping.map_version);
+  change_log_.OnPeersDemand(ping.feed_demand);
   tablets_.On(from, ping);
+}
+
+void Shard::On(NodeId from, const Pong& pong) {
+  change_log_.OnPeersDemand(pong.feed_demand);
+  tablets_.On(from, pong);
 }
 
 void Shard::On(NodeId from, const SyncQuery& query) {
@@ -247,10 +256,11 @@ void Shard::On(NodeId /*from*/, const Outcome& outcome) {
   // in that epoch knows them.
   for (const Slot slot : waitlist_.OnOutcome(outcome)) catch_up(slot);
   // The new members do not get these entries until they pull them, and no disk takes an entry
-  // before it is applied. A disk also vouches only for as far as its copy goes.
+  // before it is applied. A disk and the change feed also vouch only for as far as a copy goes.
+  const bool vouches = disk_ != nullptr || change_log_.IsOn();
   for (const Slot slot : outcome.tablet.slots.Each()) {
     const Copy* copy = tablets_.slots()[slot].copy.get();
-    if (copy != nullptr && (!copy->pending.empty() || disk_ != nullptr)) catch_up(slot);
+    if (copy != nullptr && (!copy->pending.empty() || vouches)) catch_up(slot);
   }
 }
 
@@ -336,6 +346,7 @@ void Shard::Advance() {
   map_confirmer_.Advance(now);
   reporter_.Advance(now);
   expirer_.Advance(now);
+  change_log_.Advance(now);
   if (departure_) departure_->Advance(now, /*has_clients=*/services_.sessions > 0);
   forwarder_.Flush();
 }
@@ -385,6 +396,7 @@ Vitals Shard::TakeVitals() const {
           .errors = commands_.counts().errors(),
           .requests_waiting = waitlist_.size(),
           .records = store_.RecordCount(),
+          .change_log_bytes = change_log_.MemoryBytes(),
           .filled = tablets_.fills().Totals(),
           .slots_incomplete = tablets_.fills().SlotsIncomplete(),
           .busy_time = scheduler_.busy_time(),

@@ -10,6 +10,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "command/feed/change_log.h"
 #include "disk/shard_disk.h"
 #include "scheduler/scheduler.h"
 #include "shard/client_memory.h"
@@ -152,12 +153,19 @@ class Shard : private TabletEvents, private NodeView {
   void On(NodeId from, const ExpiryRefused& refused) { expiry_waits_.OnRefused(from, refused); }
   void On(NodeId from, const Outcome& outcome);
   void On(NodeId from, const Ping& ping);
+  void On(NodeId from, const Pong& pong);
   void On(NodeId from, const SyncQuery& query);
   void On(NodeId from, const SyncReply& reply);
   void On(NodeId from, const Seal& seal);
 
   void OnCommitted(Slot slot, Version version, ProvenCommit at) override {
     waitlist_.OnCommitted(slot, version, at);
+  }
+  void OnApplying(const Copy& copy, std::span<const Entry> entries, Version commit) override {
+    if (change_log_.IsOn()) change_log_.OnApplying(copy, entries, commit);
+  }
+  void OnCopyEnding(const Copy& copy) override {
+    if (change_log_.IsOn()) change_log_.OnCopyEnding(copy);
   }
   void OnKeyPulled(Slot slot, uint64_t hash) override { waitlist_.OnKeyPulled(slot, hash); }
   void OnChanged(SlotRange slots) override { waitlist_.OnChanged(slots); }
@@ -172,6 +180,7 @@ class Shard : private TabletEvents, private NodeView {
   const ClusterMap& Map() const override { return map(); }
   NodeFacts Facts() const override;
   DiskCounts* disk_counts() override { return &disk_counts_; }
+  feed::ChangeLog* change_log() override { return &change_log_; }
   const Clock& clock() const override { return context_.clock; }
   Instant MonotonicNow() const override { return context_.clock.Now(); }
   Instant DeadlineNow() const override {
@@ -202,6 +211,7 @@ class Shard : private TabletEvents, private NodeView {
   Waitlist waitlist_;
   RunQueue run_queue_;
   Tablets tablets_;
+  feed::ChangeLog change_log_{context_, tablets_.slots(), options_.server.shards};
   std::unique_ptr<ShardDisk> disk_;
   DiskCounts disk_counts_;
   Meters meters_;

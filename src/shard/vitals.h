@@ -33,6 +33,7 @@ struct Vitals {
   RequestCounts::Errors errors;
   size_t requests_waiting = 0;
   uint64_t records = 0;
+  size_t change_log_bytes = 0;
 
   FillCounts filled;
   uint64_t slots_incomplete = 0;

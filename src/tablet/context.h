@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -20,6 +21,7 @@
 namespace gimbal {
 
 class DiskCounts;
+struct Copy;
 
 // What the protocol tells the layer that holds requests. None of these may call back into it.
 class TabletEvents {
@@ -27,6 +29,10 @@ class TabletEvents {
   virtual ~TabletEvents() = default;
 
   virtual void OnCommitted(Slot slot, Version version, ProvenCommit at) = 0;
+  // The copy is about to store these entries, which committed together at `commit`.
+  virtual void OnApplying(const Copy& /*copy*/, std::span<const Entry>, Version /*commit*/) {}
+  // It is about to be freed, or to take over the writes of a newer copy.
+  virtual void OnCopyEnding(const Copy& /*copy*/) {}
   // The priority pull for the key with this hash has ended, with or without an answer.
   virtual void OnKeyPulled(Slot slot, uint64_t key_hash) = 0;
   // Requests for these slots that could not run may be able to now.
@@ -62,6 +68,8 @@ struct Context {
   // Also set by the shard, since only commands know what is in a collection's pages. Gives the page
   // below this one on the way to `goal`, and leaves in `goal` what to look for there.
   std::optional<PageNumber> (*next_page)(std::string_view page, std::string& goal) = nullptr;
+  // Set by the shard's change log; see Ping::feed_demand.
+  uint64_t feed_demand = 0;
 
   Room OwnRoom() const {
     Room room{pool.Unreserved(), pool.Allowance(), pool.Leeway()};

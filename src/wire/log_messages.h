@@ -151,7 +151,10 @@ struct Ping {
   std::vector<ServerId> silent;
   // For how long the promises are to be fresh.
   Duration term = kPromise;
-  GIMBAL_FIELDS(sent_at, map_version, tablets, silent, term)
+  // It rises while anyone reads the change feed, and is 0 once the sender has stopped keeping
+  // writes for it. So a server that no reader has asked yet keeps them too.
+  uint64_t feed_demand = 0;
+  GIMBAL_FIELDS(sent_at, map_version, tablets, silent, term, feed_demand)
 
   bool Valid() const { return term > Duration{} && term <= kPromise; }
 };
@@ -165,7 +168,9 @@ struct Pong {
   WallMs wall = 0;
   // As in the ping.
   Duration term = kPromise;
-  GIMBAL_FIELDS(ping_sent_at, map_version, room, promised, wall, term)
+  // The sender's own.
+  uint64_t feed_demand = 0;
+  GIMBAL_FIELDS(ping_sent_at, map_version, room, promised, wall, term, feed_demand)
 
   bool Valid() const { return term > Duration{} && term <= kPromise; }
 };

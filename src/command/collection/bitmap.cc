@@ -7,12 +7,6 @@
 namespace gimbal::collection {
 namespace {
 
-// Two of these fill a page.
-constexpr size_t kChunkBytes = 240;
-
-// The name of a chunk is its number. The element with this name holds the string's size.
-constexpr std::string_view kSizeName = "";
-
 template <typename Number>
 std::string Encoded(size_t number) {
   std::string bytes;

@@ -10,6 +10,12 @@
 
 namespace gimbal::collection {
 
+// Two of these fill a page.
+inline constexpr size_t kChunkBytes = 240;
+
+// The name of a chunk is its number. The element with this name holds the string's size.
+inline constexpr std::string_view kSizeName = "";
+
 // A string, opened for one command that reads or changes a part of it. A long string that is
 // changed in this way becomes a collection of Kind::kChunks, so that setting a bit rewrites only
 // its chunk. Chunks that hold only zeros need not be stored. To clients it stays a string, and any

@@ -33,6 +33,9 @@ NodeHandler ClusterCountKeysInSlot, ClusterGetKeysInSlot;
 NodeHandler ClusterSlots, ClusterShards, ClusterNodes, ClusterInfo, ClusterMyId, ClusterKeySlot;
 NodeHandler GimbalCluster, GimbalMap, GimbalDigest, GimbalSalvage;
 
+// command/feed/feed_commands.cc
+NodeHandler GimbalChanges, GimbalSlotState;
+
 // server.cc
 NodeHandler Info, ConfigGet, ShowRole, Time;
 

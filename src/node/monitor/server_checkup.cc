@@ -53,6 +53,8 @@ void AddShard(Metrics& out, size_t index, const Vitals& shard) {
   add("overloaded_seconds_total", "Time in which it had to choose among its clients.",
       shard.input.overloaded_time);
   add("requests_waiting", "Requests that have been read and not answered.", shard.requests_waiting);
+  add("change_log_bytes", "Memory of the writes that it keeps for the change feed.",
+      shard.change_log_bytes);
   add("keyspace_hits_total", "Keys that reads have found.", shard.key_counts.hits);
   add("keyspace_misses_total", "Keys that reads have not found.", shard.key_counts.misses);
   add("expired_keys_total", "Keys deleted because they had expired.", shard.key_counts.expired);

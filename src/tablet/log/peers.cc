@@ -101,6 +101,7 @@ void Peers::OnStandstill() {
 
 void Peers::SendPing(NodeId to, Peer& peer, Instant now) {
   Ping ping{.sent_at = now, .map_version = context_.map.version(), .silent = SilentServers()};
+  ping.feed_demand = context_.feed_demand;
   // A promise is a round trip old when it comes, and a long list is renewed once in each.
   ping.term = std::min(kPromiseMin + 2 * peer.round_trip, kPromise);
   peer.list_withheld = peer.answered_ping_at < peer.long_list_sent_at;
@@ -117,6 +118,7 @@ void Peers::OnPing(NodeId from, const Ping& ping) {
   Pong pong{ping.sent_at, context_.map.version(), context_.OwnRoom()};
   pong.wall = context_.clock.WallNow();
   pong.term = ping.term;
+  pong.feed_demand = context_.feed_demand;
   if (const auto found = peers_.find(from); found != peers_.end()) {
     found->second.accuses = ping.silent;
     found->second.accused_at = now;

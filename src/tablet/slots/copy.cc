@@ -85,6 +85,7 @@ void Copy::Store(const Entry& entry) {
 }
 
 void Copy::Apply(const Entry& entry, TabletEvents& events) {
+  events.OnApplying(*this, {&entry, 1}, entry.version);
   Store(entry);
   events.OnCommitted(entry.slot, entry.version,
                      ProvenCommit::OfEntry(entry.version, EpochOf(entry.version)));
@@ -95,6 +96,7 @@ void Copy::ApplyInherited(std::span<const Entry> entries, Epoch epoch, TabletEve
   Entry all{.slot = slot, .version = StartOf(epoch)};
   if (Planted("copy.last_write_is_no_commit_point")) all.version = entries.back().version;
   for (const Entry& entry : entries) all.records += entry.records;
+  events.OnApplying(*this, entries, all.version);
   Store(all);
   for (const Entry& entry : entries) {
     events.OnCommitted(slot, entry.version, ProvenCommit::OfEntry(entry.version, epoch));

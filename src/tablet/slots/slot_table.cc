@@ -122,6 +122,7 @@ bool SlotTable::FoldIntoOlder(Slot slot, bool is_the_only_way) {
   Entry changes{.slot = slot, .version = commit};
   LogCursor cursor{};
   newer.records->Export(cursor, std::numeric_limits<size_t>::max(), {}, changes.records);
+  context_.events.OnCopyEnding(older);
   older.Store(changes);
   older.installed = newer.installed;
   older.voids = newer.voids;
@@ -320,6 +321,7 @@ void SlotTable::FreeIf(std::unique_ptr<Copy>& first,
     }
     Mark("donor.freed");
     const std::unique_ptr<Copy> copy = std::exchange(*link, std::move((*link)->older));
+    context_.events.OnCopyEnding(*copy);
     if (copy->loaded) --loaded_count_;
     if (watcher_ != nullptr) watcher_->OnDropped(*copy);
     SharedSlot& shared = slots_[copy->slot].shared;

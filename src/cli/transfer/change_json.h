@@ -1,0 +1,12 @@
+#pragma once
+
+#include <string>
+
+#include "gimbal/changes.h"
+
+namespace gimbal {
+
+// The lines of `gimbal changes`, as docs/changes.md describes them.
+void AppendJsonLines(const client::ChangeBatch& batch, std::string& out);
+
+}  // namespace gimbal
