@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "client/environment.h"
+#include "client/net/redial_ration.h"
 #include "crypto/tls.h"
 #include "io/net/resolver.h"
 
@@ -54,6 +55,7 @@ class Reactor : public Environment {
              uint32_t epoll_events = EPOLLIN | EPOLLOUT | EPOLLRDHUP) const;
   void Forget(int descriptor) const { epoll_ctl(epoll_, EPOLL_CTL_DEL, descriptor, nullptr); }
   Resolver& resolver() { return resolver_; }
+  RedialRation& redials() { return redials_; }
   const TlsContext& TlsWith(const std::string& ca_file);
   // Shared by all sockets, so that thousands of them cost little memory and cache.
   std::span<char> read_buffer() { return read_buffer_; }
@@ -64,6 +66,7 @@ class Reactor : public Environment {
   int epoll_;
   uint64_t forks_seen_;
   Resolver resolver_;
+  RedialRation redials_;
   std::map<std::string, TlsContext> tls_;
   std::vector<char> read_buffer_;
   std::vector<epoll_event> events_ = std::vector<epoll_event>(64);

@@ -31,6 +31,7 @@ constexpr int kUnacknowledgedMsMax = 10'000;
 constexpr int kKeepAliveSeconds = 10;
 
 constexpr Duration kPathCheckInterval = 200ms;
+static_assert(kPathCheckInterval < RedialRation::kFreeTime);
 // On a short link the third comes after 1.4 s, and the next would come after 3 s.
 constexpr int kRetransmissionsMax = 3;
 // The first comes after 1 s.
@@ -38,6 +39,13 @@ constexpr int kRetransmissionsOfADialMax = 1;
 
 void SetOption(int socket, int level, int option, int value) {
   setsockopt(socket, level, option, &value, sizeof value);
+}
+
+tcp_info InfoOf(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
 }
 
 // As recv(). `age` is how long the input has waited in the kernel, which is the caller's delay and
@@ -83,7 +91,7 @@ bool SocketStream::Send(std::string& bytes) {
 
 void SocketStream::Close() {
   if (socket_ >= 0) close(std::exchange(socket_, -1));
-  has_sent_ = watches_path_ = false;
+  has_sent_ = watches_path_ = is_dialling_ = false;
   tls_.reset();
   output_.clear();
   encrypted_.clear();
@@ -95,6 +103,11 @@ void SocketStream::Close() {
 void SocketStream::OnReady(uint32_t epoll_events) {
   const bool closing = epoll_events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR);
   const bool has_input = closing || (epoll_events & EPOLLIN);
+  if (std::exchange(is_dialling_, false) && !closing) {
+    // The kernel has none if it cannot tell which of several tries was answered.
+    if (const Duration round_trip = InfoOf(socket_).tcpi_rtt * 1us; round_trip > 0ns)
+      reactor_.redials().NoteDial(round_trip, Reactor::Now());
+  }
   if ((has_input && !Read(closing)) || !Write()) listener_.OnEnded();
 }
 
@@ -123,6 +136,7 @@ bool SocketStream::Connect() {
   SetOption(socket_, IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveSeconds);
   SetOption(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
   if (target_.is_timed) SetOption(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  is_dialling_ = true;
   return (connect(socket_, address->get(), address->size) == 0 || errno == EINPROGRESS) &&
          reactor_.Watch(socket_, *this);
 }
@@ -179,16 +193,15 @@ void SocketStream::WatchPath() {
 // server that is only paused or busy does not count, since its kernel answers.
 void SocketStream::CheckPath() {
   watches_path_ = false;
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(socket_, IPPROTO_TCP, TCP_INFO, &info, &size);
+  const tcp_info info = InfoOf(socket_);
   const bool is_dialling = info.tcpi_state == TCP_SYN_SENT;
   int unacknowledged = 0;
   ioctl(socket_, SIOCOUTQ, &unacknowledged);
   if (!is_dialling && unacknowledged == 0) return;
   // Both counts start again with any answer. What cannot even leave this machine counts as a probe.
   const int tries = std::max(info.tcpi_retransmits, info.tcpi_probes);
-  if (tries < (is_dialling ? kRetransmissionsOfADialMax : kRetransmissionsMax)) return WatchPath();
+  const bool seems_dead = tries >= (is_dialling ? kRetransmissionsOfADialMax : kRetransmissionsMax);
+  if (!seems_dead || !reactor_.redials().Take(Reactor::Now())) return WatchPath();
   const linger discard{.l_onoff = 1, .l_linger = 0};
   setsockopt(socket_, SOL_SOCKET, SO_LINGER, &discard, sizeof discard);
   listener_.OnEnded();

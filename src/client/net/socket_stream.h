@@ -44,6 +44,7 @@ class SocketStream final : public Stream, Reactor::Watched {
   int socket_ = -1;
   bool has_sent_ = false;
   bool watches_path_ = false;
+  bool is_dialling_ = false;
   std::unique_ptr<TlsSession> tls_;
   std::string output_;
   std::string encrypted_;
