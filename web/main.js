@@ -6,14 +6,18 @@ import {showEvents} from './events.js';
 import {onOrderChosen, showFlights} from './flights.js';
 import {showHotKeys} from './hot_keys.js';
 import {showLatency} from './latency.js';
+import {showLateness} from './lateness.js';
 import {onDrainChosen, showServers} from './servers.js';
 import {$, element, update} from './show.js';
 import {onTabletChosen, showStrip} from './strip.js';
 import {showSummary, showVerdict} from './summary.js';
 
 const REFRESH_MS = 1000;
+// That answer is large, and changes slowly.
+const LATENESS_REFRESH_MS = 5000;
 
 let status;
+let latenessDueAt = 0;
 
 async function refresh() {
   const [fresh, {moves}, {seconds}, {events}] = await Promise.all(
@@ -27,6 +31,9 @@ async function refresh() {
   showFlights(status, moves);
   showServers(status);
   showEvents(events);
+  if (performance.now() < latenessDueAt) return;
+  showLateness(await call('lateness'));
+  latenessDueAt = performance.now() + LATENESS_REFRESH_MS;
 }
 
 function explain(trouble) {

@@ -143,6 +143,23 @@ groups:
         annotations:
           summary: "p99 inside {{ $labels.instance }} is over 3 ms"
 
+      # These two have no `for`, since a spell of some seconds is enough to miss a day's goal.
+      - alert: GimbalLateReads
+        expr: >
+          1 - sum by (instance, server) (rate(gimbal_request_duration_seconds_bucket{path!="replicated", le="0.01"}[2m]))
+            / sum by (instance, server) (rate(gimbal_request_duration_seconds_bucket{path!="replicated", le="+Inf"}[2m])) > 0.005
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the reads at {{ $labels.instance }} took over 10 ms"
+
+      - alert: GimbalReadsGivenUp
+        expr: >
+          sum by (instance, server) (rate({__name__=~"gimbal_(gateway|proxy)_late_total"}[2m]))
+            / sum by (instance, server) (rate({__name__=~"gimbal_(gateway|proxy)_read_seconds_count"}[2m])) > 0.001
+        labels: {severity: warning}
+        annotations:
+          summary: "The gateway at {{ $labels.instance }} gave up on {{ $value | humanizePercentage }} of its reads"
+
       - alert: GimbalHotKey
         expr: avg_over_time(gimbal_server_hot_key_saturated[1m]) > 0.5
         for: 2m

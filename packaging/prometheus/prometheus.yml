@@ -24,3 +24,8 @@ scrape_configs:
       - url: http://127.0.0.1:7400/v1/targets
         #: tls_config: {ca_file: /etc/prometheus/gimbal/ca.pem}
         #: authorization: {type: Bearer, credentials_file: /etc/prometheus/gimbal/token}
+
+  # The coordinators know no proxies. List each by its --port + 1.
+  - job_name: gimbal-proxies
+    static_configs:
+      - targets: []

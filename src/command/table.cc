@@ -446,11 +446,10 @@ constexpr Command kServer[] = {
             Routed(Routing::kFlush,
                    Node("flushdb [SYNC|ASYNC]", -1, h::FlushAll, "The same as FLUSHALL."))),
     Family("slowlog", "Shows slow requests."),
-    Reaching(Reach::kEverything,
-             Node("slowlog|get [count]", -2, h::SlowLogGet,
-                  "Lists the latest requests that waited 10 ms or more.",
-                  "Measures waiting for commits, pulls and handovers, not running. Of the "
-                  "arguments it gives the first key, and its slot.")),
+    Reaching(Reach::kEverything, Node("slowlog|get [count]", -2, h::SlowLogGet,
+                                      "Lists the latest requests that waited 10 ms or more.",
+                                      "Measures from arrival, with the wait in the socket. Of the "
+                                      "arguments it gives the first key, and its slot.")),
     Reaching(Reach::kEverything, Node("slowlog|len", 2, h::SlowLogLen, "Counts them, up to 128.")),
     Needing(Rights::kReadWrite, Node("slowlog|reset", 2, h::SlowLogReset, "Forgets them.")),
     Family("latency", "Shows latency spikes."),

@@ -257,6 +257,10 @@ std::vector<LatencySecond> Coordinator::RecentLatency() const {
   return parts_->senses.pulse.Seconds();
 }
 
+void Coordinator::AddEvent(std::string_view kind, std::string_view text) {
+  parts_->senses.events.Add(kind, "{}", text);
+}
+
 std::vector<Event> Coordinator::EventsAfter(uint64_t sequence) const {
   return parts_->senses.events.After(sequence);
 }

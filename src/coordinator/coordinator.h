@@ -74,6 +74,7 @@ class Coordinator {
   uint64_t look_ups() const;
   // The recent events after that sequence number, oldest first.
   std::vector<Event> EventsAfter(uint64_t sequence) const;
+  void AddEvent(std::string_view kind, std::string_view text);
   // The last few minutes, oldest first.
   std::vector<LatencySecond> RecentLatency() const;
 

@@ -85,6 +85,9 @@ void Worker::Turn() {
   RunOneCostlyCommand();
   FinishConnectionsTurns();
   services_.unread.EndTurn();
+  if (const uint64_t late = sessions_.traffic.late; late != late_noted_) {
+    commands_.shared().delay_notes->NoteGivenUp(late - std::exchange(late_noted_, late));
+  }
   std::erase_if(orphans_, [](const auto& session) { return !session->HasRequestsInFlight(); });
   if (leave_by_) has_left_ = connections_.empty() || loop_.Now() >= *leave_by_;
   sessions_.pauses.NoteRunning(sessions_.FullTime(clock_.Now()));

@@ -135,6 +135,8 @@ class Worker final : private NodeView {
   std::vector<std::unique_ptr<Session>> orphans_;
 
   const std::shared_ptr<LoadSpread> spread_;
+  // As much of Traffic::late as the DelayNotes have been told.
+  uint64_t late_noted_ = 0;
   Instant spread_at_;
   // Each goes to that thread when it is next between two requests.
   absl::flat_hash_map<Connection*, size_t> outbound_;

@@ -69,6 +69,8 @@ struct Meters {
   // The time spent in turns whose input was not dealt with within kBacklogAfter of its arrival.
   Duration backlog_time{};
 
+  Instant late_input_logged_at = Instant::min();
+
   // Of this turn.
   Instant oldest_input = Instant::max();
   std::optional<Instant> input_arrived;

@@ -59,13 +59,15 @@ void AddPoint(const CommitPoint& next, std::vector<CommitPoint>& points) {
 }  // namespace
 
 Reporter::Reporter(Context& context, Tablets& tablets, const Meters& meters,
-                   const Scheduler& scheduler, HotKeys& hot_keys, ShardDisk* disk,
-                   const ServerInfo& server, uint16_t coordinators, KernelCounts* kernel)
+                   const Scheduler& scheduler, HotKeys& hot_keys, DelayNotes& delay_notes,
+                   ShardDisk* disk, const ServerInfo& server, uint16_t coordinators,
+                   KernelCounts* kernel)
     : context_(context),
       tablets_(tablets),
       meters_(meters),
       scheduler_(scheduler),
       hot_keys_(hot_keys),
+      delay_notes_(delay_notes),
       disk_(disk),
       server_(server),
       coordinators_(coordinators),
@@ -262,8 +264,12 @@ void Reporter::SendLatency(Instant now) {
     if (tablet != nullptr && tablet->IsMoving() && !tablet->IsQueued())
       moving_until_ = now + kAfterAMove;
   }
+  delay_notes_.MoveInto(report);
   // Reads that other shards ran here are timed there, and counted here.
-  if (report.requests.Count() > 0 || !report.tablets.empty()) Broadcast(std::move(report));
+  if (report.requests.Count() > 0 || !report.tablets.empty() || report.given_up > 0 ||
+      report.costliest) {
+    Broadcast(std::move(report));
+  }
 }
 
 void Reporter::SendLinks(Instant now) {

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "command/node/delay_notes.h"
 #include "disk/shard_disk.h"
 #include "scheduler/scheduler.h"
 #include "shard/hot_keys.h"
@@ -19,8 +20,8 @@ namespace gimbal {
 class Reporter {
  public:
   Reporter(Context& context, Tablets& tablets, const Meters& meters, const Scheduler& scheduler,
-           HotKeys& hot_keys, ShardDisk* disk, const ServerInfo& server, uint16_t coordinators,
-           KernelCounts* kernel);
+           HotKeys& hot_keys, DelayNotes& delay_notes, ShardDisk* disk, const ServerInfo& server,
+           uint16_t coordinators, KernelCounts* kernel);
 
   void OnNews() { has_news_ = true; }
   void OnSweep(Sweep sweep);
@@ -51,6 +52,7 @@ class Reporter {
   const Meters& meters_;
   const Scheduler& scheduler_;
   HotKeys& hot_keys_;
+  DelayNotes& delay_notes_;
   // Null without one.
   ShardDisk* disk_;
   const ServerInfo& server_;

@@ -92,6 +92,7 @@ size_t Session::Receive(std::string_view input) {
   const Instant now = services_.clock.Now();
   client_.clock_doubted_at = std::max(client_.clock_doubted_at, services_.standstills.Check(now));
   received_at_ = now;
+  input_waited_ = now - services_.meters.input_arrived.value_or(now);
   const size_t offered = input.size();
   size_t unforeseen = offered;
   if (const std::optional<Instant> arrived = services_.meters.input_arrived) {
@@ -225,6 +226,7 @@ void Session::Dispatch(Args args) {
   NoteReply(call, places_.last(), args, out, begin);
   if (!client_.procedure) {
     ++services_.meters.answered_this_turn;
+    if (input_waited_ >= SlowLog::kThreshold) NoteLateInput(call.route, args);
     return replies_.End();
   }
   AdvanceProcedure();
@@ -453,14 +455,7 @@ void Session::Complete(Request& request) {
     round_.waited |= request.waited.has_value();
   } else {
     NoteReply(request.call, request.place, request.args.args(), request.reply, 0);
-    if (request.waited >= SlowLog::kThreshold) {
-      services_.commands.slow_log().Add({services_.clock.WallNow(),
-                                         *request.waited,
-                                         NameOf(*route.counted_as),
-                                         request.at_connection.key,
-                                         *route.slot,
-                                         {client_.address, client_.name}});
-    }
+    NoteDelay(request);
   }
   replies_.Complete(request.at_connection.number, std::move(request.reply), link_.Output());
 }

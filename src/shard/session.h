@@ -182,6 +182,10 @@ class Session final : private Requester, private RunQueue::Task {
   void NoteReply(const Call& call, const InputPlace& place, Args args, std::string& out,
                  size_t begin);
   void Complete(Request& request);
+  void LogSlow(const Route& route, const SlowLog::KeyExcerpt& key, Duration waited);
+  // For a request that has had to wait, and for one that was answered as soon as it was read.
+  void NoteDelay(const Request& request);
+  void NoteLateInput(const Route& route, Args args);
 
   SessionServices& services_;
   ClientLink& link_;
@@ -193,6 +197,8 @@ class Session final : private Requester, private RunQueue::Task {
   InputPlaces places_;
   RedirectTargets redirects_;
   Instant received_at_;
+  // How long that input had lain in the socket. Zero once the slow log has it.
+  Duration input_waited_{};
   WritePace pace_;
   uint64_t writes_ = 0;
   bool has_named_a_key_ = false;

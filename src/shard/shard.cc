@@ -46,7 +46,8 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
       disk_counts_(context_, disk != nullptr),
       scheduler_(clock, options.busy_poll),
       reporter_(context_, tablets_, meters_, scheduler_, group_->hot_keys(options.index),
-                disk_.get(), options_.server, options.coordinators, options.kernel),
+                *group_->node_state()->delay_notes, disk_.get(), options_.server,
+                options.coordinators, options.kernel),
       standstills_(clock,
                    [this, in_all = Duration{}](Duration length) mutable {
                      group_->node_state()->stood_still.RaiseTo(in_all += length);

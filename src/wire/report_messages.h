@@ -187,6 +187,20 @@ struct KeyTraffic {
   bool Valid() const { return slot < kSlotCount && key.size() <= kKeyBytesMax; }
 };
 
+// A request that needed more than a slice of its shard's time, and so may have held others up.
+struct CostlyRequest {
+  static constexpr size_t kTextBytesMax = 128;
+
+  // The command, and the start of its first key.
+  std::string what;
+  // Its address, and the start of its name.
+  std::string client;
+  Duration took{};
+  GIMBAL_FIELDS(what, client, took)
+
+  bool Valid() const { return what.size() <= kTextBytesMax && client.size() <= kTextBytesMax; }
+};
+
 // Shard to every coordinator while it has requests: those since the last report. It is sent a few
 // times a second, and each kMoveReportInterval while some of them are for a tablet that is moving.
 struct LatencyReport {
@@ -199,7 +213,12 @@ struct LatencyReport {
   LatencyCounts held;
   std::vector<TabletTraffic> tablets;
   std::vector<KeyTraffic> hot_keys;
-  GIMBAL_FIELDS(requests, period, load, replicated, held, kRetired, tablets, hot_keys)
+  // These two are of the whole server, since any of its shards last reported. Since format 8.
+  std::optional<CostlyRequest> costliest;
+  // The requests and keys that its gateway has given up for lack of time.
+  uint64_t given_up = 0;
+  GIMBAL_FIELDS(requests, period, load, replicated, held, kRetired, tablets, hot_keys, costliest,
+                given_up)
 
   bool Valid() const { return load >= 0 && load <= 1; }
 };

@@ -109,3 +109,21 @@ tests:
           - {labels: '{alertname="GimbalOverloaded"}', value: 1}
           - {labels: '{alertname="GimbalSlowRequests"}', value: 1}
           - {labels: '{alertname="GimbalStalls"}', value: 1}
+
+  - name: a server is slow for 15 s, and then so is a proxy; late writes do not count
+    interval: 15s
+    input_series:
+      - {series: gimbal_coordinator_active, values: 1x80}
+      - {series: 'gimbal_coordinator_active{instance="c2"}', values: 0x80}
+      - {series: 'gimbal_request_duration_seconds_bucket{path="immediate", le="0.001"}', values: 0+1000x20 20850+1000x60}
+      - {series: 'gimbal_request_duration_seconds_bucket{path="immediate", le="0.01"}', values: 0+1000x20 20850+1000x60}
+      - {series: 'gimbal_request_duration_seconds_bucket{path="immediate", le="+Inf"}', values: 0+1000x81}
+      - {series: 'gimbal_request_duration_seconds_bucket{path="replicated", le="0.01"}', values: 0x81}
+      - {series: 'gimbal_request_duration_seconds_bucket{path="replicated", le="+Inf"}', values: 0+7x81}
+      - {series: gimbal_proxy_read_seconds_count, values: 0+1000x81}
+      - {series: gimbal_proxy_late_total, values: 0x40 40x40}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m}
+      - {expr: *firing, eval_time: 6m, exp_samples: [{labels: '{alertname="GimbalLateReads"}', value: 1}]}
+      - {expr: *firing, eval_time: 11m, exp_samples: [{labels: '{alertname="GimbalReadsGivenUp"}', value: 1}]}
+      - {expr: *firing, eval_time: 15m}

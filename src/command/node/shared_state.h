@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/time.h"
+#include "command/node/delay_notes.h"
 #include "command/node/map_replies.h"
 #include "command/node/rate_limits.h"
 #include "command/node/slow_log.h"
@@ -44,6 +45,8 @@ struct SharedNodeState {
   SlowLog slow_log;
   // A server's gateway has the same, so a user gains nothing by using both ports.
   std::shared_ptr<RateLimits> rate_limits = std::make_shared<RateLimits>();
+  // A server's gateway has the same too, since only shards report.
+  std::shared_ptr<DelayNotes> delay_notes = std::make_shared<DelayNotes>();
   // For GIMBAL CHALLENGE. Only a server has it, and it is set before the threads start.
   std::string peer_secret;
   LatestMapReplies map_replies;

@@ -157,6 +157,10 @@ CoordinatorService::CoordinatorService(const CoordinatorOptions& options, Socket
       return page->Get(request);
     });
   }
+  http_->routes().Add(
+      "GET", "/v1/lateness", [this](const HttpMessage& request, const std::string&) {
+        return Respond({.body = coordinator_->lateness().Show()}, http_->scheme(), request);
+      });
   AddMonitorRoutes(
       *http_, [this, name = identity.name] { return CheckUpCoordinator(name, *coordinator_); });
   AddDashboardRoutes(*http_);

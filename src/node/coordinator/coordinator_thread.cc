@@ -30,6 +30,15 @@ Snapshots::Future CoordinatorThread::RequestSnapshot() {
   return snapshot;
 }
 
+void CoordinatorThread::OnMessage(NodeId from, const Message& message) {
+  coordinator_.OnMessage(from, message);
+  const auto* report = std::get_if<LatencyReport>(&message);
+  if (report == nullptr) return;
+  if (const ServerInfo* server = coordinator_.map().FindServer(from.server)) {
+    lateness_.Take(server->name, *report);
+  }
+}
+
 void CoordinatorThread::Run() {
   pthread_setname_np(pthread_self(), "coordinator");
   uint64_t logged = 0;
@@ -40,6 +49,7 @@ void CoordinatorThread::Run() {
     mesh_.Flush();
     mesh_.Tidy();
     has_resigned_ = coordinator_.HasResigned();
+    if (const auto spell = lateness_.Advance()) coordinator_.AddEvent("latency", *spell);
     for (const Event& event : coordinator_.EventsAfter(logged)) {
       spdlog::info("{}: {}", event.kind, event.text);
       logged = event.sequence;

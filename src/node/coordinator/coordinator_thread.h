@@ -10,6 +10,7 @@
 #include "io/peer/mesh.h"
 #include "node/coordinator/address_check.h"
 #include "node/coordinator/snapshots.h"
+#include "node/monitor/lateness.h"
 
 namespace gimbal {
 
@@ -26,13 +27,12 @@ class CoordinatorThread final : private Mesh::Node {
   bool HasResigned() const { return has_resigned_; }
   // Thread-safe.
   Snapshots::Future RequestSnapshot();
+  const Lateness& lateness() const { return lateness_; }
 
  private:
   void Run();
 
-  void OnMessage(NodeId from, const Message& message) override {
-    coordinator_.OnMessage(from, message);
-  }
+  void OnMessage(NodeId from, const Message& message) override;
   void OnHangUp(NodeId from) override { coordinator_.OnHangUp(from); }
   void OnOlderPeer(std::optional<ServerId> unproven) override {
     coordinator_.OnOlderPeer(unproven);
@@ -46,6 +46,7 @@ class CoordinatorThread final : private Mesh::Node {
   Coordinator coordinator_;
   AddressCheck addresses_;
   Snapshots snapshots_{clock_};
+  Lateness lateness_{clock_};
   std::atomic<bool> has_resigned_ = false;
   bool stopping_ = false;
   std::thread thread_;

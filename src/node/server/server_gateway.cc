@@ -40,6 +40,7 @@ gateway::Worker::Setup SetupFor(const GatewayFlags& flags, const ServerInfo& ser
                     shards->Deal(kPrimaryPort, {std::move(duct), nullptr, SystemClock().Now()});
                   }};
   setup.shared->rate_limits = node.rate_limits;
+  setup.shared->delay_notes = node.delay_notes;
   setup.memory_shares = 3 * threads;
   return setup;
 }
