@@ -289,7 +289,8 @@ absl::Status Balancer::Drain(const std::string& name, bool force) {
   force ? roster_.ForceDrain(id) : roster_.SetDraining(id, true);
   context_.operations->Standing(Cause::kDrain, id, name + " is draining");
   context_.events.Add("drain", "{} is draining: an operator asked", name);
-  next_round_ = context_.clock.Now();
+  // A script's next command may drain a server that this one's copies would all have set out for.
+  next_round_ = context_.clock.Now() + 2 * kRestMin;
   return absl::OkStatus();
 }
 

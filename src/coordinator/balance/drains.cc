@@ -69,16 +69,13 @@ class Drains {
  public:
   Drains(Plan& plan, const std::set<ServerId>& forced) : plan_(plan), forced_(forced) {}
 
-  // Whole if that fits anywhere, and otherwise in parts.
+  // Whole if that fits anywhere, and otherwise in parts. It waits for no other copy: an auction
+  // meets any handover, so a drain's delay fewest if they all come at one moment.
   void TakeOff(Plan::Stock& stock, const Nodes& leavers) {
     const Tablet& tablet = *stock.tablet;
-    while (!stock.used_up && plan_.MayStep()) {
+    while (!stock.used_up && plan_.MayStep(/*for_a_drain=*/true)) {
       std::optional<Target> step = FindWhatFits(stock, leavers);
-      if (!step || !plan_.HasMemoryFor(stock, step->slots, step->members) ||
-          !(is_idle_ || plan_.MayBeginACopy(stock, step->members, Plan::Errand::kDrain))) {
-        return;
-      }
-      is_idle_ = false;
+      if (!step || !plan_.HasMemoryFor(stock, step->slots, step->members)) return;
       if (Includes(leavers, tablet.Owner())) {
         step->members = WithIdlestAsOwner(plan_, tablet, step->members);
       }
@@ -106,7 +103,7 @@ class Drains {
     const bool keeps_apart = !is_forced && context_.map().CountMachines(tablet.members) >= kCopies;
     // Parts of a drain that cannot end would only fill every server's last room.
     const auto may_split = [&] {
-      return plan_.MaySplit() && ++searches_ <= kSearchesPerRoundMax &&
+      return plan_.HasRoomForATablet() && ++searches_ <= kSearchesPerRoundMax &&
              plan_.census().memory().CouldMakeRoomFor(stock.slots, keeps_apart);
     };
     std::optional<Nodes> members;
@@ -135,10 +132,6 @@ class Drains {
   Plan& plan_;
   const Context& context_ = plan_.context();
   const std::set<ServerId>& forced_;
-  // Other copies may slow the drains down to one tablet at a time, but never stop them.
-  bool is_idle_ = std::ranges::none_of(context_.draft.Unsettled(), [](const Tablet& tablet) {
-    return tablet.cause == Cause::kDrain;
-  });
   size_t searches_ = 0;
   std::optional<Impasse> impasse_;
 };

@@ -152,11 +152,12 @@ bool Plan::MayTakeMore(ServerId server) const {
 
 void Plan::RenewSomeEffort() { effort_ = std::min(effort_, kEffortPerRoundMax * 3 / 4); }
 
-bool Plan::MayStep() const {
+bool Plan::MayStep(bool for_a_drain) const {
   if (pace_ == Pace::kUnlimited) {
     return steps_counted_ < kStepsShownMax && effort_ < 2 * kEffortPerRoundMax;
   }
-  return steps_counted_ < std::clamp(shards_ / 4, kStepsPerRoundMin, kStepsPerRoundMax) &&
+  const size_t least = for_a_drain ? kStepsPerRoundMax : kStepsPerRoundMin;
+  return steps_counted_ < std::clamp(shards_ / 4, least, kStepsPerRoundMax) &&
          effort_ < kEffortPerRoundMax;
 }
 
@@ -177,8 +178,7 @@ bool Plan::MayBeginACopy(const Stock& stock, const Nodes& members, Errand errand
   if (newcomers.empty() || pace_ == Pace::kUnlimited) return true;
 
   const auto repairs = [&](NodeId node) { return repairing_.contains(node.server); };
-  if (errand != Errand::kDrain &&
-      (std::ranges::any_of(newcomers, repairs) || std::ranges::any_of(old, repairs))) {
+  if (std::ranges::any_of(newcomers, repairs) || std::ranges::any_of(old, repairs)) {
     has_put_off_a_copy_ = true;
     return false;
   }
@@ -187,7 +187,6 @@ bool Plan::MayBeginACopy(const Stock& stock, const Nodes& members, Errand errand
     const size_t extra = errand == Errand::kRelief ? gentle_copies_max_ / 2 : 0;
     if (copying_to_balance_ >= gentle_copies_max_ + extra) return false;
   }
-  const bool urgent = errand == Errand::kRelief || errand == Errand::kSafety;
   const auto fills_enough = [&](NodeId node) {
     const Share& share = census().Of(node.server);
     return share.tablets_filling >= kFillingPerShardMax * std::ssize(share.shards);
@@ -195,11 +194,9 @@ bool Plan::MayBeginACopy(const Stock& stock, const Nodes& members, Errand errand
   const auto gives_enough = [&](NodeId node) {
     return census().Of(node.server).shards[node.shard].copying >= kCopyingPerShardMax;
   };
-  // A draining server is in every copy of its drain, and the members that stay can give the data.
-  const Nodes givers = errand == Errand::kDrain ? NotIn(NotIn(members, old), old) : old;
   return copying_ < std::max(shards_, context_.map().servers().size()) &&
          std::ranges::none_of(newcomers, fills_enough) &&
-         (urgent || std::ranges::none_of(givers, gives_enough));
+         (errand != Errand::kEvenness || std::ranges::none_of(old, gives_enough));
 }
 
 void Plan::Step(std::vector<Target> targets, const std::string& reason) {

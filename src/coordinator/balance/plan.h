@@ -52,8 +52,6 @@ class Plan {
     kRelief,
     // The same for memory that a repair needs, or for a third machine.
     kSafety,
-    // It alone shares its servers with repairs.
-    kDrain,
   };
 
   Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pace);
@@ -85,7 +83,7 @@ class Plan {
   void Spend(size_t effort) { effort_ += effort; }
   // Leaves some for the next goal, however much was spent on servers that no step can help.
   void RenewSomeEffort();
-  bool MayStep() const;
+  bool MayStep(bool for_a_drain = false) const;
   // Also false if the map has too many tablets.
   bool MaySplit() const { return MayStep() && HasRoomForATablet(); }
   bool HasRoomForATablet() const;
