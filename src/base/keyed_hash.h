@@ -6,6 +6,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string_view>
 
 namespace gimbal {
@@ -18,6 +19,8 @@ struct HashSecret {
 };
 
 uint64_t HashWith(const HashSecret& secret, std::string_view bytes);
+// The same for each of many keys, several at a time if they are about as long.
+void HashEach(const HashSecret& secret, std::span<const std::string_view> keys, uint64_t* hashes);
 
 // A secret that takes thousands of hashes to derive, so that each guess at `seed` costs as much.
 HashSecret StretchSecret(uint64_t seed);

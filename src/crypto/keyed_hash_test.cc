@@ -9,6 +9,7 @@
 #include <array>
 #include <random>
 #include <string>
+#include <vector>
 
 namespace gimbal {
 namespace {
@@ -34,6 +35,23 @@ TEST(KeyedHash, IsSipHash13AtEveryLength) {
   for (std::string bytes; bytes.size() < 300; bytes += static_cast<char>(random())) {
     const HashSecret secret{random(), random()};
     ASSERT_EQ(HashWith(secret, bytes), OpenSslHash(secret, bytes)) << bytes.size();
+  }
+}
+
+TEST(KeyedHash, OfManyKeysIsThatOfEach) {
+  std::mt19937_64 random(1);
+  for (size_t shortest = 0; shortest < 70; ++shortest) {
+    for (const size_t lengths : {1, 3, 40}) {
+      std::vector<std::string> keys(random() % 50);
+      for (std::string& key : keys) {
+        key.resize(shortest + random() % lengths);
+        for (char& byte : key) byte = static_cast<char>(random());
+      }
+      const HashSecret secret{random(), random()};
+      std::vector<uint64_t> hashes(keys.size());
+      HashEach(secret, std::vector<std::string_view>(keys.begin(), keys.end()), hashes.data());
+      for (size_t i = 0; i < keys.size(); ++i) ASSERT_EQ(hashes[i], OpenSslHash(secret, keys[i]));
+    }
   }
 }
 

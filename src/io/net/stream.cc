@@ -34,19 +34,33 @@ bool Stream::Read(Consumer consume, size_t bytes_max) {
   const std::span<char> scratch = loop_.Scratch();
   bytes_max = std::min(bytes_max, scratch.size());
   if (tls_ != nullptr) return ReadEncrypted(consume, scratch.first(bytes_max));
-  if (!Unconsumed().empty()) {
-    const auto count = Receive(MakeRoom(bytes_max));
-    if (count.value_or(0) == 0) return count.has_value();
-    kept_end_ += *count;
-    Reoffer(consume);
-    return true;
-  }
+  if (!Unconsumed().empty()) return ReadOn(consume, bytes_max);
   const auto count = Receive(scratch.first(bytes_max));
   if (count.value_or(0) == 0) return count.has_value();
   std::string_view input(scratch.data(), *count);
   input.remove_prefix(consume(input));
   if (!input.empty()) Keep(input);
   return true;
+}
+
+bool Stream::ReadOn(Consumer consume, size_t bytes) {
+  if (tls_ != nullptr) {
+    // The session may have most of a record from before.
+    constexpr size_t kTlsRecordBytes = size_t{16} * 1024;
+    MakeRoom(bytes + kTlsRecordBytes);
+    return ReadEncrypted(consume, loop_.Scratch().first(std::min(bytes, loop_.Scratch().size())));
+  }
+  const auto count = Receive(MakeRoom(bytes));
+  if (count.value_or(0) == 0) return count.has_value();
+  kept_end_ += *count;
+  Reoffer(consume);
+  return true;
+}
+
+std::shared_ptr<const char[]> Stream::Hold(std::string_view input) const {
+  const auto offset =
+      reinterpret_cast<uintptr_t>(input.data()) - reinterpret_cast<uintptr_t>(kept_.get());
+  return offset < kept_end_ && input.size() > kept_capacity_ / 2 ? kept_ : nullptr;
 }
 
 bool Stream::ReadEncrypted(Consumer consume, std::span<char> scratch) {
@@ -101,7 +115,7 @@ void Stream::Reoffer(Consumer consume) {
   kept_begin_ += consume(Unconsumed());
   if (kept_begin_ < kept_end_) return;
   kept_begin_ = kept_end_ = 0;
-  if (kept_capacity_ > spare_bytes_) {
+  if (kept_capacity_ > spare_bytes_ || kept_.use_count() > 1) {
     kept_.reset();
     kept_capacity_ = 0;
   }
@@ -109,7 +123,7 @@ void Stream::Reoffer(Consumer consume) {
 
 std::span<char> Stream::MakeRoom(size_t bytes) {
   const std::string_view kept = Unconsumed();
-  if (kept.size() + bytes > kept_capacity_) {
+  if (kept.size() + bytes > kept_capacity_ || kept_.use_count() > 1) {
     MoveKeptTo(2 * kept.size() + bytes);
   } else if (kept_end_ + bytes > kept_capacity_) {
     std::char_traits<char>::move(kept_.get(), kept.data(), kept.size());
@@ -120,7 +134,7 @@ std::span<char> Stream::MakeRoom(size_t bytes) {
 }
 
 void Stream::MoveKeptTo(size_t capacity) {
-  auto buffer = capacity == 0 ? nullptr : std::make_unique_for_overwrite<char[]>(capacity);
+  auto buffer = capacity == 0 ? nullptr : std::make_shared_for_overwrite<char[]>(capacity);
   kept_end_ = Unconsumed().copy(buffer.get(), capacity);
   kept_begin_ = 0;
   kept_ = std::move(buffer);

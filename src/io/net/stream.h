@@ -47,6 +47,12 @@ class Stream {
 
   // Reads once, at most `bytes_max` from the socket.
   [[nodiscard]] bool Read(Consumer consume, size_t bytes_max = SIZE_MAX);
+  // The same for the rest of a long message. It makes room for that many bytes behind what is
+  // unconsumed, and reads straight into it.
+  [[nodiscard]] bool ReadOn(Consumer consume, size_t bytes);
+  // For the consumer: keeps those bytes of the input where they are, for as long as the result
+  // lives. Null if they have no buffer that is mostly their own, and so must be copied.
+  std::shared_ptr<const char[]> Hold(std::string_view input) const;
   // Offers what was left unconsumed again, without reading.
   void Reoffer(Consumer consume);
   std::string_view Unconsumed() const {
@@ -110,7 +116,8 @@ class Stream {
   bool reading_ = true;
   bool finishing_ = false;
 
-  std::unique_ptr<char[]> kept_;
+  // While it is held, what has been consumed is not overwritten.
+  std::shared_ptr<char[]> kept_;
   size_t kept_capacity_ = 0;
   size_t kept_begin_ = 0;
   size_t kept_end_ = 0;

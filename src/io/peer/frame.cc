@@ -2,6 +2,7 @@
 
 #include <isa-l/crc.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "wire/codec.h"
@@ -51,6 +52,12 @@ void AppendFrame(std::string_view payload, std::string& out) {
 
 void AppendFrame(const Message& message, std::string& out) {
   AppendFramed(out, [&] { EncodeMessage(message, out); });
+}
+
+size_t BytesToEndOfFrame(std::string_view input) {
+  Header header;
+  if (!Decode(input, header)) return 0;
+  return header.payload_bytes - std::min<size_t>(header.payload_bytes, input.size());
 }
 
 FrameStatus TakeFrame(std::string_view& input, size_t payload_bytes_max,

@@ -21,6 +21,9 @@ void AppendFrame(const Message& message, std::string& out);
 
 enum class FrameStatus : uint8_t { kWhole, kPartial, kCorrupt };
 
+// How many more bytes the frame that `input` begins with has; 0 if that is not known yet.
+size_t BytesToEndOfFrame(std::string_view input);
+
 // For kWhole, takes the frame off the front of `input`.
 FrameStatus TakeFrame(std::string_view& input, size_t payload_bytes_max, std::string_view& payload);
 

@@ -139,7 +139,9 @@ void Mesh::OnMessage(PeerLink& link, const Message& message) {
   if (duplicates_.contains(&link)) return;
   // One side follows the other's choice, so that TCP's acknowledgements ride on replies.
   if (link.peer() < self_) routes_[link.peer()].in_use = &link;
+  receiving_ = &link;
   node_.OnMessage(link.peer(), message);
+  receiving_ = nullptr;
 }
 
 void Mesh::OnClosed(PeerLink& link) {

@@ -48,6 +48,12 @@ class Mesh final : public Outbox, private PeerLink::Owner {
 
   void Send(NodeId to, const Message& message) override;
 
+  // During Node::OnMessage(): keeps those bytes of the message where they are, for as long as the
+  // result lives. Null if they must be copied instead.
+  std::shared_ptr<const char[]> Hold(std::string_view bytes) const {
+    return receiving_ == nullptr ? nullptr : receiving_->Hold(bytes);
+  }
+
   // Delivers what the node sent to itself.
   void DeliverOwn();
   bool HasOwn() const { return !own_.empty(); }
@@ -114,6 +120,7 @@ class Mesh final : public Outbox, private PeerLink::Owner {
   std::map<PeerLink*, NodeId> duplicates_;
   std::vector<PeerLink*> unflushed_;
   std::vector<std::string> own_;
+  const PeerLink* receiving_ = nullptr;
   bool any_closed_ = false;
   Instant next_check_;
   Instant next_warning_;

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 
+#include <deque>
 #include <thread>
 #include "wire/codec.h"
 
@@ -296,6 +297,51 @@ TEST_F(LongMessageTest, AFullQueueLosesTheNewestEntriesButNoPing) {
   AwaitAllThatWasSent();
   EXPECT_THAT(b_->entries_before_pings, ElementsAre(0));
   EXPECT_EQ(b_->entries, 7);
+}
+
+// Keeps every chunk to the end, where it came if it can.
+class HoldingNode final : public Mesh::Node {
+ public:
+  HoldingNode(EventLoop& loop, NodeId id, Socket listener = *Socket::Listen({"127.0.0.1", 0}))
+      : address(*Address::FromNumeric({"127.0.0.1", listener.LocalPort()})),
+        mesh(loop, id, std::move(listener), *this, {}, Lane::kBulk) {}
+
+  void OnMessage(NodeId /*from*/, const Message& message) override {
+    const std::string_view bytes = std::get<Relayed>(message).messages;
+    std::shared_ptr<const char[]> buffer = mesh.Hold(bytes);
+    chunks.push_back(buffer != nullptr ? bytes : copies.emplace_back(bytes));
+    if (buffer != nullptr) held.push_back(std::move(buffer));
+  }
+  std::optional<Address> Locate(NodeId /*peer*/) override { return dials; }
+  bool HasTimeForBulkData() const override { return true; }
+
+  const Address address;
+  Mesh mesh;
+  std::optional<Address> dials;
+  std::vector<std::string_view> chunks;
+  std::deque<std::string> copies;
+  std::vector<std::shared_ptr<const char[]>> held;
+};
+
+TEST_F(MeshTest, LongBulkMessagesStayWhereTheyCameWhileTheyAreHeld) {
+  HoldingNode donor(loop_, a_.id);
+  HoldingNode filler(loop_, b_->id);
+  donor.dials = filler.address;
+  std::vector<std::string> sent;
+  for (const size_t at_once : {1, 1, 2, 7, 30}) {
+    for (size_t i = 0; i < at_once; ++i) {
+      constexpr std::array<size_t, 7> kSizes = {9, 250'000, 260'000, 3000, 3000, 70'000, 900'000};
+      sent.emplace_back(kSizes.at(sent.size() % kSizes.size()), static_cast<char>(sent.size()));
+      donor.mesh.Send(b_->id, Relayed{.messages = sent.back()});
+    }
+    RunUntil([&] {
+      donor.mesh.Flush();
+      filler.mesh.Flush();
+      return filler.chunks.size() == sent.size();
+    });
+  }
+  EXPECT_TRUE(std::ranges::equal(filler.chunks, sent));
+  EXPECT_GE(filler.held.size(), 12U);
 }
 
 TEST_F(MeshTest, DialsAgainAfterTheConnectionBreaks) {

@@ -26,6 +26,8 @@ constexpr size_t kHandshakeReadBytesMax = 4096;
 constexpr size_t kUrgentReadBytesMax = size_t{1024} * 1024;
 // A whole chunk or two, each of which is then checked while it is still in the cache.
 constexpr size_t kBulkReadBytesMax = size_t{512} * 1024;
+// Many short messages, or the start of a long one, which is then copied.
+constexpr size_t kBytesPastAFrame = 4096;
 
 // Of what has skipped the queue. Bulk windows are far smaller, so only a stuck peer can fill it.
 constexpr size_t kBacklogBytesMax = 2 * kFramePayloadBytesMax;
@@ -136,21 +138,39 @@ void PeerLink::OnReady(Readiness ready) {
   if (!ready.read && !ready.failed) return;
   if (!handshake_.done()) return Read(kHandshakeReadBytesMax);
   const size_t piece = loop_.Scratch().size();
-  const size_t bulk_bytes_max = owner_.HasTimeForBulkData() ? kBulkReadBytesMax : piece;
-  const size_t bytes_max = lane_ == Lane::kUrgent ? kUrgentReadBytesMax : bulk_bytes_max;
-  for (size_t left = bytes_max / piece; left > 0; --left) {
+  if (lane_ == Lane::kBulk) return owner_.HasTimeForBulkData() ? ReadBulkFrames() : Read(piece);
+  for (size_t left = kUrgentReadBytesMax / piece; left > 0; --left) {
     const uint64_t moved = stream_.BytesMoved();
     Read(piece);
     if (closed_ || stream_.BytesMoved() - moved < piece) break;
   }
 }
 
+// Each read ends just past a frame, so a long one gets a buffer of its own, which can be held.
+void PeerLink::ReadBulkFrames() {
+  const uint64_t enough = stream_.BytesMoved() + kBulkReadBytesMax;
+  for (uint64_t moved = stream_.BytesMoved(); !closed_ && moved < enough;) {
+    const size_t bytes =
+        std::min(BytesToEndOfFrame(stream_.Unconsumed()), kBulkReadBytesMax) + kBytesPastAFrame;
+    if (!stream_.ReadOn([this](std::string_view input) { return TakeFrames(input); }, bytes)) {
+      return OnInputEnded();
+    }
+    const size_t got = stream_.BytesMoved() - moved;
+    if (got < std::min(bytes, loop_.Scratch().size())) return;
+    moved += got;
+  }
+}
+
 void PeerLink::Read(size_t bytes_max) {
   if (!stream_.Read([this](std::string_view input) { return TakeFrames(input); }, bytes_max)) {
-    const TlsSession* tls = stream_.tls();
-    if (tls != nullptr && !tls->error().empty()) owner_.OnRefused(*this, tls->error());
-    Close();
+    OnInputEnded();
   }
+}
+
+void PeerLink::OnInputEnded() {
+  const TlsSession* tls = stream_.tls();
+  if (tls != nullptr && !tls->error().empty()) owner_.OnRefused(*this, tls->error());
+  Close();
 }
 
 size_t PeerLink::TakeFrames(std::string_view input) {

@@ -78,6 +78,8 @@ class PeerLink final : private Watcher {
   ServerId claimed_server() const { return handshake_.hello().from.server; }
   bool closed() const { return closed_; }
   bool HasPeerClosed() { return stream_.socket().HasPeerClosed(); }
+  // See Stream::Hold().
+  std::shared_ptr<const char[]> Hold(std::string_view input) const { return stream_.Hold(input); }
   // What it has carried and lost since the last call.
   LinkCounts TakeCounts();
 
@@ -85,6 +87,8 @@ class PeerLink final : private Watcher {
   void OnReady(Readiness ready) override;
   void Introduce(NodeId peer, Lane lane);
   void Read(size_t bytes_max);
+  void ReadBulkFrames();
+  void OnInputEnded();
   size_t TakeFrames(std::string_view input);
   bool TakePayload(std::string_view payload);
   bool TakePiece(const Piece& piece);

@@ -154,7 +154,8 @@ void BulkRelay::OnMessage(NodeId from, const Message& message) {
   Conveyor<Delivery>& inbound = docks_[relayed->to_shard].inbound;
   Delivery* delivery = inbound.Borrow();
   if (delivery == nullptr) return;
-  delivery->Unpack({from.server, relayed->from_shard}, relayed->messages);
+  delivery->Unpack({from.server, relayed->from_shard}, relayed->messages,
+                   mesh_.Hold(relayed->messages));
   inbound.Send(delivery);
 }
 

@@ -14,16 +14,17 @@ constexpr size_t kCostOfCopyingARecord = 3;
 
 }  // namespace
 
-void Delivery::Unpack(NodeId from, std::string_view encoded) {
+void Delivery::Unpack(NodeId from, std::string_view encoded, std::shared_ptr<const char[]> held) {
   from_ = from;
-  encoded_ = encoded;
+  held_ = std::move(held);
+  if (held_ == nullptr) encoded = copied_.assign(encoded);
   messages_.clear();
   costs_.clear();
   taken_ = 0;
   runs_.clear();
   filled_ = false;
   std::string_view bytes;
-  for (std::string_view unread = encoded_; Decode(unread, bytes);) {
+  for (std::string_view unread = encoded; Decode(unread, bytes);) {
     std::optional<Message> message = DecodeMessage(bytes);
     if (!message) return;
     auto* chunk = std::get_if<SlotChunk>(&messages_.emplace_back(*std::move(message)));

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <deque>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -19,8 +20,9 @@ namespace gimbal {
 //   the shard             Borrow()                  merges each TakeSlice(), and Settle()
 class Delivery {
  public:
-  // Decodes the messages up to the first that is malformed, and surveys their records.
-  void Unpack(NodeId from, std::string_view encoded);
+  // Decodes the messages up to the first that is malformed, and surveys their records. The
+  // bytes are copied, unless they are `held`.
+  void Unpack(NodeId from, std::string_view encoded, std::shared_ptr<const char[]> held = nullptr);
   void Borrow(Store& store);
   void FillBlocks();
   // The next messages, as many as can be merged in one slice.
@@ -43,7 +45,9 @@ class Delivery {
   // The shard's, as of this delivery's last round. If it is out of date the shard hashes again.
   HashSecret secret_;
   NodeId from_;
-  std::string encoded_;
+  // One of these has the bytes.
+  std::shared_ptr<const char[]> held_;
+  std::string copied_;
   std::vector<Message> messages_;
   std::vector<size_t> costs_;  // Of each message.
   size_t taken_ = 0;

@@ -15,11 +15,47 @@ namespace {
 
 constexpr size_t kEntriesPerStep = 2048;
 
-// A pile is sorted by counting so many bits of its hashes, which leaves a few entries in the
-// fullest bucket, and then by insertion. Fewer entries, or fuller buckets, get an ordinary sort.
-constexpr int kBucketBits = 11;
-constexpr size_t kCountedEntriesMin = 128;
-constexpr uint16_t kBucketEntriesMax = 16;
+// A pile is sorted by counting two bytes of its hashes, which leaves a few entries out of order,
+// and then by insertion. Fewer entries, or crowded hashes, get an ordinary sort.
+constexpr size_t kCountedEntriesMin = 64;
+constexpr size_t kCountedEntriesMax = UINT16_MAX;
+
+// Returns false, with the entries in some order, if that takes more steps than there are entries.
+bool SortByInsertion(std::span<IndexEntry> entries) {
+  size_t steps_left = entries.size();
+  for (size_t next = 1; next < entries.size(); ++next) {
+    for (size_t at = next; at > 0 && entries[at - 1].Hash() > entries[at].Hash(); --at) {
+      if (steps_left-- == 0) return false;
+      std::swap(entries[at - 1], entries[at]);
+    }
+  }
+  return true;
+}
+
+// By the two bytes of their hashes that follow the `shared_bits`. It overwrites `scratch`.
+void SortByCounting(std::span<const IndexEntry> from, int shared_bits, IndexEntry* scratch,
+                    IndexEntry* to) {
+  const auto high = [=](const IndexEntry& entry) { return entry.Hash() << shared_bits >> 24; };
+  const auto low = [=](const IndexEntry& entry) {
+    return entry.Hash() << shared_bits >> 16 & 0xFF;
+  };
+  std::array<uint16_t, 256> high_starts{};
+  std::array<uint16_t, 256> low_starts{};
+  for (const IndexEntry& entry : from) {
+    ++high_starts[high(entry)];
+    ++low_starts[low(entry)];
+  }
+  uint16_t high_sum = 0;
+  uint16_t low_sum = 0;
+  for (size_t byte = 0; byte < 256; ++byte) {
+    high_sum += std::exchange(high_starts[byte], high_sum);
+    low_sum += std::exchange(low_starts[byte], low_sum);
+  }
+  for (const IndexEntry& entry : from) scratch[low_starts[low(entry)]++] = entry;
+  for (const IndexEntry& entry : std::span(scratch, from.size())) {
+    to[high_starts[high(entry)]++] = entry;
+  }
+}
 
 }  // namespace
 
@@ -84,7 +120,10 @@ void IndexBuild::Deal(std::span<const BulkRun::Entry> entries, uint32_t segment)
   for (const auto [hash, offset] : entries) {
     const size_t pile = uint64_t{hash} >> shift;
     if (sizes[pile] < capacity) [[likely]] {
-      std::construct_at(cells + pile * capacity + sizes[pile]++, hash, Location{segment, offset});
+      IndexEntry* const cell = cells + pile * capacity + sizes[pile]++;
+      // There are too many piles for the processor to see that each is written in order.
+      PrefetchToWrite(reinterpret_cast<const char*>(cell) + kCacheLineBytes, 1);
+      std::construct_at(cell, hash, Location{segment, offset});
     } else {
       leftovers_.push_back({hash, {segment, offset}});
     }
@@ -103,10 +142,11 @@ size_t IndexBuild::DraftNextTable() {
   Sort(Pile(first));
   if (depth < pile_bits_) Sort(Pile(first + 1));
   const size_t cost = 1 + sorted_.size();
+  const auto are_twins = [](const IndexEntry& a, const IndexEntry& b) {
+    return a.Hash() == b.Hash();
+  };
   for (auto twin = sorted_.begin();
-       (twin = std::ranges::adjacent_find(twin, sorted_.end(), {}, &IndexEntry::Hash)) !=
-       sorted_.end();
-       ++twin) {
+       (twin = std::adjacent_find(twin, sorted_.end(), are_twins)) != sorted_.end(); ++twin) {
     leftovers_.push_back(*twin);
     std::memset(static_cast<void*>(&*twin), IndexEntry::kEmpty, sizeof(IndexEntry));
   }
@@ -117,27 +157,15 @@ size_t IndexBuild::DraftNextTable() {
   return cost;
 }
 
-void IndexBuild::Sort(std::span<const IndexEntry> pile) {
+void IndexBuild::Sort(std::span<IndexEntry> pile) {
   sorted_.insert(sorted_.end(), pile.begin(), pile.end());
   const std::span out = std::span(sorted_).last(pile.size());
-  const auto bucket_of = [bits = pile_bits_](const IndexEntry& entry) {
-    return entry.Hash() << bits >> (32 - kBucketBits);
-  };
-  if (pile.size() < kCountedEntriesMin) return void(std::ranges::sort(out, {}, &IndexEntry::Hash));
-  std::array<uint16_t, size_t{1} << kBucketBits> starts{};
-  for (const IndexEntry& entry : pile) ++starts[bucket_of(entry)];
-  uint16_t fullest = 0;
-  for (uint16_t sum = 0; uint16_t & start : starts) {
-    fullest = std::max(fullest, start);
-    sum += std::exchange(start, sum);
+  if (pile.size() >= kCountedEntriesMin) {
+    CHECK(pile.size() <= kCountedEntriesMax);
+    SortByCounting(out, pile_bits_, pile.data(), out.data());
+    if (SortByInsertion(out)) return;
   }
-  if (fullest > kBucketEntriesMax) return void(std::ranges::sort(out, {}, &IndexEntry::Hash));
-  for (const IndexEntry& entry : pile) out[starts[bucket_of(entry)]++] = entry;
-  for (size_t next = 1; next < out.size(); ++next) {
-    for (size_t at = next; at > 0 && out[at - 1].Hash() > out[at].Hash(); --at) {
-      std::swap(out[at - 1], out[at]);
-    }
-  }
+  std::ranges::sort(out, {}, &IndexEntry::Hash);
 }
 
 }  // namespace gimbal

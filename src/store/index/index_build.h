@@ -53,8 +53,8 @@ class IndexBuild {
   void Deal(std::span<const BulkRun::Entry> entries, uint32_t segment);
   std::span<IndexEntry> Pile(size_t number) const;
   size_t DraftNextTable();
-  // Appends them to `sorted_`.
-  void Sort(std::span<const IndexEntry> pile);
+  // Appends them to `sorted_`, and spoils the pile.
+  void Sort(std::span<IndexEntry> pile);
 
   size_t size_ = 0;
   std::deque<Batch> batches_;

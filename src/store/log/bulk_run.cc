@@ -1,8 +1,10 @@
 #include "store/log/bulk_run.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
+#include "base/copy_past_cache.h"
 #include "store/log/slot_log.h"
 #include "store/record/first_expiry.h"
 
@@ -10,6 +12,7 @@ namespace gimbal {
 namespace {
 
 constexpr size_t kUsualRecordBytesMin = 192;
+constexpr size_t kHeadersAhead = 8;
 
 }  // namespace
 
@@ -38,14 +41,18 @@ void BulkRun::Rehash(const HashSecret& secret) {
 
 BulkRun::Piece BulkRun::CutPiece(std::string_view run) {
   Piece piece{.first_entry = static_cast<uint32_t>(entries_.size())};
+  std::array<std::string_view, SlotLog::kSegmentRecordsMax> keys;
   uint32_t size = 0;
   while (piece.records < SlotLog::kSegmentRecordsMax && EncodedRecord::Starts(run.substr(size))) {
     const EncodedRecord encoded(run.data() + size);
     if (size > 0 && size + encoded.Size() > SlotLog::kSegmentBytesMax) break;
     const Record record = encoded.Decode();
-    entries_.push_back({IndexHashOf(secret_, record.key), size});
+    // Each header tells where the next is, and records are mostly as long as their neighbours.
+    __builtin_prefetch(run.data() + size + kHeadersAhead * encoded.Size());
+    // Field by field: a whole view would be read back from two stores, and wait for both.
+    keys[piece.records++] = {record.key.bytes.data(), record.key.bytes.size()};
+    entries_.emplace_back().offset = size;
     size += encoded.Size();
-    ++piece.records;
     piece.versions.Cover(record.version);
     if (record.IsTombstone()) {
       piece.tombstone_bytes += encoded.Size();
@@ -61,6 +68,11 @@ BulkRun::Piece BulkRun::CutPiece(std::string_view run) {
     }
     piece.key_value_bytes += record.key.bytes.size() + record.value.size();
   }
+  std::array<uint64_t, SlotLog::kSegmentRecordsMax> hashes;
+  HashEach(secret_, std::span(keys).first(piece.records), hashes.data());
+  for (uint32_t i = 0; i < piece.records; ++i) {
+    entries_[piece.first_entry + i].hash = IndexHashOf(hashes[i]);
+  }
   piece.bytes = run.substr(0, size);
   piece.sorted = std::ranges::is_sorted(EntriesOf(piece), {}, &Entry::hash);
   return piece;
@@ -74,7 +86,7 @@ size_t BulkRun::Bytes() const {
 
 void BulkRun::FillBlocks() {
   for (const Piece& piece : pieces_) {
-    if (piece.block) piece.bytes.copy(piece.block.Data(), piece.bytes.size());
+    if (piece.block) CopyPastCache(piece.bytes, piece.block.Data());
   }
 }
 

@@ -37,8 +37,9 @@ inline uint64_t HashOf(const Key& key) {
 
 // What a slot's index keeps of a key. The index is sorted by it, so keys are scanned in this order,
 // and the servers of a cluster share the secret.
+inline uint32_t IndexHashOf(uint64_t keyed_hash) { return static_cast<uint32_t>(keyed_hash >> 32); }
 inline uint32_t IndexHashOf(const HashSecret& secret, const Key& key) {
-  return static_cast<uint32_t>(HashWith(secret, key.bytes) >> 32);
+  return IndexHashOf(HashWith(secret, key.bytes));
 }
 
 // A hash that is the same in every process. A client can make it collide, so it must not place keys
