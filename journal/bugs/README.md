@@ -71,7 +71,6 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A write outlived its deadline at a frozen machine](bug-a-write-outlived-its-deadline-at-a-frozen-machine.md) | partly fixed | a false alarm brings the deadlines already given nearer by its length; one more load for each write with a deadline, not measured |
 |  | [An import missed writes to its source, and a file that was cut](bug-an-import-missed-later-writes-and-a-cut-file.md) | partly fixed | a rehearsal while writers run exits with 1 |
 |  | [An import went past a failed command](bug-an-import-went-past-a-failed-command.md) | partly fixed | a deletion that follows other keys' writes [waits for them](bug-an-import-waited-at-every-removal.md); see also the table |
-|  | [An overload that filled the links got sound members replaced](bug-an-overload-got-sound-members-replaced.md) | open; a fix was undone | none yet |
 |  | [A replaced owner gives a stale read after all its clocks stood still](bug-an-owner-whose-clocks-all-stood-still-reads-stale.md) | open | none |
 |  | [A `ONCE` without `@born` runs again after its 60 s](bug-an-undated-once-runs-again-after-a-minute.md) | open | none |
 |  | [Answers about bases flooded a slow link](bug-answers-about-bases-flooded-a-slow-link.md) | partly fixed | a shard that starts over 256 copies at once hears of their bases later, by one round trip or sync for a slot that has been written and by up to 17 for the others, of 200 ms at most each |
@@ -447,6 +446,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A ONCE that was born an hour ago ran](bug-an-old-name-still-ran.md) | fixed | a caller whose clock is over 75 s behind gets `UNCERTAIN` in every slot, with a time that it may use |
 |  | [An old salvage kept a backup out](bug-an-old-salvage-kept-a-backup-out.md) | fixed | after a further recovery, or with a salvage of 0.2.0, keys that were deleted before the cut come back from the backup |
 |  | [A standby of 0.2.0 never parted a tablet with a fourth member](bug-an-old-standby-never-parted-a-fourth-member.md) | fixed | a tablet with a log member is stored twice in etcd, and such an update copies the map once; not measured |
+|  | [An overload that filled the links got sound members replaced](bug-an-overload-got-sound-members-replaced.md) | fixed | in an overload, a cut of a single link is acted on after up to 30 s |
 |  | [An owner read behind its backup](bug-an-owner-read-behind-its-backup.md) | fixed | none |
 |  | [A log member that only the coordinator could not hear was declared down](bug-an-unheard-log-member-was-declared-down.md) | fixed | none |
 |  | [A third machine that the coordinator could not hear got no writes](bug-an-unheard-third-machine-got-no-writes.md) | fixed | a server that the coordinator cannot hear or dial may be seated, so its next fault holds those tablets up; not measured |

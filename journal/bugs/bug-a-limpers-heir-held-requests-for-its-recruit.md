@@ -8,7 +8,7 @@
 One proposal made a backup the owner and seated a recruit. A new owner holds requests until it has reached all its members. If its link to the recruit was broken, and nobody had tried it, that lasted until the verdict on the link.
 
 An owner that stays goes on serving meanwhile. So the heir now first changes places with the limper, and the next proposal seats the recruit.
-The refused work did that always, which lengthens every replacement by a handover over the limper's slow links. Here it is done only if the two share no tablet that serves, since any other link is being pinged already.
+The refused work did that always, which lengthens every replacement by a handover over the limper's slow links. It was at first done here only if the two shared no tablet that serves, and now is always.
 
 The test is `Crowd.ALimpersHeirOwnsItsTabletBeforeItTriesAStranger`.
 

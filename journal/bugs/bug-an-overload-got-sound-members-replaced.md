@@ -1,12 +1,14 @@
 # An overload that filled the links got sound members replaced
 
 - Row: F17
-- State: open; a fix was undone
+- State: fixed
 - Found by: a run at full size, in [the refused feature work](../the-refused-feature-work.md)
-- Cost: none yet
+- Cost: in an overload, a cut of a single link is acted on after up to 30 s
 
 The servers' reports are small and have connections of their own, so they went on arriving while the links between servers stalled. The detector knew congestion only as a crowd of unheard servers.
 It gave each link 5 s, or 0.2 s among five servers, and then replaced one end of it. The recruit's links were just as full.
+
+[Slowness is now first a lack of capacity](../slowness-is-a-lack-of-capacity.md).
 
 ## The fix that was undone
 

@@ -142,15 +142,15 @@ Tally TwoServersCutFromTheirPeersCostUnder2s(World& world) {
 constexpr Shape kManyInZones{.servers = 21, .zones = 3};
 
 std::vector<Script> KnownOverloadStories() {
+  return {{"a-link-that-fills-up-again-changes-no-member", ALinkThatFillsUpAgainChangesNoMember}};
+}
+
+std::vector<Script> OverloadStories() {
   return {{"an-overload-of-many-links-changes-no-member", AnOverloadOfManyChangesNoMember,
            kManyInZones},
           {"an-overload-of-few-links-changes-no-member", AnOverloadOfFewChangesNoMember},
           {"a-long-overload-of-few-links-changes-no-member", ALongOverloadOfFewChangesNoMember},
-          {"a-link-that-fills-up-again-changes-no-member", ALinkThatFillsUpAgainChangesNoMember}};
-}
-
-std::vector<Script> OverloadStories() {
-  return {{"a-crash-in-an-overload-is-acted-on", ACrashInAnOverloadIsActedOn, kManyInZones},
+          {"a-crash-in-an-overload-is-acted-on", ACrashInAnOverloadIsActedOn, kManyInZones},
           {"a-cut-in-an-overload-is-repaired", ACutInAnOverloadIsRepaired, kManyInZones}};
 }
 

@@ -169,14 +169,15 @@ ServerStatus DescribeServer(const Context& context, const ServerInfo& info) {
   if (status.disk.stopping) status.disk.closed = info.has_saved;
   if (heard == nullptr || status.info.state == ServerState::kDown) return status;
   status.silent = IsSilent(context, info.id);
-  status.unreachable = context.detector.IsUnreachable(info.id);
+  const Fitness fitness = context.FitnessOf(info.id);
+  status.unreachable = !fitness.is_reachable;
   for (const ServerId peer : context.detector.CutOffFrom(info.id)) {
     if (context.map().IsLive(peer)) status.cut_off_from.push_back(context.Server(peer).name);
   }
   std::ranges::sort(status.cut_off_from);
   status.lacks_rebuilt_map =
       heard->map_version > 0 && heard->cluster == context.map().former_cluster();
-  status.limping = context.detector.IsLimping(info.id);
+  status.limping = fitness.pace == Pace::kLimping;
   status.memory_used = heard->memory_used;
   status.coordinators_reached = heard->shards.front().report.coordinators_reached;
   for (const Reports::Shard& shard : heard->shards) {

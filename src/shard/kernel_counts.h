@@ -12,6 +12,8 @@ class KernelCounts {
 
   // How long the thread has been on a CPU, in all.
   virtual Duration CpuTime() = 0;
+  // What all the threads of its process have sent, in all.
+  virtual uint64_t BytesSent() = 0;
   // How many it has a connection to.
   virtual uint16_t CountCoordinators() = 0;
   // Adds what its connections to other servers have carried and lost since the last call.

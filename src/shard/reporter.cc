@@ -273,18 +273,21 @@ void Reporter::SendLatency(Instant now) {
 }
 
 void Reporter::SendLinks(Instant now) {
-  const auto growth = [](Duration total, Duration& reported) {
+  const auto growth = [](auto total, auto& reported) {
     return total - std::exchange(reported, total);
   };
   const Duration period = now - std::exchange(links_reported_at_, now);
   Duration overloaded = growth(meters_.backlog_time, backlog_time_reported_);
   LinkCountsByServer counts;
   tablets_.peers().TakeLinkCounts(counts);
+  uint64_t sent = 0;
   if (kernel_ != nullptr) {
+    sent = growth(kernel_->BytesSent(), bytes_sent_reported_);
     overloaded = std::min(overloaded, growth(kernel_->CpuTime(), cpu_time_reported_));
     kernel_->TakeLinkCounts(counts);
   }
-  LinkReport report{.overloaded = overloaded >= kOverloadedShare * period};
+  LinkReport report{.overloaded = overloaded >= kOverloadedShare * period,
+                    .sent_per_second = static_cast<uint64_t>(sent / Seconds(period))};
   for (const auto& [peer, link] : counts) report.links.push_back({peer, link});
   if (!report.links.empty()) Broadcast(std::move(report));
 }

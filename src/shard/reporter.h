@@ -89,6 +89,7 @@ class Reporter {
   Instant links_reported_at_;
   Duration backlog_time_reported_{};
   Duration cpu_time_reported_{};
+  uint64_t bytes_sent_reported_ = 0;
 };
 
 }  // namespace gimbal

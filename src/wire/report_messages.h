@@ -256,7 +256,11 @@ struct LinkReport {
   // It had a CPU, and yet fell behind its input. Its round trips then show only how busy it is.
   bool overloaded = false;
   std::vector<Link> links;
-  GIMBAL_FIELDS(overloaded, links)
+  // By all the threads of its server, to clients and peers alike.
+  uint64_t sent_per_second = 0;
+  // It has held its clients back for lack of room on its link, which keeps its round trips short.
+  bool link_is_full = false;
+  GIMBAL_FIELDS(overloaded, links, sent_per_second, link_is_full)
 };
 
 // To a peer whose map is newer, from a shard that the coordinator has not reached.

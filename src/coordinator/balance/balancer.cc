@@ -59,11 +59,13 @@ Context Balancer::ContextForPlans() {
 
 // It copies nothing, and so need not yield to a repair.
 void Balancer::RelieveOfHotKeys() {
-  if (!hot_key_relief_.Observe() || !context_.map().balancer_on() ||
-      context_.detector.network() >= NetworkState::kDisrupted) {
+  if (!hot_key_relief_.Observe() || context_.detector.network() >= NetworkState::kDisrupted) {
     return;
   }
-  Plan plan(context_, context_.operations->Pinned(), Plan::Pace::kLimited);
+  // Otherwise a limping server could hide behind the slots that an operator has just given it.
+  const bool spares_pins = context_.detector.paces().excesses().empty();
+  Plan plan(context_, spares_pins ? context_.operations->Pinned() : std::vector<SlotRange>(),
+            Plan::Pace::kLimited);
   hot_key_relief_.AddTo(plan);
   plan.CarryOut(moves_);
 }
@@ -172,6 +174,10 @@ void Balancer::PlanLevels(Plan& plan) {
   const auto pulled_by = [&](const Trigger& trigger) {
     return [&](NodeId id) { return asked_ || trigger.pulled.contains(id); };
   };
+  // A full link comes first, and waits for no trigger, unless all of them are full.
+  if (!context_.detector.paces().lacks_capacity()) {
+    PlanServers(plan, kWork, [&](NodeId id) { return context_.IsFull(id.server); });
+  }
   if (!draining) PlanServers(plan, kData, pulled_by(memory_));
   PlanServers(plan, kWork, pulled_by(work_));
   PlanServers(plan, kOwnersWork, pulled_by(owners_work_));

@@ -84,7 +84,7 @@ std::optional<Nodes> MembersApart(const Plan& plan, const Tablet& tablet, const 
       tablet, parting.slots, kept, Placement::Need::kOptional, tablet.members);
   if (members && IsOnFewerMachines(context, tablet.members, *members)) return members;
   kept.push_back(plan.placement().BackupShard(parting.taker, tablet));
-  if (context.detector.IsAccused(parting.taker) || context.detector.AnyBroken(kept)) {
+  if (!context.FitnessOf(parting.taker).MayJoin() || context.detector.AnyBroken(kept)) {
     return std::nullopt;
   }
   return kept;
@@ -130,7 +130,7 @@ std::vector<Neighbours> FindUnevenNeighbours(const Context& context) {
   std::map<std::string_view, std::vector<std::pair<double, const ServerInfo*>>> machines;
   for (const ServerInfo* server : context.Willing()) {
     const Reports::Server* heard = context.reports.Find(server->id);
-    if (heard == nullptr || context.detector.IsShaky(server->id)) continue;
+    if (heard == nullptr || context.FitnessOf(server->id).contact > Contact::kSteady) continue;
     const double budget = std::max<double>(1, server->memory_budget);
     machines[server->host].emplace_back(static_cast<double>(heard->memory_committed) / budget,
                                         server);

@@ -20,6 +20,9 @@ constexpr double kHotShareMin = 0.25;
 constexpr double kNearlyAsHot = 0.25;
 // So that relieving one server does not saturate the next.
 constexpr double kLoadOfAnHeirMax = 0.75;
+// Nothing says how much more an heir's link would carry. So in one relief it gets only this share
+// of the slow server's work.
+constexpr double kShareOfAnHeirMax = 0.08;
 
 }  // namespace
 
@@ -40,10 +43,13 @@ class HotKeyRelief::Shedding {
       all += WorkOf(tablet.slots);
       if (IsSaturated(tablet)) of_saturated += WorkOf(tablet.slots);
     }
-    if (all == 0 || to_shed_ < kHotShareMin * of_saturated) return false;
+    if (heat_.excess > 0) to_shed_ = heat_.excess * all;
+    piece_ = kShareOfAnHeirMax * all;
+    if (all == 0 || (heat_.excess == 0 && to_shed_ < kHotShareMin * of_saturated)) return false;
     load_of_work_ = MeanLoadOf(id_) * context_.Server(id_).shards / all;
-    reason_ =
-        fmt::format("a hot key in slot {} saturates {}", heat_.hottest, context_.Server(id_).name);
+    const std::string& name = context_.Server(id_).name;
+    reason_ = heat_.hottest ? fmt::format("a hot key in slot {} saturates {}", *heat_.hottest, name)
+                            : name + " is slow, and has more to do than the others";
 
     std::vector<Plan::Stock*> stocks = plan_.StocksOn(id_);
     std::erase_if(stocks, [&](const auto* stock) { return stock->tablet->Owner().server != id_; });
@@ -65,14 +71,23 @@ class HotKeyRelief::Shedding {
 
   // Each is one hot slot, or all the slots up to one.
   SlotRange HeadOf(SlotRange slots) const {
+    if (heat_.excess > 0) return PieceOf(slots);
     const auto hot = heat_.work.lower_bound(slots.first);
     if (hot == heat_.work.end() || hot->first > slots.last) return slots;
     return {slots.first, static_cast<Slot>(std::max<int>(slots.first, hot->first - 1))};
   }
   SlotRange TailOf(SlotRange slots) const {
-    if (HeadOf(slots) == slots) return slots;
+    if (heat_.excess > 0 || HeadOf(slots) == slots) return HeadOf(slots);
     const Slot hot = std::prev(heat_.work.upper_bound(slots.last))->first;
     return {static_cast<Slot>(std::min<int>(slots.last, hot + 1)), slots.last};
+  }
+
+  SlotRange PieceOf(SlotRange slots) const {
+    double work = 0;
+    for (const Slot slot : slots.Each()) {
+      if ((work += WorkOf({slot, slot})) >= piece_) return {slots.first, slot};
+    }
+    return slots;
   }
 
   double WorkOf(SlotRange slots) const {
@@ -93,7 +108,7 @@ class HotKeyRelief::Shedding {
   }
 
   bool HandOver(Plan::Stock& stock, SlotRange slots) {
-    if (to_shed_ <= 0 || slots.Contains(heat_.hottest)) return false;
+    if (to_shed_ <= 0 || (heat_.hottest && slots.Contains(*heat_.hottest))) return false;
     if (slots != stock.slots && !plan_.HasRoomForATablet()) return false;
     const Tablet& tablet = *stock.tablet;
     const double work = WorkOf(slots);
@@ -105,6 +120,9 @@ class HotKeyRelief::Shedding {
           taken_[heir.server] + work * load_of_work_ / context_.Server(heir.server).shards;
       const double load = std::max(MeanLoadOf(heir.server), context_.latencies.LoadOf(heir));
       if (load + taken > kLoadOfAnHeirMax || !plan_.MayTakeMore(heir.server)) continue;
+      if (context_.IsFull(heir.server) || (heat_.excess > 0 && given_[heir.server] > piece_ / 2))
+        continue;
+      given_[heir.server] += work;
       taken_[heir.server] = taken;
       to_shed_ -= work;
       plan_.Step(stock, slots, OwnedBy(heir, tablet.members), reason_);
@@ -119,6 +137,8 @@ class HotKeyRelief::Shedding {
   const Heat& heat_;
   std::map<ServerId, double>& taken_;
   double to_shed_ = 0;
+  double piece_ = 0;
+  std::map<ServerId, double> given_;
   // The share of one thread's time that a unit of work takes.
   double load_of_work_ = 0;
   std::string reason_;
@@ -128,7 +148,8 @@ std::map<ServerId, HotKeyRelief::Heat> HotKeyRelief::FindHeat() const {
   std::map<ServerId, Heat> found;
   for (const ShardsHotKey& key : context_.latencies.HotKeys(Latencies::kLoadWindow)) {
     const Tablet* tablet = context_.map().FindTablet(key.slot);
-    if (tablet == nullptr || tablet->Owner() != key.shard) continue;
+    if (tablet == nullptr || tablet->Owner() != key.shard || !context_.map().balancer_on())
+      continue;
     found[key.shard.server].work[key.slot] += WorkAtOwner(key.traffic);
   }
   for (auto& [id, heat] : found) {
@@ -142,12 +163,15 @@ std::map<ServerId, HotKeyRelief::Heat> HotKeyRelief::FindHeat() const {
       if (context_.latencies.IsSaturated({id, i})) heat.saturated_shards.insert(i);
     }
   }
+  for (const auto& [id, excess] : context_.detector.paces().excesses())
+    found[id] = {.excess = excess};
   return found;
 }
 
 bool HotKeyRelief::IsDue(ServerId id) const {
   const auto tried = tried_at_.find(id);
-  return !heat_.at(id).saturated_shards.empty() && context_.map().IsLive(id) &&
+  return (heat_.at(id).excess > 0 || !heat_.at(id).saturated_shards.empty()) &&
+         context_.map().IsLive(id) &&
          (tried == tried_at_.end() || context_.clock.Now() >= tried->second + kReliefShowsWithin);
 }
 

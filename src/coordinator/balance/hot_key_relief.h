@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -12,6 +13,7 @@ namespace gimbal::coordination {
 // A key that saturates one server would saturate any other, so it stays where it is. The server
 // hands its other slots to their backups, which copies nothing. This goes by the latest latency
 // reports, since the smoothed load takes seconds to show a key. See journal/hot-keys.md.
+// A server that is slow for its traffic is relieved in the same way: see Paces::excesses().
 class HotKeyRelief {
  public:
   explicit HotKeyRelief(const Context& context) : context_(context) {}
@@ -25,10 +27,12 @@ class HotKeyRelief {
  private:
   // What a server owns of hot keys.
   struct Heat {
-    Slot hottest = 0;
+    std::optional<Slot> hottest;
     // By slot, for the hottest and those that come near it.
     std::map<Slot, double> work;
     std::set<uint16_t> saturated_shards;
+    // The share of its work that it must give up even without them.
+    double excess = 0;
   };
   class Shedding;
 

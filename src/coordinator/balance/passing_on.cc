@@ -34,7 +34,7 @@ Shedding ChooseLargestToPassOn(Plan& plan, ServerId giver, const std::vector<Pla
     }
     members = Substitute(plan, tablet, members, giver, part->taker);
     if (!memory.WouldAccept(part->taker, part->slots, kCopies) ||
-        context.detector.IsAccused(part->taker) || context.detector.IsLimping(part->taker) ||
+        !context.FitnessOf(part->taker).MayJoin() || context.AnyLimps({{part->taker}}) ||
         context.detector.AnyBroken(members) ||
         !plan.MayBeginACopy(*stock, members, Plan::Errand::kSafety)) {
       continue;
@@ -64,7 +64,8 @@ std::optional<Nodes> Replace(const Plan& plan, const Tablet& tablet, SlotRange s
 Nodes TakersByRoom(const Plan& plan) {
   Nodes takers;
   for (const ServerInfo* server : plan.context().Willing()) {
-    if (!plan.context().detector.IsShaky(server->id)) takers.push_back({server->id});
+    if (plan.context().FitnessOf(server->id).contact == Contact::kSteady)
+      takers.push_back({server->id});
   }
   std::ranges::stable_sort(takers, std::greater(),
                            [&](NodeId taker) { return plan.census().memory().Room(taker.server); });

@@ -26,6 +26,9 @@ constexpr int kCopyingPerShardMax = 2;
 constexpr size_t kShardsPerGentleCopy = 16;
 constexpr size_t kGentleCopiesMin = 4;
 
+// Of its share of the data.
+constexpr double kFilledFrom = 0.8;
+
 // A server in maintenance can be away for a day, and its neighbours' work must be evened out.
 constexpr Duration kAbsenceDiscountedFor = 10min;
 
@@ -53,7 +56,7 @@ Plan::Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pa
       willing_(context.Willing()),
       tablets_max_(TabletsMax(context.map())) {
   std::erase_if(willing_,
-                [&](const ServerInfo* server) { return context.detector.IsLimping(server->id); });
+                [&](const ServerInfo* server) { return context.AnyLimps({{server->id}}); });
   for (const ServerInfo* server : willing_) {
     shards_ += server->shards;
     // Enough to fill one new server with all its shards.
@@ -183,6 +186,15 @@ bool Plan::MayBeginACopy(const Stock& stock, const Nodes& members, Errand errand
     return false;
   }
   if (errand <= Errand::kRelief && census().HasRequests()) {
+    // A copy adds to a full link at either end. But a server that has been added must be filled.
+    const auto is_full = [&](NodeId node) { return context_.IsFull(node.server); };
+    const auto is_filled = [&](NodeId node) {
+      return census().Fullness(node.server) > kFilledFrom * census().mean_fullness();
+    };
+    if (std::ranges::any_of(newcomers, is_filled) &&
+        (std::ranges::any_of(newcomers, is_full) || std::ranges::any_of(old, is_full))) {
+      return false;
+    }
     // Relief has room of its own, or it would wait for a whole zone to be filled.
     const size_t extra = errand == Errand::kRelief ? gentle_copies_max_ / 2 : 0;
     if (copying_to_balance_ >= gentle_copies_max_ + extra) return false;

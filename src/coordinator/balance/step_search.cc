@@ -231,7 +231,7 @@ bool StepSearch::IsAllowed(const Run& run, const Nodes& to) const {
   const Nodes newcomers = NotIn(run.units, to);
   const auto is_unfit = [&](NodeId unit) {
     return (within_ == nullptr && !plan_.MayTakeMore(unit.server)) ||
-           context_.detector.IsShaky(unit.server);
+           context_.FitnessOf(unit.server).contact > Contact::kSteady;
   };
   const ServerId owner = to.front().server;
   if (owner != run.units.front().server && !plan_.MayTakeMore(owner)) return false;

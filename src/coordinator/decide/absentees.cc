@@ -151,6 +151,8 @@ void Absentees::ReviewAbsences() {
     // Its plan says how long it may be away, but not how long its disk may keep it from leaving.
     const bool has_yet_to_restart =
         context_.Server(id).absence == PlannedAbsence::kRestart && context_.map().IsLive(id);
+    // A copy would only add to the traffic that keeps it away.
+    if (context_.IsFull(id) && absence.awaited_since) absence.awaited_since = context_.clock.Now();
     if (!absence.is_excused || has_yet_to_restart) continue;
     absence.awaited_since.reset();
     absence.is_given_up = false;
@@ -256,16 +258,12 @@ std::optional<Tablet> Absentees::ReviewWaits(const Tablet& tablet) {
   return next;
 }
 
-bool Absentees::IsFit(ServerId id) const {
-  return context_.IsWilling(id) && !context_.detector.IsAccused(id) &&
-         !context_.detector.IsLimping(id);
-}
-
 std::optional<NodeId> Absentees::FindClaimant(const Tablet& tablet, NodeId absentee) {
   const ServerId id = absentee.server;
   const Absence& absence = AbsenceOf(id);
   // A new process has no fault to outgrow, and the tablet is being copied meanwhile.
-  if (absence.successor && IsFit(*absence.successor)) {
+  if (absence.successor && context_.FitnessOf(*absence.successor).MayJoin() &&
+      !context_.AnyLimps({{*absence.successor}})) {
     for (const Holder& holder : HoldersOf(context_, tablet.slots)) {
       const bool is_recent = holder.holding.complete && holder.holding.epoch >= tablet.settled;
       if (holder.node.server == absence.successor && is_recent) return holder.node;
@@ -276,7 +274,7 @@ std::optional<NodeId> Absentees::FindClaimant(const Tablet& tablet, NodeId absen
       return NodeId{next.id, static_cast<uint16_t>(absentee.shard % next.shards)};
     }
   }
-  if (!IsFit(id) || context_.detector.AnswersSlowly(id)) return std::nullopt;
+  if (!context_.FitnessOf(id).MayReturn()) return std::nullopt;
   const Duration probation =
       absence.relapses == 0
           ? kBackFor
@@ -327,7 +325,8 @@ void Absentees::RestoreOwners() {
     const std::optional<Nodes> members = InOrderOf(context_, layout, tablet.members);
     if (!members || tablet.Owner() == members->front()) return true;
     const ServerId owner = members->front().server;
-    if (!IsFit(owner) || context_.detector.addresses().IsUnproven(owner)) return false;
+    if (!context_.FitnessOf(owner).MayReturn() || context_.detector.addresses().IsUnproven(owner))
+      return false;
     Mark("coordinator.restored_an_owner");
     context_.events.Add("repair", "{} go back to their owner, {}", Describe(slots), layout.front());
     restored.push_back(Propose(tablet, slots, *members));

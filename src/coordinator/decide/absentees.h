@@ -61,7 +61,6 @@ class Absentees {
   // The tablet with the waits that it should have now, if it has others.
   std::optional<Tablet> ReviewWaits(const Tablet& tablet);
 
-  bool IsFit(ServerId id) const;
   // The absentee or its successor, if that may have the seat now.
   std::optional<NodeId> FindClaimant(const Tablet& tablet, NodeId absentee);
   std::optional<Tablet> Recall(const Tablet& tablet);

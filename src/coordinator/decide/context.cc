@@ -40,7 +40,8 @@ Nodes Context::Live(const Nodes& nodes) const {
 bool Context::AllLive(const Nodes& nodes) const { return Live(nodes).size() == nodes.size(); }
 
 bool Context::AnyLimps(const Nodes& nodes) const {
-  return std::ranges::any_of(nodes, [&](NodeId node) { return detector.IsLimping(node.server); });
+  return std::ranges::any_of(
+      nodes, [&](NodeId node) { return FitnessOf(node.server).pace == Pace::kLimping; });
 }
 
 bool Context::IsRunning(ServerId id) const {
@@ -70,8 +71,10 @@ bool Context::HasSaved(ServerId id) const {
          (server != nullptr && std::ranges::all_of(server->shards, is_closed));
 }
 
-bool Context::IsWilling(ServerId id) const {
-  return Server(id).state == ServerState::kUp && reports.Hears(id) && !detector.IsUnreachable(id);
+Fitness Context::FitnessOf(ServerId id) const {
+  Fitness fitness = detector.FitnessOf(id);
+  fitness.is_willing = fitness.is_willing && Server(id).state == ServerState::kUp;
+  return fitness;
 }
 
 std::vector<const ServerInfo*> Context::Willing() const {

@@ -58,8 +58,9 @@ struct Context {
   bool HasStopped(ServerId id) const;
   // It has closed its disk, with everything saved.
   bool HasSaved(ServerId id) const;
-  // Up, not draining, heard and reachable: fit to be given new work.
-  bool IsWilling(ServerId id) const;
+  Fitness FitnessOf(ServerId id) const;
+  bool IsFull(ServerId id) const { return detector.paces().Of(id) == Pace::kFull; }
+  bool IsWilling(ServerId id) const { return FitnessOf(id).is_willing; }
   std::vector<const ServerInfo*> Willing() const;
 
   // In slot order: at least the tablets that are unsettled, or have a member down or a link broken.

@@ -207,7 +207,7 @@ absl::Status InitTablets(const Context& context, size_t servers, size_t tablets_
   if (up < servers) {
     std::string why = fmt::format("{} of {} servers are up", up, servers);
     for (const auto& [id, server] : map.servers()) {
-      if (!context.detector.IsUnreachable(id)) continue;
+      if (context.detector.FitnessOf(id).is_reachable) continue;
       why += fmt::format("; {} cannot be reached at {}:{}, so check its --host", server.name,
                          server.host, server.port);
     }

@@ -32,7 +32,7 @@ HeirSearch::HeirSearch(const Context& context, const Placement& placement)
     if (server.state == ServerState::kUp) up_.push_back({id});
     const bool is_unsteady = !context.IsWilling(id) || server.absence != PlannedAbsence::kNone;
     if (is_unsteady) unsteady_.push_back({id});
-    if (is_unsteady || context.detector.IsAccusedWithoutCause(id)) unfit_.push_back({id});
+    if (is_unsteady || context.FitnessOf(id).contact == Contact::kSilent) unfit_.push_back({id});
   }
 }
 
@@ -49,7 +49,7 @@ HeirSearch::Result HeirSearch::Find(const Tablet& tablet, NodeId leaver, bool re
   }
   const NodeId heir = kept.front();
   if (leaver != tablet.Owner() || Includes(tablet.filling, heir) ||
-      context_.IsLeaving(heir.server) || context_.detector.IsUnreachable(heir.server)) {
+      context_.IsLeaving(heir.server) || !context_.FitnessOf(heir.server).is_reachable) {
     return {.lacks_an_heir = true};
   }
   return {BestThree(context_.map(), OwnedBy(heir, tablet.members)), /*lacks_an_heir=*/true};

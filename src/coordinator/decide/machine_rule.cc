@@ -32,7 +32,7 @@ bool IsHeard(const Context& context, ServerId id) {
 // A seat for any other would stop the writes, so its machine counts as one that has crashed.
 bool CouldServeWith(const Context& context, ServerId id, const Nodes& members) {
   const FailureDetector& detector = context.detector;
-  return IsHeard(context, id) && !detector.IsAccusedWithoutCause(id) &&
+  return IsHeard(context, id) && context.FitnessOf(id).contact < Contact::kSilent &&
          !detector.addresses().IsUnreachableNewcomer(id) && detector.Reaches(id, members);
 }
 

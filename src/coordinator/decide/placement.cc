@@ -177,19 +177,19 @@ std::optional<Placement::Rank> Placement::RankOf(ServerId id, const Vacancy& sea
     return used < machines_ && (draining || context_.map().CountMachines(joined) == used ||
                                 (overflow > 0 && seat.need != Need::kStandIn && !would_accept()));
   };
-  const bool shaky = context_.detector.IsShaky(id);
+  const Fitness fitness = context_.FitnessOf(id);
+  const bool shaky = fitness.contact > Contact::kSteady;
   Rank rank{
-      .unheard = !context_.reports.Hears(id) || context_.detector.IsAccused(id) ||
-                 context_.detector.IsUnreachable(id),
+      .unheard = fitness.contact >= Contact::kCutOff || !fitness.is_reachable,
       .is_cut_off = shaky && ((need == Need::kVital && context_.detector.CountBroken(id) > 0) ||
                               Planted("machines.mended_link_outweighs_a_machine")),
       .adds_no_machine = machines_ < live_.size() && adds_no_machine(),
       .shaky = shaky,
       .overflow = overflow / std::max<double>(1, server.memory_budget),
       .draining = draining,
-      .got_no_data = context_.reports.LatelyGotNoData(id),
-      .limping = context_.detector.IsLimping(id),
+      .limping = fitness.pace == Pace::kLimping,
       .crowding = Crowding(context_, joined),
+      .pace = fitness.pace,
       .lacks_most = need == Need::kRelief && lacking > size / 2,
       .among_neighbours = AreNeighbours(joined),
       .strains_peers = StrainsPeers(joined),

@@ -101,9 +101,9 @@ class Placement {
     // The share of its budget by which the copy would cut into its room to serve.
     double overflow = 0;
     bool draining = false;
-    bool got_no_data = false;
     bool limping = false;
     int crowding = 0;
+    Pace pace = Pace::kBrisk;
     bool lacks_most = false;
     bool among_neighbours = false;
     bool strains_peers = false;

@@ -1,7 +1,5 @@
 #include "coordinator/decide/repair.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <map>
 #include <ranges>
@@ -191,7 +189,7 @@ std::vector<Tablet> RelieveOfMemory(const Context& context, Placement& placement
 // Its peers do reach it, or the epoch would not have started. So a firewall is in the way.
 bool HasAnUndialledLogMember(const Context& context, const Tablet& tablet) {
   return !tablet.log_members.empty() && context.IsSound(tablet) &&
-         context.detector.IsUnreachable(tablet.log_members.front().server) &&
+         !context.FitnessOf(tablet.log_members.front().server).is_reachable &&
          !Planted("machines.firewall_keeps_copies_away");
 }
 
@@ -201,18 +199,6 @@ std::optional<Nodes> ApartOnItsLogMember(const Context& context, const Placement
   const NodeId taker = tablet.log_members.front();
   if (placement.census().memory().RoomAfter(taker.server, tablet.slots) < 0) return std::nullopt;
   return WithASharersSeat(context.map(), tablet.members, tablet, taker);
-}
-
-// Both ways, between the members of epochs that have started.
-absl::flat_hash_set<std::pair<ServerId, ServerId>> LinksInUse(const ClusterMap& map) {
-  absl::flat_hash_set<std::pair<ServerId, ServerId>> links;
-  for (const Tablet& tablet : map.tablets()) {
-    if (!tablet.started) continue;
-    for (const NodeId one : tablet.members) {
-      for (const NodeId other : tablet.members) links.emplace(one.server, other.server);
-    }
-  }
-  return links;
 }
 
 // Nothing of the frozen tablet's past counts any more but the cuts, and those who have their
@@ -368,9 +354,14 @@ void Repair::ReplaceALeaver(Placement& placement, const HeirSearch& search, cons
 
 void Repair::ReplaceLimpers() {
   const Addresses& addresses = context_.detector.addresses();
-  if (!context_.detector.IsAnyLimping() && !addresses.IsAnyUnreachable()) return;
+  const auto is_limping = [&](ServerId id) {
+    return context_.detector.paces().Of(id) == Pace::kLimping;
+  };
+  if (std::ranges::none_of(context_.map().servers() | std::views::keys, is_limping) &&
+      !addresses.IsAnyUnreachable())
+    return;
   const auto limps = [&](NodeId node) {
-    return context_.detector.IsLimping(node.server) || addresses.IsUnreachableNewcomer(node.server);
+    return is_limping(node.server) || addresses.IsUnreachableNewcomer(node.server);
   };
   // Any other that is unreachable may only be behind a firewall, and keeps its copies. But clients
   // need no more than the owner, and passing that on copies nothing.
@@ -387,7 +378,6 @@ void Repair::ReplaceLimpers() {
   }
   if (cases.empty()) return;
   Placement placement(context_);
-  const auto tried = LinksInUse(context_.map());
   for (const Tablet& tablet : cases) {
     const auto found = std::ranges::find_if(tablet.members, limps);
     const NodeId limper = found == tablet.members.end() ? tablet.Owner() : *found;
@@ -402,21 +392,19 @@ void Repair::ReplaceLimpers() {
                           !Includes(tablet.filling, heir) &&
                           context_.detector.Reaches(heir.server, AllInTheLog(tablet));
     // A new owner holds every request until it has reached its recruit, while one that stays goes
-    // on serving. So if their link is untried, the heir first changes places with the limper.
-    if (has_heir && (stays || (tablet.members.size() == kCopies &&
-                               !tried.contains({heir.server, members->back().server})))) {
+    // on serving. So the heir first changes places with the limper.
+    if (has_heir && (stays || tablet.members.size() == kCopies)) {
       members = OwnedBy(heir, tablet.members);
     } else if (stays) {
       continue;
     }
-    const bool is_limping = context_.detector.IsLimping(limper.server);
-    const bool may_return = is_limping || Includes(*members, limper);
-    Replace(
-        placement, tablet,
-        {may_return ? absentees_.ProposeAfterFault(tablet, *members)
-                    : Propose(tablet, tablet.slots, *members)},
-        context_.Server(limper.server).name + (is_limping ? " is limping" : " cannot be reached"),
-        Urgency::kOptional);
+    const bool may_return = is_limping(limper.server) || Includes(*members, limper);
+    Replace(placement, tablet,
+            {may_return ? absentees_.ProposeAfterFault(tablet, *members)
+                        : Propose(tablet, tablet.slots, *members)},
+            context_.Server(limper.server).name +
+                (is_limping(limper.server) ? " is limping" : " cannot be reached"),
+            Urgency::kOptional);
   }
 }
 

@@ -35,6 +35,8 @@ std::vector<Straggler> Stragglers::Find() {
     if (!context_.IsSound(tablet)) continue;
     if (const std::optional<NodeId> full = FindOutOfMemory(tablet)) {
       found.push_back({tablet, *full, Straggler::Cause::kOutOfMemory});
+    } else if (context_.detector.paces().lacks_capacity()) {
+      continue;  // Reports and data are then held up everywhere.
     } else if (const std::optional<NodeId> unheard = FindUnheard(tablet)) {
       found.push_back({tablet, *unheard, Straggler::Cause::kUnheard});
     } else if (const std::optional<NodeId> starved = FindWithoutData(tablet)) {

@@ -75,16 +75,14 @@ NodeId ChooseOwner(const Context& context, const Census& census, const Tablet& t
                    const Nodes& survivors) {
   const bool stalled = IsOverdue(context, tablet);
   return *std::ranges::min_element(survivors, {}, [&](NodeId node) {
-    const bool doubtful = !context.reports.Hears(node.server) ||
-                          context.detector.IsAccused(node.server) ||
-                          (stalled && node == tablet.Owner());
+    const Fitness fitness = context.FitnessOf(node.server);
+    const bool doubtful =
+        fitness.contact >= Contact::kCutOff || (stalled && node == tablet.Owner());
     // An owner that serves stays, even if it is filling: clients need not be redirected.
     const bool serving = tablet.started && node == tablet.Owner();
-    return std::tuple(IsCutOffFromThePast(context, tablet, node), doubtful,
-                      context.detector.IsUnreachable(node.server),
-                      context.detector.IsLimping(node.server), !serving,
-                      Includes(tablet.filling, node), node != tablet.Owner(),
-                      context.detector.addresses().IsUnproven(node.server),
+    return std::tuple(IsCutOffFromThePast(context, tablet, node), doubtful, !fitness.is_reachable,
+                      fitness.pace == Pace::kLimping, !serving, Includes(tablet.filling, node),
+                      node != tablet.Owner(), context.detector.addresses().IsUnproven(node.server),
                       census.RankAsHeir(node.server, tablet));
   });
 }
@@ -145,7 +143,7 @@ std::optional<Nodes> RecruitAroundAHub(
     std::erase_if(candidates, [&](const ServerInfo* server) {
       const ServerId id = server->id;
       return NodeOn(tablet.members, id) || context.IsLeaving(id) ||
-             context.detector.IsAccusedWithoutCause(id) ||
+             context.FitnessOf(id).contact == Contact::kSilent ||
              !find_hub({members[0], members[1], {id}});
     });
     const std::optional<ServerId> recruit = placement.BestOf(candidates, tablet, members);
@@ -184,11 +182,7 @@ size_t CountZones(const Context& context, const Nodes& nodes) {
 // move that an operator wants.
 bool GainsAZoneForFree(const Context& context, const Tablet& tablet, const Nodes& chosen,
                        const Nodes& nodes) {
-  const auto is_sound = [&](NodeId node) {
-    const ServerId id = node.server;
-    return context.IsWilling(id) && !context.detector.IsAccused(id) &&
-           !context.detector.IsShaky(id) && !context.detector.IsLimping(id);
-  };
+  const auto is_sound = [&](NodeId node) { return context.FitnessOf(node.server).IsSound(); };
   const Nodes complete = NotIn(tablet.filling, tablet.members);
   return tablet.IsBalancing() && CountZones(context, nodes) > CountZones(context, chosen) &&
          !IsOnFewerMachines(context, nodes, chosen) &&
@@ -243,7 +237,7 @@ std::optional<Nodes> BackToADonor(const Context& context, const Census& census,
   for (const NodeId donor : NotIn(tablet.partial_donors, tablet.donors)) {
     const ServerId id = donor.server;
     if (NodeOn(tablet.members, id) || !LackTheMachineOf(context, kept, id) ||
-        !context.reports.Hears(id) || context.detector.IsAccusedWithoutCause(id)) {
+        context.FitnessOf(id).contact == Contact::kSilent) {
       continue;
     }
     const Nodes three = {kept[0], kept[1], donor};
@@ -265,7 +259,7 @@ std::optional<Nodes> BackToADonor(const Context& context, const Census& census,
 }
 
 bool MayBeAHub(const Context& context, const Tablet& tablet, NodeId member) {
-  return !context.detector.IsUnreachable(member.server) &&
+  return context.FitnessOf(member.server).is_reachable &&
          !IsCutOffFromThePast(context, tablet, member);
 }
 
@@ -289,16 +283,19 @@ std::optional<Nodes> ChooseMembers(const Context& context, const Placement& plac
                    std::ranges::any_of(NotIn(tablet.members, *linked), lacks_room));
   std::optional<Nodes> best = hub_is_better ? around : linked;
   if (!context.detector.IsAnyBroken()) return best;
-  if (best && MustAwaitAHub(context, tablet, *best)) best.reset();
+  const bool may_do = best && !MustAwaitAHub(context, tablet, *best);
   // After a stall no hub is tried while there is another way.
-  if (best && (context.map().CountMachines(*best) >= kCopies || IsOverdue(context, tablet))) {
+  if (may_do && (context.map().CountMachines(*best) >= kCopies || IsOverdue(context, tablet))) {
     return best;
   }
   if (auto apart = ApartAroundAHub(context, placement, tablet)) return apart;
   // A leaver that has no heir keeps its seat, and its machine, beside a broken link too.
   const auto is_missed = [&](NodeId node) { return LackTheMachineOf(context, *best, node.server); };
-  if (best && around && std::ranges::any_of(*around, is_missed)) return around;
-  if (best) return best;
+  if (best && around && std::ranges::any_of(*around, is_missed) &&
+      !MustAwaitAHub(context, tablet, *around)) {
+    return around;
+  }
+  if (may_do) return best;
   return RecruitAroundAHub(context, placement, tablet, [&](const Nodes& three) {
     return MustAwaitAHub(context, tablet, three) ? std::nullopt : FindHub(context, tablet, three);
   });
@@ -340,7 +337,7 @@ Nodes KeptApart(const Context& context, const Placement& placement, const Tablet
       if (is_better && !context.detector.AnyBroken(nodes)) chosen = nodes;
     };
     for (const NodeId spare : NotIn(chosen, tablet.members)) {
-      if (!context.IsWilling(spare.server) || context.detector.IsAccused(spare.server)) continue;
+      if (!context.FitnessOf(spare.server).MayJoin()) continue;
       Nodes joined = others;
       joined.push_back(spare);
       take_if_better(joined);

@@ -196,7 +196,7 @@ class ThirdMachines {
   bool MayBeGone(ServerId id) const {
     const FailureDetector& detector = context_.detector;
     if (detector.addresses().IsUnreachableNewcomer(id)) return true;
-    if (context_.reports.Hears(id)) return detector.IsAccusedWithoutCause(id);
+    if (context_.reports.Hears(id)) return context_.FitnessOf(id).contact == Contact::kSilent;
     return detector.IsAccused(id) || detector.VerdictOn(id) != ServerVerdict::kUp ||
            context_.reports.Unheard(id) <= kUnwitnessedTimeout;
   }
@@ -245,14 +245,14 @@ class ThirdMachines {
                    : !HasCopyOn(context_, tablet, context_.Server(seated.server).host);
       if (is_needed && MayTakeTheLog(seated.server, tablet)) return {seated};
     }
-    const FailureDetector& detector = context_.detector;
     std::erase_if(others,
                   [&](const ServerInfo* server) { return !MayTakeTheLog(server->id, tablet); });
     if (others.empty()) return {};
     const ServerId best =
         std::ranges::min(others, {}, [&](const ServerInfo* server) {
-          return std::tuple(!context_.IsWilling(server->id), detector.IsShaky(server->id),
-                            detector.IsLimping(server->id),
+          const Fitness fitness = context_.FitnessOf(server->id);
+          return std::tuple(!fitness.is_willing, fitness.contact > Contact::kSteady,
+                            fitness.pace == Pace::kLimping,
                             given_[server->id] - memory().Room(server->id));
         })->id;
     given_[best] += memory().SizeOf(tablet.slots);

@@ -36,8 +36,7 @@ void Seat(const Context& context, const Tablet& tablet, const Nodes& wanted, siz
     if (members.size() == count_max || NodeOn(members, node.server)) continue;
     members.push_back(node);
     const bool may_return = Includes(tablet.donors, node) && !NodeOn(tablet.members, node.server) &&
-                            context.IsWilling(node.server) &&
-                            !context.detector.IsAccused(node.server);
+                            context.FitnessOf(node.server).MayJoin();
     if (!(Includes(tablet.members, node) || may_return) || context.detector.AnyBroken(members)) {
       members.pop_back();
     }

@@ -90,7 +90,10 @@ std::optional<std::string> FindShortfall(const Context& context, const Operation
       return fmt::format("{} are in operation {}", slots(),
                          static_cast<uint64_t>(tablet.operation));
     }
-    if (map.CountCompleteCopies(tablet) < kCopies && map.IsRestoring(tablet)) {
+    // A stand-in and its absentee have one copy between them, and no source waits to free its own.
+    const bool only_waits = tablet.filling == tablet.stand_ins && context.AnyLimps(tablet.donors) &&
+                            tablet.donors == tablet.absentees;
+    if (map.CountCompleteCopies(tablet) < kCopies && map.IsRestoring(tablet) && !only_waits) {
       return DescribeRepair(context, tablet, tablet.slots.Intersect(move.request.slots));
     }
     if (!is_there) return slots() + " have yet to set out again";
@@ -123,10 +126,10 @@ std::optional<std::string> FindObstacle(const Context& context, const Tablet& ta
     if (server.state != ServerState::kUp) {
       return fmt::format("{} is {}", server.name, NameOf(server.state));
     }
-    if (context.detector.IsLimping(server.id)) return server.name + " is limping";
-    if (context.detector.IsUnreachable(server.id) ||
-        (context.reports.Unheard(server.id) > kTargetUnheardMax &&
-         context.reports.Hears(tablet.Owner().server))) {
+    const Fitness fitness = context.FitnessOf(server.id);
+    if (fitness.pace == Pace::kLimping) return server.name + " is limping";
+    if (!fitness.is_reachable || (context.reports.Unheard(server.id) > kTargetUnheardMax &&
+                                  context.reports.Hears(tablet.Owner().server))) {
       return server.name + " cannot be reached";
     }
     if (IsFull(context, server, size)) return server.name + " has run out of memory";

@@ -25,8 +25,9 @@ absl::Status CheckTarget(const Context& context, const MoveRequest& request) {
   if (target->state != ServerState::kUp) {
     return Refusal("{} is {}", request.to, NameOf(target->state));
   }
-  if (context.detector.IsLimping(target->id)) return Refusal("{} is limping", request.to);
-  if (context.detector.IsUnreachable(target->id)) {
+  const Fitness fitness = context.FitnessOf(target->id);
+  if (fitness.pace == Pace::kLimping) return Refusal("{} is limping", request.to);
+  if (!fitness.is_reachable) {
     return Refusal("{} cannot be reached at its address", request.to);
   }
   if (!context.reports.Hears(target->id)) {
@@ -79,6 +80,12 @@ class Planner {
   absl::StatusOr<Leg> PlanAgain(Leg leg) {
     const Tablet& old = *context_.map().FindTablet(leg.slots.first);
     if (absl::Status status = CheckTablet(context_, old); !status.ok()) return status;
+    // A backup that limps is out for 15 s or more, so its stand-in gets the seat for good.
+    for (size_t i = 0; i < std::min(old.stand_ins.size(), old.absentees.size()); ++i) {
+      if (!context_.AnyLimps({old.absentees[i]}) || NodeOn(leg.to, old.stand_ins[i].server))
+        continue;
+      std::ranges::replace(leg.to, old.absentees[i], old.stand_ins[i]);
+    }
     const bool is_repaired = HasOnlyCompleteCopies(old);
     if (!is_repaired && !MayTakeFromItsRepair(old, leg)) {
       return Refusal("{}", DescribeRepair(context_, old, leg.slots));

@@ -45,6 +45,8 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     bool flushed = false;
     // Its pings take a hundred times as long as the others'. It takes `pings_` to show that.
     bool limps = false;
+    // A second, at the slots that it owns.
+    double reads = 0;
     // Of each shard, apart from the reads of `clients_`.
     double load = 0;
     Duration read_latency = 100us;
@@ -140,6 +142,8 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
 
   // Whether servers report the round trips of their links.
   bool pings_ = false;
+  // How many of `requests_` fill a server's link, if any do. A queue then forms in front of it.
+  double reads_per_link_ = 0;
   uint64_t bytes_per_slot_ = 1000;
   // A slot has all its bytes once it has kRecordsPerSlot records. Adding one takes a write.
   static constexpr uint32_t kRecordsPerSlot = 1000;
@@ -182,7 +186,7 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
   void Step();
   void SendReports(Server& server);
   void SendLatency(Server& server);
-  void SendLinks(const Server& server);
+  void SendLinks(Server& server);
   void Deliver(const Server& server, uint16_t shard, const Message& message);
   void Describe(const Server& server, const Tablet& tablet, NodeId node, Report& report);
   bool Reaches(const Server& from, ServerId to, Duration within);

@@ -231,11 +231,21 @@ void Rig::SendReports(Server& server) {
   if (pings_) SendLinks(server);
 }
 
-void Rig::SendLinks(const Server& server) {
-  LinkReport report;
+void Rig::SendLinks(Server& server) {
+  constexpr double kBytesPerRead = 1000;
+  server.reads = 0;
+  for (const Tablet* tablet : TabletsOf(server)) {
+    if (reads_per_link_ == 0 || tablet->Owner().server != server.info.id) continue;
+    for (const Slot slot : tablet->slots.Each()) server.reads += requests_(slot);
+  }
+  const auto queues = [&](const Server& end) { return end.reads > reads_per_link_; };
+  LinkReport report{.sent_per_second = static_cast<uint64_t>(
+                        kBytesPerRead * std::min(server.reads, reads_per_link_))};
   for (const auto& [id, peer] : servers_) {
+    if (!peer.running) continue;
+    const uint32_t queued_us = (queues(server) ? 30'000 : 0) + (queues(peer) ? 30'000 : 0);
     report.links.push_back(
-        {id, {.pings = 1, .ping_us = server.limps || peer.limps ? 20'000U : 200U}});
+        {id, {.pings = 1, .ping_us = queued_us + (server.limps || peer.limps ? 20'000U : 200U)}});
   }
   Deliver(server, 0, report);
 }

@@ -17,17 +17,7 @@ constexpr Duration kLongSilence = 2 * kUnheard;
 constexpr Duration kHeldUpCountsFor = 10min;
 constexpr Duration kLongSilenceCountsFor = 2500ms;
 constexpr Duration kBrokenLinkCountsFor = 10s;
-// For each limp in a row. A server that cannot bear its load gets it back at once, and soon
-// relapses.
-constexpr Duration kLimpCountsFor = 1min;
-
-bool IsFilling(const Reports::Server& server) {
-  return std::ranges::any_of(server.shards, [](const Reports::Shard& shard) {
-    return std::ranges::any_of(shard.report.copy_sizes, [](const CopySize& size) {
-      return size.bytes_whole > 0 && !size.lacks_memory;
-    });
-  });
-}
+constexpr Duration kQueueCountsFor = 1min;
 
 bool AnyShardIsPrompt(const Reports::Server* server, Instant now) {
   return server != nullptr && std::ranges::any_of(server->shards, [&](const Reports::Shard& shard) {
@@ -53,10 +43,12 @@ std::optional<Duration> Track(std::optional<Instant>& since, bool is_so, Instant
 }  // namespace
 
 void FailureDetector::Take(NodeId from, const Report& report) {
-  NoteHeldUp(from.server, reports_.Find(from.server)->shards[from.shard].held_up);
+  const Instant now = clock_.Now();
+  const Duration held_up = reports_.Find(from.server)->shards[from.shard].held_up;
+  if (held_up >= kHeldUpMin) report_held_up_at_ = now;
+  NoteHeldUp(from.server, held_up);
   if (report.map_version > 0) NoteStall(report.interval);
 
-  const Instant now = clock_.Now();
   std::map<ServerId, Complaint> renewed;
   for (const ServerId accused : report.silent) renewed[accused] = {now, now};
   if (const auto old = complaints_.extract(from)) {
@@ -101,6 +93,8 @@ void FailureDetector::NoteStall(Duration between_reports) {
 }
 
 void FailureDetector::Review(const ClusterMap& map) {
+  paces_.Review();
+  network_.lacks_capacity = paces_.lacks_capacity();
   MatchComplaints();
   AccuseThoseApart(map);
   SilentServers servers = FindSilentServers(map);
@@ -109,7 +103,6 @@ void FailureDetector::Review(const ClusterMap& map) {
   ReviewServers(std::move(servers));
   ReviewLinks(map, std::move(links));
   addresses_.Review(map);
-  if (clock_.Now() >= period_ends_at_) ReviewSpeeds();
 }
 
 void FailureDetector::MatchComplaints() {
@@ -157,6 +150,7 @@ void FailureDetector::AccuseThoseApart(const ClusterMap& map) {
 
 FailureDetector::SilentServers FailureDetector::FindSilentServers(const ClusterMap& map) const {
   SilentServers silent;
+  const bool reports_queue = report_held_up_at_ > clock_.Now() - kQueueCountsFor;
   for (const auto& [id, server] : map.servers()) {
     const Duration unheard = reports_.Unheard(id);
     if (server.state == ServerState::kDown || unheard < kLate) continue;
@@ -165,7 +159,8 @@ FailureDetector::SilentServers FailureDetector::FindSilentServers(const ClusterM
                   .has_witness = false,
                   .holds_nothing = !map.tablets().empty(),
                   .hung_up = reports_.HasHungUp(id),
-                  .partly_heard = AnyShardIsPrompt(reports_.Find(id), clock_.Now())};
+                  .partly_heard = AnyShardIsPrompt(reports_.Find(id), clock_.Now()),
+                  .is_only_full = reports_queue && IsFull(id) && !IsMute(id)};
   }
   if (silent.empty()) return silent;
   const auto is_heard = [&](NodeId node) { return reports_.Hears(node.server); };
@@ -194,8 +189,14 @@ FailureDetector::SilentLinks FailureDetector::FindSilentLinks() const {
                                      reports_.Find(accused)->steady_since});
       const Instant until = std::min(complaint.last_at, reports_.HeardAt(accused));
       if (until <= from) continue;
-      silent.emplace(std::minmax(accuser, accused),
-                     LinkEvidence{until - from, from - complaint.first_at});
+      const Link link = std::minmax(accuser, accused);
+      LinkEvidence evidence{until - from, from - complaint.first_at};
+      if ((IsFull(accuser) || IsFull(accused)) && !IsMute(accuser) && !IsMute(accused) &&
+          !broken_.contains(link)) {
+        evidence.silent = std::min(evidence.silent, paces_.Unanswered(link));
+        evidence.is_only_full = true;
+      }
+      silent.emplace(link, evidence);
     }
   }
   return silent;
@@ -205,13 +206,15 @@ FailureDetector::SilentLinks FailureDetector::FindSilentLinks() const {
 size_t FailureDetector::CountFaults(const SilentServers& servers, const SilentLinks& links) const {
   std::set<ServerId> ends;
   for (const auto& [link, evidence] : links) {
-    if (!broken_.contains(link) && !ends.contains(link.first) && !ends.contains(link.second)) {
+    if (broken_.contains(link) || evidence.is_only_full) continue;
+    if (!ends.contains(link.first) && !ends.contains(link.second)) {
       ends.insert({link.first, link.second});
     }
   }
   return ends.size() / 2 + std::ranges::count_if(servers, [](const auto& entry) {
            const ServerEvidence& server = entry.second;
-           return server.accused && server.unheard >= kUnheard && !server.hung_up;
+           return server.accused && server.unheard >= kUnheard && !server.hung_up &&
+                  !server.is_only_full;
          });
 }
 
@@ -252,7 +255,7 @@ bool FailureDetector::IsSilenceConfined(const ClusterMap& map, const SilentServe
   for (const auto& [link, evidence] : links) {
     const LinkEnds ends{map.FindServer(link.first), map.FindServer(link.second)};
     if (ends.first == nullptr || ends.second == nullptr) return false;
-    if (!broken_.contains(link)) unexplained.push_back(ends);
+    if (!broken_.contains(link) && !evidence.is_only_full) unexplained.push_back(ends);
   }
   return AreConfined(unexplained, silent, heard);
 }
@@ -266,12 +269,12 @@ void FailureDetector::ReviewNetwork(const ClusterMap& map, const SilentServers& 
     events_.Add("network", "the network has been steady for {} minutes", kHeldUpCountsFor / 1min);
   }
   const bool was_congested = network_.state == NetworkState::kCongested;
-  NetworkEvidence evidence{
-      .faults = CountFaults(servers, links),
-      .long_silences = CountLongSilences(),
-      .held_up_messages = held_up_at_ || stalled_again_at_ > now - kHeldUpCountsFor,
-      .confined = IsSilenceConfined(map, servers),
-      .was_congested = was_congested};
+  NetworkEvidence evidence{.faults = CountFaults(servers, links),
+                           .long_silences = CountLongSilences(),
+                           .held_up_messages = held_up_at_ || network_.lacks_capacity ||
+                                               stalled_again_at_ > now - kHeldUpCountsFor,
+                           .confined = IsSilenceConfined(map, servers),
+                           .was_congested = was_congested};
   for (const auto& [id, server] : map.servers()) {
     if (server.state == ServerState::kDown) continue;
     ++evidence.servers;
@@ -333,52 +336,16 @@ void FailureDetector::ReviewLinks(const ClusterMap& map, SilentLinks links) {
   }
 }
 
-void FailureDetector::ReviewSpeeds() {
-  period_ends_at_ = clock_.Now() + kSpeedPeriod;
-  std::erase_if(speeds_, [&](const auto& entry) {
-    const bool is_gone = reports_.Find(entry.first) == nullptr || reports_.HasHungUp(entry.first);
-    if (is_gone) limping_.erase(entry.first);
-    return is_gone;
-  });
-  std::map<ServerId, SpeedEvidence> period = link_quality_.EndPeriod();
-  std::erase_if(period, [&](const auto& entry) { return reports_.Find(entry.first) == nullptr; });
-  answering_slowly_.clear();
-  size_t suspects = 0;
-  for (auto& [id, latest] : period) {
-    if (HasSlowRoundTrips(latest, IsLimping(id))) answering_slowly_.insert(id);
-    latest.filling = IsFilling(*reports_.Find(id));
-    const Speed speed = JudgeSpeed(latest, IsLimping(id));
-    LimpEvidence& evidence = speeds_[id].evidence;
-    if (speed != Speed::kExcused) {
-      evidence.slow_periods = evidence.slow_periods << 1 | (speed == Speed::kSlow ? 1 : 0);
-    }
-    if (IsSuspectedOfLimping(evidence)) ++suspects;
+Fitness FailureDetector::FitnessOf(ServerId id) const {
+  const bool is_heard = reports_.Hears(id);
+  Fitness fitness{.pace = paces_.Of(id), .is_reachable = !addresses_.IsUnreachable(id)};
+  fitness.is_willing = is_heard && fitness.is_reachable;
+  if (!is_heard || IsAccused(id)) {
+    fitness.contact = is_heard && CountBroken(id) > 0 ? Contact::kCutOff : Contact::kSilent;
+  } else if (broken_at_.contains(id) || reports_.LatelyGotNoData(id)) {
+    fitness.contact = Contact::kShaky;
   }
-  for (const auto& [id, latest] : period) ReviewLimp(id, latest, suspects, period.size());
-}
-
-void FailureDetector::ReviewLimp(ServerId id, const SpeedEvidence& latest, size_t suspects,
-                                 size_t servers) {
-  auto& [evidence, changed_at] = speeds_.at(id);
-  const Duration unchanged_for = clock_.Now() - changed_at;
-  if (IsLimping(id)) evidence.limping_for = unchanged_for;
-  if (JudgeLimping(evidence, suspects, servers) == IsLimping(id)) return;
-
-  changed_at = clock_.Now();
-  const std::string& name = reports_.Find(id)->info.name;
-  if (limping_.erase(id) > 0) {
-    Mark("coordinator.limp_ended");
-    evidence.limping_for.reset();
-    return events_.Add("server", "{} is no longer limping", name);
-  }
-  Mark("coordinator.found_a_limp");
-  limping_.insert(id);
-  evidence.limps = unchanged_for < kLimpCountsFor * evidence.limps ? evidence.limps + 1 : 1;
-  events_.Add("server",
-              "{} is limping: a round trip takes {:.1f} ms and {:.1f}% of packets are lost, "
-              "against {:.1f} ms and {:.1f}% for the others",
-              name, 1e3 * Seconds(latest.round_trip), 100 * latest.loss,
-              1e3 * Seconds(latest.typical_round_trip), 100 * latest.typical_loss);
+  return fitness;
 }
 
 ServerVerdict FailureDetector::VerdictOn(ServerId id) const {

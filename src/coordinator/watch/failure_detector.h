@@ -9,7 +9,7 @@
 #include "base/time.h"
 #include "coordinator/event_log.h"
 #include "coordinator/watch/addresses.h"
-#include "coordinator/watch/link_quality.h"
+#include "coordinator/watch/paces.h"
 #include "coordinator/watch/reports.h"
 #include "coordinator/watch/verdict.h"
 #include "wire/cluster_map.h"
@@ -28,28 +28,19 @@ class FailureDetector {
 
   // Call it with each report that Reports has taken.
   void Take(NodeId from, const Report& report);
-  void Take(NodeId from, const LinkReport& report) { link_quality_.Take(from.server, report); }
+  void Take(NodeId from, const LinkReport& report) { paces_.Take(from.server, report); }
   void TakeDial(ServerId id, bool reached) { addresses_.TakeDial(id, reached); }
   void SetNewcomers(std::set<ServerId> recorded) { addresses_.SetNewcomers(std::move(recorded)); }
   void Review(const ClusterMap& map);
 
   NetworkState network() const { return network_.state; }
   ServerVerdict VerdictOn(ServerId id) const;
+  // Planners ask Context::FitnessOf(), which also knows whether it is up.
+  Fitness FitnessOf(ServerId id) const;
   // A shard has lately called it silent.
   bool IsAccused(ServerId id) const { return accused_.contains(id); }
-  // No broken link explains that, so it may be dead.
-  bool IsAccusedWithoutCause(ServerId id) const { return IsAccused(id) && CountBroken(id) == 0; }
-  // It is up, but has been much slower than the others, and is not yet known to be well again.
-  bool IsLimping(ServerId id) const { return limping_.contains(id); }
-  bool IsAnyLimping() const { return !limping_.empty(); }
-  // Its round trips were slow in the latest period, which may be no more than a hiccup.
-  bool AnswersSlowly(ServerId id) const { return answering_slowly_.contains(id); }
-  // It reports, but it does not answer at the address that it announces, so clients could not use
-  // it.
-  bool IsUnreachable(ServerId id) const { return addresses_.IsUnreachable(id); }
   const Addresses& addresses() const { return addresses_; }
-  // It has, or lately had, a broken link, so it may well have others that nobody has tried.
-  bool IsShaky(ServerId id) const { return broken_at_.contains(id); }
+  const Paces& paces() const { return paces_; }
 
   bool IsBroken(ServerId a, ServerId b) const { return broken_.contains(std::minmax(a, b)); }
   bool AnyBroken(const Nodes& nodes) const;
@@ -61,19 +52,11 @@ class FailureDetector {
   bool Reaches(ServerId id, const Nodes& nodes) const;
 
  private:
-  using Link = std::pair<ServerId, ServerId>;
-
   struct Complaint {
     Instant first_at;
     Instant last_at;
     // The accused has complained of the accuser too, which a server that was paused does not.
     bool mutual = false;
-  };
-
-  struct SpeedHistory {
-    LimpEvidence evidence;
-    // When it last began or ceased to limp.
-    Instant changed_at;
   };
 
   // A link has an entry for each shard that complains of it.
@@ -83,6 +66,8 @@ class FailureDetector {
   void NoteHeldUp(ServerId server, Duration held_up);
   void NoteStall(Duration between_reports);
   void MatchComplaints();
+  bool IsFull(ServerId id) const { return paces_.Of(id) == Pace::kFull; }
+  bool IsMute(ServerId id) const { return paces_.Unanswered(id) >= kMuteAfter; }
   void AccuseThoseApart(const ClusterMap& map);
   SilentServers FindSilentServers(const ClusterMap& map) const;
   SilentLinks FindSilentLinks() const;
@@ -93,8 +78,6 @@ class FailureDetector {
   void ReviewNetwork(const ClusterMap& map, const SilentServers& servers, const SilentLinks& links);
   void ReviewServers(SilentServers servers);
   void ReviewLinks(const ClusterMap& map, SilentLinks links);
-  void ReviewSpeeds();
-  void ReviewLimp(ServerId id, const SpeedEvidence& latest, size_t suspects, size_t servers);
 
   const Clock& clock_;
   const Reports& reports_;
@@ -105,6 +88,7 @@ class FailureDetector {
   // When the network last held up a running server's messages, and the longest that it has lately.
   std::optional<Instant> held_up_at_;
   Duration held_up_longest_{};
+  Instant report_held_up_at_ = Instant::min();
   // When a server last stalled and went on, and when that last happened soon after another time.
   std::optional<Instant> stalled_at_;
   std::optional<Instant> stalled_again_at_;
@@ -116,15 +100,11 @@ class FailureDetector {
   SilentServers silent_servers_;
   std::set<Link> links_in_disruption_;
   Addresses addresses_{reports_, events_};
-  LinkQuality link_quality_;
-  Instant period_ends_at_;
-  std::map<ServerId, SpeedHistory> speeds_;
+  Paces paces_{clock_, reports_, events_};
 
   Network network_;
   std::set<Link> broken_;
   std::map<ServerId, Instant> broken_at_;
-  std::set<ServerId> answering_slowly_;
-  std::set<ServerId> limping_;
 };
 
 }  // namespace gimbal::coordination

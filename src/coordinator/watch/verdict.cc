@@ -33,6 +33,23 @@ constexpr Duration kLinkGracePerServer = 50ms;
 constexpr Duration kLinkGraceMax = 700ms;
 constexpr size_t kServersWithoutLinkGrace = 16;
 
+// A connection that has stalled is dialled again within a second, so even a full link lets some
+// answer through in this time.
+constexpr Duration kFullGrace = 5s;
+// What has piled up behind a full link takes seconds to drain, so it counts for 16 periods.
+constexpr uint32_t kDrainingPeriods = (1 << 16) - 1;
+// Of what the typical server sends: near the cluster's capacity, a full link carries hardly more. A
+// relief leaves the second share. And no link is full with less than the margin.
+constexpr double kBusyFrom = 0.9;
+constexpr double kRelievedTo = 0.75;
+constexpr double kSentPerSecondMargin = 250e3;
+// If another server sends this many times as much with ease, the traffic is no excuse.
+constexpr double kEasilyFactor = 1.5;
+// A change shows its effect within the first time, and a halving lasts for the second.
+constexpr Duration kChangeShowsWithin = 10s;
+constexpr Duration kHalvedFor = 15s;
+constexpr int kHalvingsMax = 8;
+
 // A server is slow if a figure is this many times the typical one, plus a margin for noise.
 constexpr int kSlowFactor = 3;
 constexpr Duration kRoundTripMargin = 8ms;
@@ -145,7 +162,8 @@ NetworkState JudgeNetwork(const NetworkEvidence& evidence) {
 
 ServerVerdict JudgeServer(const ServerEvidence& evidence, const Network& network) {
   const Duration grace = std::max({network.grace_min, ServerGrace(evidence.in_disruption, network),
-                                   evidence.partly_heard ? kUnsteadyGrace : Duration{}});
+                                   evidence.partly_heard ? kUnsteadyGrace : Duration{},
+                                   evidence.is_only_full ? kFullGrace : Duration{}});
   if (evidence.unheard < kUnheard + (evidence.hung_up ? 0ms : grace)) return ServerVerdict::kUp;
   if (evidence.accused && network.hears_most_for) return ServerVerdict::kDown;
   if (evidence.unheard < kUnwitnessedTimeout) return ServerVerdict::kUp;
@@ -161,6 +179,9 @@ bool IsLinkBroken(const LinkEvidence& evidence, const Network& network) {
   const Duration silent = evidence.silent + std::min(evidence.silent_before, grace / 2);
   if (evidence.was_broken) return silent >= kLinkTimeout;
   if (network.state == NetworkState::kCongested) return silent >= kCongestionGrace;
+  if (evidence.is_only_full) {
+    return silent >= std::max(grace, network.lacks_capacity ? kCongestionGrace : kFullGrace);
+  }
   if (evidence.in_disruption) return silent >= std::max(kLinkTimeoutInDisruption, grace);
   // A repair has had its grace, and a second one would take it past 2 s.
   return silent >= kLinkTimeout + (evidence.delays_a_repair ? 0ms : grace);
@@ -173,13 +194,24 @@ bool HasSlowRoundTrips(const SpeedEvidence& evidence, bool limping) {
 
 Speed JudgeSpeed(const SpeedEvidence& evidence, bool limping) {
   const double loss = limping ? evidence.loss : evidence.sure_loss;
-  if (!HasSlowRoundTrips(evidence, limping) &&
+  if (!evidence.link_is_full && !HasSlowRoundTrips(evidence, limping) &&
       loss <= kSlowFactor * evidence.typical_loss + kLossMargin) {
     return Speed::kNormal;
   }
   const bool flooded = evidence.bytes_per_second >
                        kSlowFactor * evidence.typical_bytes_per_second + kBytesPerSecondMargin;
-  return flooded || evidence.filling ? Speed::kExcused : Speed::kSlow;
+  if (flooded || evidence.filling) return Speed::kExcused;
+  return IsBusy(evidence) ? Speed::kBusy : Speed::kSlow;
+}
+
+bool IsBusy(const SpeedEvidence& evidence) {
+  const double sent = evidence.sent_per_second;
+  return sent > kBusyFrom * evidence.typical_sent_per_second + kSentPerSecondMargin &&
+         evidence.sent_briskly_per_second < kEasilyFactor * sent;
+}
+
+double ExcessOf(const SpeedEvidence& evidence) {
+  return 1 - kRelievedTo * evidence.typical_sent_per_second / evidence.sent_per_second;
 }
 
 bool IsSuspectedOfLimping(const LimpEvidence& evidence) {
@@ -195,6 +227,40 @@ bool JudgeLimping(const LimpEvidence& evidence, size_t suspects, size_t servers)
   const int relapses = std::clamp(evidence.limps - 1, 0, kRelapsesCountedMax);
   return (evidence.slow_periods & kProbationPeriods) != 0 ||
          *evidence.limping_for < kLimpTimeMin * (1 << 2 * relapses);
+}
+
+// In the first period after a relief its queues are still draining.
+bool WasLatelyBusy(const LimpEvidence& evidence, bool budget_is_whole) {
+  const bool stays_slow = (evidence.slow_periods & 0b11) == 0b11;
+  return (evidence.busy_periods & (stays_slow && budget_is_whole ? 0b11 : kDrainingPeriods)) != 0;
+}
+
+Pace JudgePace(const LimpEvidence& evidence, uint32_t full_periods, bool answers_slowly) {
+  if (evidence.limping_for) return Pace::kLimping;
+  if ((full_periods & kDrainingPeriods) != 0) return Pace::kFull;
+  return answers_slowly || IsSuspectedOfLimping(evidence) ? Pace::kSlow : Pace::kBrisk;
+}
+
+bool IsWidespread(size_t strained_links, size_t links) {
+  return strained_links * kServersPerLimper > links;
+}
+
+// The pings that have waited behind a cut are all late when it is mended, so one period is enough
+// only under traffic.
+bool LacksCapacity(uint32_t strained_periods, double typical_sent_per_second, bool lacked_it) {
+  if (lacked_it) return (strained_periods & kDrainingPeriods) != 0;
+  return std::popcount(strained_periods & kRecentPeriods) >= kSlowPeriodsToLimp / 2 ||
+         ((strained_periods & 1) != 0 && typical_sent_per_second > 4 * kSentPerSecondMargin);
+}
+
+void ChangeBudget::NoteOverload(Instant now) {
+  if (changed_at_ < now - kChangeShowsWithin) return;
+  changed_at_ = Instant::min();
+  whole_at_ = std::min(std::max(whole_at_, now) + kHalvedFor, now + kHalvingsMax * kHalvedFor);
+}
+
+size_t ChangeBudget::ShareOf(size_t servers, Instant now) const {
+  return IsWhole(now) ? servers : servers >> (1 + (whole_at_ - now) / kHalvedFor);
 }
 
 }  // namespace gimbal::coordination

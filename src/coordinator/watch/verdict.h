@@ -14,6 +14,7 @@
 #include <utility>
 
 #include "base/time.h"
+#include "coordinator/watch/fitness.h"
 #include "wire/cluster_map.h"
 
 namespace gimbal::coordination {
@@ -25,6 +26,9 @@ inline constexpr Duration kUnsteadyGrace = 400ms;
 inline constexpr Duration kDisruptionGrace = 1s;
 // The timeout of a server that has no witness, and of every server while most are unheard.
 inline constexpr Duration kUnwitnessedTimeout = 1s;
+
+// A server that has answered no peer for this long is not excused by a full link.
+inline constexpr Duration kMuteAfter = 1s;
 
 // From best to worst.
 enum class NetworkState : uint8_t {
@@ -75,6 +79,8 @@ struct Network {
   Duration grace_min{};
   // For how long the servers' silence has been confined, if it is.
   std::optional<Duration> confined_for;
+  // See LacksCapacity().
+  bool lacks_capacity = false;
 };
 
 struct ServerEvidence {
@@ -92,6 +98,8 @@ struct ServerEvidence {
   bool in_disruption = false;
   // Another of its shards still reports, so the silent one has most likely only lost its core.
   bool partly_heard = false;
+  // It is full but not mute, and reports have lately been held up.
+  bool is_only_full = false;
 };
 
 enum class ServerVerdict : uint8_t {
@@ -114,6 +122,8 @@ struct LinkEvidence {
   bool was_broken = false;
   // A tablet that does not serve is waiting for one of the ends.
   bool delays_a_repair = false;
+  // An end is full, and neither is mute. `silent` then ends with any answer, however late.
+  bool is_only_full = false;
 };
 
 bool IsLinkBroken(const LinkEvidence& evidence, const Network& network);
@@ -134,6 +144,12 @@ struct SpeedEvidence {
   double bytes_per_second = 0;
   double typical_bytes_per_second = 0;
   bool filling = false;
+  // To clients too. `sent_briskly_per_second` is the most that any server sends without being slow.
+  double sent_per_second = 0;
+  double typical_sent_per_second = 0;
+  double sent_briskly_per_second = 0;
+  // See LinkReport.
+  bool link_is_full = false;
 };
 
 enum class Speed : uint8_t {
@@ -141,7 +157,14 @@ enum class Speed : uint8_t {
   kSlow,
   // It is slow, but has far more to do than the others, so they might do no better.
   kExcused,
+  // It is slow, perhaps for its traffic. Taking some of that away will show.
+  kBusy,
 };
+
+// It sends as much as the typical server, and no other shows that it should be able to.
+bool IsBusy(const SpeedEvidence& evidence);
+// The share of its work that such a server must give up.
+double ExcessOf(const SpeedEvidence& evidence);
 
 // A server that is limping is held to a stricter standard, so that it does not flap.
 bool HasSlowRoundTrips(const SpeedEvidence& evidence, bool limping);
@@ -154,11 +177,37 @@ struct LimpEvidence {
   std::optional<Duration> limping_for;
   // How often it has begun to limp lately, this time included.
   int limps = 0;
+  // Those of the slow periods in which it was busy.
+  uint32_t busy_periods = 0;
 };
 
 // It is limping, or on its way to it.
 bool IsSuspectedOfLimping(const LimpEvidence& evidence);
 // `suspects` is how many of the `servers` are suspected.
 bool JudgeLimping(const LimpEvidence& evidence, size_t suspects, size_t servers);
+// If so, a server that JudgeLimping() finds against only gives up some of its ownership.
+bool WasLatelyBusy(const LimpEvidence& evidence, bool budget_is_whole);
+Pace JudgePace(const LimpEvidence& evidence, uint32_t full_periods, bool answers_slowly);
+
+// A link is strained if its round trip is this much longer than is usual in the cluster.
+inline constexpr Duration kStrain = 50ms;
+bool IsWidespread(size_t strained_links, size_t links);
+// `strained_periods` has a bit for each in which strained links were widespread and not confined.
+bool LacksCapacity(uint32_t strained_periods, double typical_sent_per_second, bool lacked_it);
+
+// Changes for slowness are made only while few servers are suspected. A change that overloads
+// another server has only passed the trouble on, and halves that number.
+class ChangeBudget {
+ public:
+  void NoteChange(Instant now) { changed_at_ = now; }
+  void NoteOverload(Instant now);
+  bool IsWhole(Instant now) const { return now >= whole_at_; }
+  // How many of them count for JudgeLimping(), which always allows for one suspect.
+  size_t ShareOf(size_t servers, Instant now) const;
+
+ private:
+  Instant changed_at_ = Instant::min();
+  Instant whole_at_;
+};
 
 }  // namespace gimbal::coordination

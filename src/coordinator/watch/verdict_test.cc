@@ -151,5 +151,33 @@ TEST(Verdict, OnLimping) {
   }
 }
 
+TEST(Verdict, OnWhatAFullLinkExcuses) {
+  Network network = In(kSteady);
+  const auto verdict_after = [&](Duration unheard) {
+    return JudgeServer({.unheard = unheard, .accused = true, .is_only_full = true}, network);
+  };
+  EXPECT_EQ(verdict_after(5299ms), kUp);
+  EXPECT_EQ(verdict_after(5300ms), kDown);
+  for (const Duration timeout : {5s, 30s}) {
+    EXPECT_FALSE(IsLinkBroken({.silent = timeout - 1ms, .is_only_full = true}, network));
+    EXPECT_TRUE(IsLinkBroken({.silent = timeout, .is_only_full = true}, network));
+    network.lacks_capacity = true;
+  }
+}
+
+TEST(ChangeBudget, IsHalvedByEachChangeThatOverloadsAnotherServerAndGrowsBack) {
+  ChangeBudget budget;
+  Instant now{1h};
+  budget.NoteOverload(now);
+  EXPECT_EQ(budget.ShareOf(64, now), 64) << "no change has caused it";
+  for (const size_t share : {32, 16, 8}) {
+    budget.NoteChange(now);
+    budget.NoteOverload(now += 1s);
+    budget.NoteOverload(now += 1s);
+    EXPECT_EQ(budget.ShareOf(64, now), share);
+  }
+  for (const size_t share : {16, 32, 64}) EXPECT_EQ(budget.ShareOf(64, now += 15s), share);
+}
+
 }  // namespace
 }  // namespace gimbal::coordination

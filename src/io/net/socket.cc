@@ -11,6 +11,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cerrno>
 #include <cstring>
 #include <system_error>
@@ -66,6 +67,17 @@ absl::StatusOr<Socket> OpenAndBind(const Endpoint& endpoint) {
 
 std::optional<size_t> NothingMoved() {
   return errno == EAGAIN || errno == EINTR ? std::optional<size_t>(0) : std::nullopt;
+}
+
+std::atomic<uint64_t> bytes_sent_by_all;
+
+// In batches, so that the threads do not pass a cache line round with every send.
+void CountSent(size_t bytes) {
+  constexpr size_t kBatchBytes = size_t{16} * 1024;
+  thread_local size_t uncounted = 0;
+  uncounted += bytes;
+  if (uncounted < kBatchBytes) return;
+  bytes_sent_by_all.fetch_add(std::exchange(uncounted, 0), std::memory_order_relaxed);
 }
 
 }  // namespace
@@ -145,8 +157,12 @@ std::optional<size_t> Socket::Send(std::string_view bytes) {
   if (duct_ != nullptr) return duct_->Send(bytes);
   const ssize_t count = send(fd(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   was_reset_ |= count < 0 && (errno == ECONNRESET || errno == EPIPE);
-  return count >= 0 ? static_cast<size_t>(count) : NothingMoved();
+  if (count < 0) return NothingMoved();
+  CountSent(count);
+  return count;
 }
+
+uint64_t Socket::BytesSentByAll() { return bytes_sent_by_all.load(std::memory_order_relaxed); }
 
 void Socket::GiveUpAfter(Duration silence) {
   const int seconds = static_cast<int>(silence / 1s);

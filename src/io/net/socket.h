@@ -36,6 +36,8 @@ class Socket {
   // How many bytes moved, which is 0 if it would have to wait. Nothing if the connection is over.
   std::optional<size_t> Receive(std::span<char> into);
   std::optional<size_t> Send(std::string_view bytes);
+  // By the sockets of this process. It lags by up to 16 KiB for each thread.
+  static uint64_t BytesSentByAll();
   // As Receive(), but the bytes stay in the socket.
   std::optional<size_t> Peek(std::span<char> into) const;
 

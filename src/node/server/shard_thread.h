@@ -82,6 +82,7 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
   std::optional<Address> Locate(NodeId peer) override;
   void OnDialFailed(const Address& address) override { resolver_.PassOver(address); }
   Duration CpuTime() override;
+  uint64_t BytesSent() override { return Socket::BytesSentByAll(); }
   uint16_t CountCoordinators() override { return mesh_.CountCoordinators(); }
   void TakeLinkCounts(LinkCountsByServer& counts) override { mesh_.TakeLinkCounts(counts); }
 
