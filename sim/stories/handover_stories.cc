@@ -29,6 +29,8 @@ void WriteCaughtByAHandoverIsAnswered(Story& s) {
 }
 
 void HandoverSendsOnlyWhatAMemberLacks(Story& s) {
+  s.See("SET k old", "+OK");
+  s.RunFor(200ms);
   const Tablet before = s.tablet();
   const auto acks = s.Lose<Ack>(From(before.members[2]));
   const std::string value(2000, 'v');
@@ -40,6 +42,7 @@ void HandoverSendsOnlyWhatAMemberLacks(Story& s) {
 
   std::map<NodeId, size_t> copies_sent;
   const auto count = [&](const Envelope& envelope, const auto& message) {
+    if (envelope.to == envelope.from) return;
     size_t copies = 0;
     for (const LogTail& tail : message.tails) {
       for (const Entry& entry : tail.pending) copies += entry.records.size() / value.size();
@@ -58,6 +61,28 @@ void HandoverSendsOnlyWhatAMemberLacks(Story& s) {
   s.RunFor(200ms);
   s.See(s.BeginAt(before.members[1], "GET k"), value);
   s.See(s.BeginAt(before.members[1], "GET l"), value);
+}
+
+void AHandoverStallsOnlyWhenItsBytesStop(Story& s) {
+  s.traffic.Hush();
+  const ServerNumber target = s.Outsider();
+  const auto installs =
+      s.Lose<Install>([&](const Envelope& e) { return NumberOf(e.from) == target; });
+  auto moving = s.Lose<Report>([&](const Envelope& envelope) {
+    Report report = *envelope.As<Report>();
+    if (NumberOf(envelope.from) != target || std::exchange(report.carries_a_handover, true))
+      return false;
+    s.Forge(envelope, std::move(report));
+    return true;
+  });
+  s.Move({.slots = s.tablet().slots, .to = NameOf(target)});
+  s.Await("the proposal", [&] { return NumberOf(s.tablet().Owner()) == target; });
+  const Epoch proposed = s.tablet().epoch;
+  s.RunFor(10s);
+  Expect(s.tablet().epoch == proposed, "it was proposed again while its log was on the way");
+  moving.Lift();
+  s.Await(
+      "another proposal", [&] { return s.tablet().epoch > proposed; }, 1s);
 }
 
 // The backup's messages claim an entry that it lacks, so its peers leave that out.
@@ -534,6 +559,7 @@ std::vector<Script> HandoverStories() {
       {"a-read-of-an-inherited-entry-outlives-the-next-move",
        AReadOfAnInheritedEntryOutlivesTheNextMove},
       {"a-handover-sends-only-what-a-member-lacks", HandoverSendsOnlyWhatAMemberLacks},
+      {"a-handover-stalls-only-when-its-bytes-stop", AHandoverStallsOnlyWhenItsBytesStop},
       {"a-backup-asks-for-entries-that-were-left-out", ABackupAsksForEntriesThatWereLeftOut},
       {"an-owner-asks-for-entries-that-were-left-out", AnOwnerAsksForEntriesThatWereLeftOut},
       {"paused-owner-wakes-to-nothing", PausedOwnerWakesToNothing},

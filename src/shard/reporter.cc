@@ -154,7 +154,10 @@ void Reporter::SendReport(Instant now) {
   report.has_stopped = has_stopped_;
   report.pulled_in_vain_for = tablets_.PulledInVainFor();
   report.clock_ahead = context_.time.OwnError();
-  if (kernel_ != nullptr) report.coordinators_reached = kernel_->CountCoordinators();
+  if (kernel_ != nullptr) {
+    report.coordinators_reached = kernel_->CountCoordinators();
+    report.carries_a_handover = kernel_->LogMovedAt() > now - 1s;
+  }
   for (const Sweep sweep : kSweeps) {
     if (swept_at_[sweep] != Instant::min()) report.swept_ago[sweep] = now - swept_at_[sweep];
   }
@@ -288,6 +291,7 @@ void Reporter::SendLinks(Instant now) {
   }
   LinkReport report{.overloaded = overloaded >= kOverloadedShare * period,
                     .sent_per_second = static_cast<uint64_t>(sent / Seconds(period))};
+  report.link_is_full = kernel_ != nullptr && kernel_->IsLinkFull();
   for (const auto& [peer, link] : counts) report.links.push_back({peer, link});
   if (!report.links.empty()) Broadcast(std::move(report));
 }

@@ -282,10 +282,15 @@ uint16_t Session::ShardOf(Slot slot) const {
 }
 
 bool Session::IsRefusedForLateness(const Call& call, std::string& out) {
-  if (!deadlines_.HavePassed(services_.clock)) return false;
-  Mark("request.refused_behind_a_time_out");
+  if (!refuses_ && !deadlines_.HavePassed(services_.clock)) return false;
   services_.run_queue.Charge({});
   Reply reply(out, call.protocol);
+  if (refuses_) {
+    // It is short, since it shares a full link with the answers.
+    reply.Error("TRYAGAIN 200 overloaded");
+    return true;
+  }
+  Mark("request.refused_behind_a_time_out");
   ReplyTryAgain(reply, kEarlierTimedOut);
   return true;
 }

@@ -46,6 +46,8 @@ class Peers {
   std::vector<ServersApart> PeersApart() const;
   // How far apart the packets on each link should be, by the time that pings spend in queues.
   Duration CongestionTick() const;
+  // The least time that the latest ping to any peer has spent in queues: the part that they share.
+  Duration SharedQueueing(Instant now) const;
   // Adds the pings that have been answered since the last call.
   void TakeLinkCounts(LinkCountsByServer& counts);
 
@@ -58,6 +60,8 @@ class Peers {
     Duration round_trip{};
     // It rises slowly, in case the link itself has become longer.
     Duration least_round_trip = 1h;
+    // Of its latest answer, beyond that.
+    Duration queueing{};
     // When it was last sent a ping that listed many tablets.
     Instant long_list_sent_at = Instant::min();
     // The last ping listed none, because that one was still unanswered.

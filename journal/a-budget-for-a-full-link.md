@@ -1,0 +1,52 @@
+# A budget for a full link
+
+## The problem
+
+Eighteen servers on links of 40 Mbit/s got three times their usual load for 15 s, and were still failing requests 98 s later. Valkey recovered in 10 s.
+Three things fed each other:
+
+- A shard answered all that it could read, at the speed of its CPU. Dozens of TCP connections then kept the link's queue overflowing, and the pings and entries of peers were lost along with the replies.
+- The coordinator took those links for broken, and changed members. Each change sent the whole pending log, up to 2 MiB, in every answer to a seal and in every install.
+- After 3 s a change had "stalled", and was made again.
+
+Two earlier fixes had changed only [the detector](bugs/bug-an-overload-got-sound-members-replaced.md), and one [the send buffers](bugs/bug-legal-requests-made-a-link-look-broken.md). All were undone, because they took a long route for a full link.
+
+## Handovers leave out what the receiver has
+
+A seal says which entries its sender has, and so does the answer. `wire/abridged_log` leaves those out of the answer and of the install.
+
+| option | |
+|---|---|
+| Positions first, then fetch the chosen log | Not built. It adds a round trip to the pause of every move. |
+| Names in place of entries | Not built. It is 14 bytes for each entry, which is most of a small one. |
+| **A range, and a digest of what it covers** | Chosen. The receiver puts its own entries back and checks the digest, so safety rests on no new argument about logs. |
+
+A member that tells nothing, as 0.3.0 does, gets whole logs. A move to a server that has no log still gets it from all three members.
+
+We first had the new owner seal itself at once, so that its log stood still. That broke stories which lose that seal, and was not needed: whatever it commits meanwhile, the old owner has committed too.
+
+A proposal is no longer made again while a member reports that a log is getting further in its queue, for up to 60 s.
+
+## The budget
+
+A shard limits the bytes that its clients cause, in each direction, to what the link has been seen to deliver. Input waits in the sockets by rank, [as for CPU time](leaving-sockets-unread.md), and what is not reached is refused.
+`scheduler/link_budget.h` has the rules.
+
+| a sign that the link is full | why not by itself |
+|---|---|
+| the kernel's round trips | Delayed acknowledgements are in them. |
+| bytes in the machine's own queue | Exact, but blind to a limit in the hypervisor or the switch, and to a full input. |
+| pings that queue to every peer | A longer route, or a busy CPU, looks the same. |
+| output that backs up on many connections | So it does when packets are lost, or many clients are far away. |
+
+It takes the last two together, and a backlog that has grown by 100 ms. If deep cuts then drain nothing, the limit is dropped.
+
+### Wrong guesses
+
+- **Output is what fills a link.** At five times the load, the writes filled the input first. A refused write has been read all the same, and stock clients send it again. So refusals have a share of their own, and stock clients are refused as late as the 2 s allow.
+- **Replies can be charged as they are sent.** Reads that were held for a promise cost nothing when they were let in, and came out at 100 MB/s. They are now charged the usual reply at once.
+- **The backlog ends with the surge.** A stock client that keeps its connection has seconds of requests in its own send buffer, which look fresh when they arrive. After 20 s of surge they took over 11 s to clear.
+  Refusals now go on until the socket is empty, and a connection that never gets there is closed.
+- **Every client is best kept waiting.** Gimbal's client took the silence for a fault: 258,000 second attempts in 20 s. So it was refused after 0.1 s, and told to wait 1 s.
+  Among 60 machines whose hosts stole their CPUs, that failed gateways' requests at rates that could be sustained, in 5 steps of 14. It is now 0.6 s and 0.2 s, and the backlog that sets a limit went from 30 to 100 ms.
+- **What was delivered is the capacity.** With delay and loss from elsewhere, each cut lowered the next figure, down to nothing. The unit test found that.
