@@ -55,7 +55,7 @@ still moving tablets at the end of four events in which 60206d1's had settled. W
 
 ## Three days at cfa7e94d
 
-[scale.md](../docs/scale.md) has every event of these three runs, made with `--unit 6`, so 168 s. No older code was run beside them. The first column is the first day's,
+These three runs were made with `--unit 6`, so 168 s. No older code was run beside them. The first column is the first day's,
 from above, with shorter events and another rate.
 
 | % of auctions over 10 ms: stock; Gimbal's client | 3ff0764e | first run | second | third |
@@ -74,3 +74,110 @@ from above, with shorter events and another rate.
 - **Worse in all three,** even at the lower rate: the reload, the regions and the drain. The cause is not known. The reload wrote 124,000, 229,000 and 290,000 records a second; `--marked-reload` was not run.
 - Tablets were still moving at the end of the regions and of the restarts in every run.
 - The search for capacity gave 108,000, 57,000 and 184,000 keys a second for the same program. To compare two programs, give both one `--rate`.
+
+Every event of those three runs:
+
+| % of auctions over 10 ms: stock; Gimbal's client. The goal is 0.1 | quiet host | busy host | very busy host |
+|---|---|---|---|
+| *keys a second* | 129,000 | 40,000 | 76,000 |
+| *the CPUs' wait for the host, s, summed over a run of about 270 s* | 1.6 | 90 | 794 |
+| steady | 0.19; 0 | 0.02; 0 | 4.0; 2.0 |
+| a viral key | 0.11; 0 | 0.09; 0 | 20; 16 |
+| regions wake | 3.3; 2.1 | 0.56; 0.21 | 38; 33 |
+| a move of 42 MB | 0; 0 | 0.04; 0 | 3.8; 1.7 |
+| a drain | 2.3; 1.1 | 0.53; 0.15 | 12; 8.6 |
+| a bulk reload, not marked as batch | 13; 11 | 12; 9.1 | 70; 67 |
+| three restarts | 0.35; 0.18 | 0; 0 | 19; 14 |
+| two crashes in mid-move | 0.66; 0.03 | 1.7; 0.01 | 14; 10 |
+| 3% of one zone's packets are lost | 38; 0.31 | 32; 0.25 | 32; 0.26 |
+| a zone is lost | 15; 4.2 | 16; 2.4 | 17; 5.5 |
+| it returns | 9.5; 7.9 | 1.2; 0.73 | 26; 23 |
+| **the day** | **6.5; 2.1** | **5.0; 1.0** | **23; 17** |
+| *the longest outage for either client, s: restarts; crashes; the zone* | 0.04; 0.04; 2.2 | 0.01; 0.02; 4.1 | 0.10; 0.18; 3.6 |
+
+## Two days at fixed rates
+
+The day above was no ruler. The same logic read 1.7% and 13% for Gimbal's client, since each run chose its own rate, the host took what it liked, and sixty servers on shared CPUs
+mostly measure the scheduler. It had no gateways, its clients stood outside the zones, and it did not say why an auction was late.
+
+| question | chosen | rejected |
+|---|---|---|
+| whose CPUs | 18 servers with one each; 60 on the same 18, each CPU within one zone | Round robin over 19: a lost zone would lend its time to the others. |
+| the three kinds of client | in one run, a third each, with a generator for each kind and zone | A run for each: three times as long, and on differently busy hosts. The price is that each kind pays for the others' load. |
+| the rate without a zone | all of it, since the other bidders take the traffic | Two thirds, as in the first day. |
+| lost bidders | stopped, and resumed at the end to read back their writes; new processes take their place | Killing them loses the check of their writes. Idling them brings back stale connections, which restarted bidders do not have. |
+| dropping packets | one rule in the router | `nft` on each machine would run on the servers' own CPUs, and lose the zone bit by bit. |
+| a plain client's deadline | 10 ms, so that late means the same for all | The example bidders' 8 ms. |
+| the causes | what the client saw, and the threads' scheduler accounts every 4 ms | A trace inside the shard is finer, but costs it time, and cannot see a peer or an old release. |
+
+The plain client first sent its writes on its auctions' connection. A write that waited for a failover then held up the auctions, and made it leave a sound gateway. It now has two.
+An auction and its five writes cost the generator about 180 µs on a crowded machine, half of it in the kernel, and no function of its own had over 3.2%.
+
+### The rates
+
+0.3.0 (aa31933d) with its own generator and client, in zones: `--rate 0 --kinds gimbal --no-causes --events steady --unit 2`. Three searches each, in turn, with at most 0.15% stolen.
+
+| servers | capacities, keys a second | 70% of the median | at that rate: the busiest server; the generator's lag, p99 |
+|---|---|---|---|
+| 18 | 620,000 three times; 686,000 failed by its p99 of 3.0 to 4.7 ms | **434,000** | 86 to 89% of its CPU; 0.6 ms |
+| 60 | 225,000; 290,000; 225,000 | **158,000** | 30%; 0.9 ms |
+
+A shard's batches grow with its load, so "busy" is far from linear: the busiest of 18 used a third of its CPU at 100,000.
+
+### The days
+
+One run each, in the order of the columns 1, 3, 2, 4, on 32 cores. The host was busy at first and then fell quiet, which favours 0.3.0. **Only 0.3.0's day among 60 is not void.**
+0.3.0 has no gateways, so a second third of its traffic came from its own client, which is cheaper for the servers. Redis 8.8 has not played these days.
+Figures are % late for stock; plain; Gimbal's clients, and in brackets the % stolen. Events that are not void are bold.
+
+| | 18 servers: a75329f0 | 18: 0.3.0 | 60: a75329f0 | 60: 0.3.0 |
+|---|---|---|---|---|
+| steady | 69; 39; 37 (8.3) | 4.0; -; 0.34 (1.4) | 3.3; 1.3; 0.34 (1.2) | **0; -; 0** (0.0) |
+| viral | 32; 12; 10 (4.1) | 2.8; -; 0.10 (1.7) | **1.1; 0.18; 0.01** (0.5) | **0.02; -; 0** (0.0) |
+| regions | 66; 42; 42 (7.3) | 2.0; -; 0.40 (1.3) | 11; 4.8; 3.2 (1.3) | **0.66; -; 0.04** (0.0) |
+| move | 71; 50; 51 (10) | **0.36; -; 0.04** (0.96) | 13; 5.3; 3.5 (1.8) | **0; -; 0** (0.0) |
+| drain | 21; 14; 14 (3.0) | 2.1; -; 0.13 (1.4) | 32; 14; 8.6 (2.8) | **0.06; -; 0.02** (0.0) |
+| reload | **9.9; 9.1; 2.2** (0.8) | 5.2; -; 0.77 (1.4) | 79; 68; 67 (7.3) | **20; -; 14** (0.0) |
+| restart | 8.9; 4.1; 1.6 (1.6) | **0.02; -; 0** (0.0) | **2.7; 1.3; 0.52** (0.7) | **0.12; -; 0.02** (0.0) |
+| crashes | 14; 8.5; 3.9 (1.9) | **0.62; -; 0.12** (0.0) | 17; 8.7; 5.8 (1.2) | **0.97; -; 0.04** (0.0) |
+| packet loss | 73; 17; 14 (1.2) | **74; -; 20** (0) | 65; 21; 15 (3.1) | **49; -; 0.62** (0.1) |
+| zone loss | **47; 34; 14** (0.3) | **9.7; -; 1.4** (0.0) | 66; 51; 46 (1.3) | **31; -; 14** (0) |
+| zone return | 52; 42; 33 (3.2) | **0; -; 0** (0) | 64; 52; 48 (3.5) | **9.3; -; 5.3** (0.0) |
+| the day | 38; 23; 18 (3.4) | 7.1; -; 1.6 (0.6) | 29; 19; 17 (2.0) | **8.9; -; 2.9** (0.0) |
+| the generator's lag, p99, ms: the day; the zone's loss | 17; 159 | 1.4; 17 | 3; 7.5 | 1.1; 1.0 |
+| MB/s: the move; the drain | 47; 32 | 57; 62 | 7; 11 | 31; 36 |
+| events that ended unsettled | 8 | 4 | 9 | 5 |
+
+In all four no answer was wrong, all 6.4 M records were right, and `gimbal check` passed. Each took 151 to 160 s.
+
+### The causes at a75329f0
+
+In % of each kind's late auctions: stock; plain; Gimbal's. Causes under 3% of their event are left out. "Busy" and "awaited" include peers.
+
+| cause | 18 servers | 60 servers | mostly in |
+|---|---|---|---|
+| the gateway awaited its CPU | -; 44; - | -; 50; - | the zone's loss, its return, and among 60 the reload |
+| the shard awaited its CPU | 13; 8; 18 | 58; 14; 59 | the same |
+| the shard was busy | 15; 2; 11 | | lost packets, the zone's return and loss, the regions |
+| lost packets, or a silent server | 4; 0; 1 | 5; 0; 0.4 | |
+| the server was down | 4; 0; 0 | 5; 0; 0 | the first 2 s without the zone |
+| *the host took the CPU* | 45; 37; 51 | 23; 28; 31 | |
+| *the generator*, which the host robbed too | 17; 7; 17 | 10; 3; 7 | |
+
+These runs looked at a server's CPU before its network, so some of "busy" under lost packets was probably the packets. The order is now the other way.
+
+**What to do next, in this order:**
+
+1. Play both days again on a quiet host, and once with `--kinds stock,gimbal,gimbal`. Wherever both versions have an event that is not void, a75329f0 is worse, by five times or more.
+   Nothing here says how much of that is the gateways' load, the remaining stolen time, or a regression.
+2. **CPU time while a zone is away and while it returns.** These two events have 33% of the plain clients' late auctions among 18, and 53% among 60. The middle one of those that awaited a CPU comes 2 to 6 s after the loss, so it is not the failover.
+   Two zones then carry 105% of their share of 0.3.0's capacity, and the repair besides. The repair and the balancer must yield, and requests must cost less.
+3. **The gateway and its shard on one CPU.** The gateway's wait for it is the plain clients' first cause in every event that is not void.
+4. **The reload among 60:** a quarter of the late auctions. 0.3.0 had 14% late there on a quiet host.
+5. **The balancer does not rest:** tablets were still moving 6 s into `steady`.
+6. **Lost packets for Gimbal's client among 18:** 20% for 0.3.0 on a quiet host, against 0.62% among 60. The cause is not known.
+
+A failover's first second, which was the largest remainder at 100,000 keys a second, is hidden behind these.
+
+**The ruler's own weak points.** Some generators fall behind without the zone, at 72,000 keys a second each; the late auctions charged to that were nearly all stock clients'.
+With the busiest server at 86 to 98% of its CPU, events with 3 to 10% stolen had 10 to 51% late for Gimbal's client, so a void day among 18 says very little.

@@ -84,10 +84,11 @@ class Causes:
             # Only its error can say which server it waited for.
             host = next(iter(re.findall(r"([\d.]+):\d+", late.trouble)), "")
         if host in self._zones:
-            if strain := self._strain(host, "server", late):
-                return f"server {strain}"
+            # First, since a server that is always busy would seem to explain any wait.
             if cause := self._of_the_network(when, host, late):
                 return cause
+            if strain := self._strain(host, "server", late):
+                return f"server {strain}"
             if self._is_stalled(host, "server", late):
                 return "server stalled"
         if late.detour in DETOURS:
