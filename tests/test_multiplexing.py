@@ -119,3 +119,16 @@ def test_busy_connections_move_to_an_idle_thread_and_keep_their_numbers(new_clus
 
     assert not both_threads_work()
     wait_until(both_threads_work, "both threads to have work")
+
+
+def test_a_writes_reply_waits_for_the_gap_that_a_gateway_names(new_cluster):
+    cluster = new_cluster(servers=3)
+    key = next(key_in(each["slots"][0]) for each in cluster.status()["tablets"]
+               if each["owner"] == "s1")
+    with multiplexed(cluster["s1"].port) as connection:
+        refused, taken = ask(connection, [("GIMBAL", "GAP", 51), ("GIMBAL", "GAP", 48)])
+        assert (refused.code, taken) == ("ERR", "OK")
+        began = time.monotonic()
+        assert ask(connection, [("SET", key, "v")]) == ["OK"]
+        assert time.monotonic() - began >= 0.04
+        assert ask(connection, [("GET", key)]) == ["v"]

@@ -5,7 +5,7 @@ import itertools
 import math
 import statistics
 
-from ..rig.recording import FAILED, Tally
+from ..rig.recording import Tally
 from ..rig.table import show
 
 THREADS = ("gateway", "shard", "server", "generator", "coordinator")
@@ -76,13 +76,15 @@ def account(period: Period, parts: list[dict], clients: int) -> dict:
         "name": period.name, "seconds": len(seconds), "offered M/s": period.rate / 1e6,
         "served M/s": (whole.count() - whole.failed) / len(seconds) / 1e6, "failed": whole.failed,
         "auction ms": ms("auctions"), "write ms": ms("writes"), "lag ms": ms("send_lag"),
+        "last failure s":
+            max((at for at, each in enumerate(seconds, 1) if each.failed), default=0),
         "generators lost": clients - len(traffic),
         "copied MB": sum(_gain(part["samples"], "filled_bytes_total", period)[0]
                          for part in parts) / 1e6,
         **{name: round(_gain(parts[0]["samples"], name, period)[0]) for name in CONDITION},
         "servers": _typical_use(parts, "server", period),
         "clients": _typical_use(parts, "client", period),
-        "by second": [(each.count() - each.failed, each.buckets["all"][FAILED],
+        "by second": [(each.count() - each.failed, each.failed,
                        each.p99_us("auctions") / 1e3) for each in seconds]}
 
 

@@ -70,7 +70,7 @@ class Run:
     def under_traffic(self, steps: Sequence[Step], reads_back: bool = False) -> list[bool]:
         """Plays them without a break. Returns for each whether its rate was borne."""
         machine = self.machine
-        if machine.is_control:
+        if machine.is_control and not self.settings.no_balancer:
             self.system.begin_event()
         start = self.meeting.next_second() + WARM_UP_SECONDS
         bidders = (Bidders(machine, self.settings, steps[0][1], start, reads_back)

@@ -17,6 +17,7 @@ class Settings:
     writes_together: int
     generator_threads: int
     bench_flags: str
+    no_balancer: bool
 
     @staticmethod
     def define(parser: argparse.ArgumentParser) -> None:
@@ -32,6 +33,7 @@ class Settings:
             help="a bidder pipelines this many writes; an auction has five")
         add("--generator-threads", type=int, default=4, help="on each clients' machine")
         add("--bench-flags", default="", help="added to every generator's")
+        add("--no-balancer", action="store_true", help="so that runs have the same layout")
 
     @classmethod
     def parse(cls, args: argparse.Namespace) -> "Settings":

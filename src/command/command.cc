@@ -134,7 +134,8 @@ Route Commands::Resolve(Args& args, ClientState& client, Reply& reply) {
   } else if (client.multi.open || route.command->in_multi == InMulti::kExecutes) {
     route = ResolveForTransaction(route, args, client, reply);
   } else if (route.command->on_node == handlers::GimbalDeadline ||
-             route.command->on_node == handlers::GimbalClock) {
+             route.command->on_node == handlers::GimbalClock ||
+             route.command->on_node == handlers::GimbalGap) {
     // It applies to the very next request, so it must be neither held nor turned away.
     WorkMeter meter;
     NodeCall call{

@@ -357,11 +357,15 @@ constexpr Command kCluster[] = {
     Node("gimbal|multiplex", 2, h::GimbalMultiplex,
          "Lets the connection reach every shard of the server. Later requests have no order, and "
          "each reply follows an integer: the number of its request, counted from 0. Only commands "
-         "on keys (not WATCH), PING, GIMBAL MAP, CLOCK and DEADLINE are allowed after it.",
+         "on keys (not WATCH), PING, GIMBAL MAP, CLOCK, DEADLINE and GAP are allowed after it.",
          kOwn),
     Node("gimbal|deadline [ms]", -2, h::GimbalDeadline,
          "Returns the server's monotonic clock in milliseconds. With `ms`, the connection's later "
          "writes to keys run only until that clock passes it, and get UNCERTAIN afterwards.",
+         kOwn),
+    Node("gimbal|gap ms", 3, h::GimbalGap,
+         "On a multiplexed connection, lets a reply that has had to wait be kept for up to `ms` "
+         "more, from 0 to 50, so that it shares a packet with the answers to the next input.",
          kOwn),
     Node("gimbal|clock [ms]", -2, h::GimbalClock,
          "Returns the server's monotonic clock and the cluster's wall time, in milliseconds; the "

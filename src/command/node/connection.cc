@@ -246,6 +246,14 @@ void GimbalClock(NodeCall& call) {
   call.reply.Integer(call.node.ClusterTime().value_or(ClusterClock::Time{}).earliest);
 }
 
+void GimbalGap(NodeCall& call) {
+  constexpr uint8_t kGapMsMax = 50;
+  const std::optional<uint8_t> ms = ParseInteger<uint8_t>(call.args[2]);
+  if (!ms || *ms > kGapMsMax) return call.reply.Error(kNotAnInteger);
+  call.client.reply_gap_ms = *ms;
+  call.reply.Ok();
+}
+
 void Reset(NodeCall& call) {
   ClientState& client = call.client;
   client.multi.End();
@@ -257,6 +265,7 @@ void Reset(NodeCall& call) {
   client.rate_limit = nullptr;
   client.is_batch = false;
   client.cost_max_ms = 0;
+  client.reply_gap_ms = 0;
   client.gateway = {};
   client.follows_moving = false;
   client.rights = call.commands.FirstRights();

@@ -16,6 +16,7 @@ namespace handlers {
 NodeHandler Ok, Ping, Echo, Quit, Select, Hello, Auth, ReadOnly, ReadWrite;
 NodeHandler ClientId, ClientGetName, ClientSetName, ClientSetInfo, ClientCapa, Reset;
 NodeHandler ClientMaintNotifications, GimbalFormat, GimbalMultiplex, GimbalDeadline, GimbalClock;
+NodeHandler GimbalGap;
 
 // gateway_proof.cc
 NodeHandler GimbalChallenge, GimbalProve;
