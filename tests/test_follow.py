@@ -13,6 +13,7 @@ import pytest
 
 from harness import GIMBAL, SLOTS, Client, Connection, Error, Process, repeating, wait_until
 from harness.false_clock import FalseClock
+from harness.feed import Feed, contents_of
 from stored.redis_sample import COMMANDS, FIELD_EXPIRY, LATER, held_by
 from test_rdb import OTHERS, everything_in
 
@@ -105,6 +106,8 @@ def test_no_write_is_left_behind_through_a_move_and_a_crash(
     cluster = new_cluster(servers=5, disks=False)
     source.pipeline(COMMANDS + FIELD_EXPIRY + [("SET", i, "x" * 200) for i in range(4000)])
     writer = Writer(Connection(port_of(address)))
+    feed = Feed(cluster, "--on-gap", "snapshot").start()
+    feed.wait_up_to_date()
     with repeating(writer):
         process = follow(cluster, address, "--max-rate", "1M", *flags)
         wait_until(lambda: "Copying" in process.log(), "the copy to begin")
@@ -121,6 +124,10 @@ def test_no_write_is_left_behind_through_a_move_and_a_crash(
     cluster.wait_healthy(up=["s2", "s3", "s4", "s5"])
     assert cluster.client("s2").call("GET", "counter") == str(writer.acknowledged)
     assert_same([source], cluster, source)
+    # What went in also comes out.
+    feed.catch_up()
+    assert {key: feed.contents(key) for key in feed.keys} == {
+        key: contents_of(source, key) for key in source.call("KEYS", "*")}
 
 
 @pytest.mark.parametrize("program", [REDIS, VALKEY], ids=["redis", "valkey"])

@@ -96,6 +96,8 @@ class Feed:
             value = text_of(given)
         else:
             added = dict.fromkeys(map(text_of, given)) if kind == "set" else by_name(given)
+            if kind == "zset":
+                added = {name: float(score) for name, score in added.items()}
             expired = [
                 name for name, at in deadlines.items() if at <= edit.get("expired_through", 0)
             ]
