@@ -1,5 +1,7 @@
 # The tail sets the pace
 
+*The window is superseded by [a pace for each link](a-pace-for-each-link.md).*
+
 **Problem.** [Pacing by spare time](pace-by-spare-time.md) missed the bound of 1.5 in drains (2.6 to 3.0), under Gimbal's client (1.5 to 1.6), at 90% busy (up to 1.7) and [between machines](a-move-between-machines.md) (2.5).
 
 **Method.** A throwaway build read its constants from shared memory, so that variants took turns from round to round of one `./dev bench move` case, and it traced handovers, probes and slow steps.

@@ -227,9 +227,21 @@ void ARebalanceWaitsForCalmAfterARepair(Story& s) {
   bulk.Lift();
   s.Await("the moves to end",
           [&] { return std::ranges::none_of(s.cluster.map().tablets(), &Tablet::IsMoving); });
+  // Only their copying waits; other servers, and mere changes of owner, need not.
+  std::set<ServerId> repairing;
+  for (const Tablet& tablet : s.cluster.map().tablets()) {
+    if (!tablet.IsUnderRepair()) continue;
+    for (const NodeId member : tablet.members) repairing.insert(member.server);
+  }
   repairs.Lift();
   s.AwaitSettled();
-  const auto is_moving = [&] { return !s.cluster.IsSettled(); };
+  const auto was_repairing = [&](NodeId node) { return repairing.contains(node.server); };
+  const auto is_moving = [&] {
+    return std::ranges::any_of(s.cluster.map().tablets(), [&](const Tablet& tablet) {
+      return !tablet.filling.empty() && (std::ranges::any_of(tablet.members, was_repairing) ||
+                                         std::ranges::any_of(tablet.donors, was_repairing));
+    });
+  };
   s.faults.EndAll();
   Expect(!s.RunUntil(is_moving, 2s), "the balancer did not wait");
   Expect(s.RunUntil(is_moving, 3s), "the rebalance was forgotten");

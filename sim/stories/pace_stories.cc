@@ -51,10 +51,36 @@ void ARecoveryUnderLoadNeedsFewRoundTrips(Story& s) {
   }
 }
 
+// Both backups die. The owner's link is what the repair waits for, and its two fillers would each
+// need all of it.
+void TheLastCopyIsSentOnce(Story& s) {
+  constexpr int kKeys = 320;
+  const std::string value(4000, 'v');
+  const SlotRange slots = s.tablet().slots;
+  const auto key = [&](int i) { return KeyIn(slots.first + slots.Size() * i / kKeys, "k"); };
+  for (int i = 0; i < kKeys; ++i) s.See(s.console.Send({"SET", key(i), value}), "+OK");
+  const Nodes members = s.tablet().members;
+  size_t sent = 0;
+  const auto count = s.Watch<SlotChunk>([&](const Envelope& envelope, const SlotChunk& chunk) {
+    if (envelope.from != members[0]) return;
+    for (const SlotPart& part : chunk.parts) sent += part.records.size();
+  });
+  s.world.network.weather.bulk_delay = 5ms;
+  s.Crash(members[1]);
+  s.Crash(members[2]);
+  s.Await("the repair", [&] {
+    return s.tablet().IsSettled() && !Includes(s.tablet().members, members[1]) &&
+           !Includes(s.tablet().members, members[2]);
+  });
+  Expect(sent < kKeys * value.size() * 3 / 2, "it sent {} bytes", sent);
+  for (int i = 0; i < kKeys; ++i) s.See(s.console.Send({"GET", key(i)}), value);
+}
+
 }  // namespace
 
 std::vector<Script> PaceStories() {
-  return {{"a-recovery-under-load-needs-few-round-trips",
+  return {{"the-last-copy-is-sent-once", TheLastCopyIsSentOnce, {.chunk_bytes = 1024 * 1024}},
+          {"a-recovery-under-load-needs-few-round-trips",
            ARecoveryUnderLoadNeedsFewRoundTrips,
            {.tablets_per_shard = 4, .chunk_bytes = 1024 * 1024, .disks = true}},
           {"servers-that-stop-for-long-move-at-a-useful-rate",

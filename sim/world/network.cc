@@ -10,7 +10,9 @@ void Network::Send(NodeId from, NodeId to, const Message& message) {
   trace_.Record(scratch_);
 
   Envelope envelope{from, to, message};
-  if (LaneOf(message) == Lane::kBulk) envelope.held = weather.bulk_delay;
+  if (envelope.As<SlotPull>() != nullptr || envelope.As<SlotChunk>() != nullptr) {
+    envelope.held = weather.bulk_delay;
+  }
   for (const Tap& tap : taps_) tap(envelope);
   const auto target = nodes_.find(to);
   if (target == nodes_.end()) return;

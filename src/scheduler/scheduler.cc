@@ -67,7 +67,6 @@ void Scheduler::EndForeground(Instant now, bool served) {
   // One wait's input may take several turns, and their slices are not part of it.
   const Duration took = now - std::max(input_found_at_.value_or(now), now_);
   now_ = now;
-  last_turn_began_at_ = now - took;
   if (served) served_at_ = now;
   busy_time_ += took;
   debt_ = std::min(debt_ + took / kShareDivisor, 2 * kDebtMax);
@@ -82,11 +81,6 @@ void Scheduler::EndForeground(Instant now, bool served) {
   average(steady_load_, kSteadyLoadMemory);
   bulk_excess_ =
       std::max(bulk_excess_ - std::chrono::ceil<Duration>(passed * BulkShare()), -kDebtMax);
-}
-
-// It may have just missed the last turn.
-Instant Scheduler::InputSince() const {
-  return input_found_at_.value_or(now_) - (now_ - last_turn_began_at_);
 }
 
 bool Scheduler::HasRequests() const { return now_ < served_at_ + kPollingTime; }

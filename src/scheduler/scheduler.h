@@ -70,8 +70,6 @@ class Scheduler {
   // zero while the shard has time to spare, and then grows with the load.
   Duration LinkTick() const;
 
-  // Since when this turn's input may have waited for the thread's own work.
-  Instant InputSince() const;
   // It has worked for a client in the last few milliseconds.
   bool HasRequests() const;
 
@@ -121,7 +119,6 @@ class Scheduler {
 
   // The end of the last foreground or slice.
   Instant now_;
-  Instant last_turn_began_at_ = now_;
   std::optional<Instant> input_found_at_;
   double load_ = 0;
   double steady_load_ = 0;

@@ -52,14 +52,8 @@ inline bool IsUnknownMessage(std::string_view bytes) {
   return !bytes.empty() && static_cast<uint8_t>(bytes[0]) >= std::variant_size_v<Message>;
 }
 
-// Bulk data has its own connections, so that nothing urgent queues behind it.
+// Chunks have connections of their own, so that nothing queues behind them, pulls included.
 enum class Lane : uint8_t { kUrgent, kBulk };
-
-inline Lane LaneOf(const Message& message) {
-  return std::holds_alternative<SlotPull>(message) || std::holds_alternative<SlotChunk>(message)
-             ? Lane::kBulk
-             : Lane::kUrgent;
-}
 
 class IndexBuild;
 

@@ -1,10 +1,11 @@
 """A crash comes when the cluster is already in difficulty."""
 
+import statistics
 import time
 
 import pytest
 
-from harness import WITHIN_2_S, Ballast, both_ways, epochs, members, servers_up
+from harness import WITHIN_2_S, Ballast, both_ways, epochs, members, servers_up, within
 
 
 @pytest.mark.parametrize("cut_off, crashed", [(0, 1), (1, 0)])
@@ -48,6 +49,28 @@ def test_move_that_fills_a_slow_link_ejects_nobody(cluster):
     assert all(after[slots] == epoch for slots, epoch in list(epochs(before).items())[1:])
     load.assert_promises_kept(*WITHIN_2_S)
     ballast.assert_intact()
+
+
+def test_a_repair_uses_a_slow_link_and_builds_no_queue_on_it(new_cluster):
+    cluster = new_cluster(servers=4, coordinators=1, etcd=1)
+    tablet = cluster.wait_healthy()["tablets"][0]
+    filler = next(name for name in cluster.server_names if name not in members(tablet))
+    Ballast(cluster, tablet["slots"], count=200, value_bytes=100_000)
+    cluster.network.throttle(filler, 20)
+    cluster.faults.kill(tablet["owner"])
+    samples = []
+
+    def has_sent_half():
+        link = cluster.network.throttled(filler)
+        if link["bytes"] > 2e6:
+            samples.append((time.monotonic(), link["bytes"], link["backlog"]))
+        return link["bytes"] > 10e6
+
+    assert within(60, has_sent_half)
+    times, sent, queued = zip(*samples)
+    link_rate = 20e6 / 8
+    assert (sent[-1] - sent[0]) / (times[-1] - times[0]) > link_rate / 2
+    assert statistics.median(queued) / link_rate < 0.001
 
 
 def test_two_crashes_under_large_values(cluster):

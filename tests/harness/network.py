@@ -6,6 +6,7 @@ vanishes with the test's process.
 
 import functools
 import itertools
+import json
 import os
 import re
 import socket
@@ -127,6 +128,11 @@ class Network:
         """Limits what reaches the host, behind a queue of 100 ms."""
         self.router.run("tc", "qdisc", "replace", "dev", f"to-{name}", "root", "tbf",
                         "rate", f"{megabits}mbit", "burst", "64k", "latency", "100ms")
+
+    def throttled(self, name):
+        """The `bytes` that have passed that limit, and the `backlog` of those that wait."""
+        shown = self.router.run("tc", "-s", "-j", "qdisc", "show", "dev", f"to-{name}")
+        return json.loads(shown.stdout)[0]
 
     def cap(self, name, megabits):
         """Limits the host's link both ways, behind queues of about 30 ms."""

@@ -15,6 +15,7 @@
 #include <cerrno>
 #include <cstring>
 #include <system_error>
+#include <utility>
 
 namespace gimbal {
 namespace {
@@ -155,11 +156,25 @@ std::optional<size_t> Socket::Peek(std::span<char> into) const {
 
 std::optional<size_t> Socket::Send(std::string_view bytes) {
   if (duct_ != nullptr) return duct_->Send(bytes);
-  const ssize_t count = send(fd(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
-  was_reset_ |= count < 0 && (errno == ECONNRESET || errno == EPIPE);
-  if (count < 0) return NothingMoved();
-  CountSent(count);
-  return count;
+  const size_t burst = burst_bytes_ == 0 ? bytes.size() : burst_bytes_;
+  const int flags = MSG_NOSIGNAL | (burst_bytes_ == 0 ? 0 : MSG_EOR);
+  size_t sent = 0;
+  do {
+    const std::string_view piece = bytes.substr(sent, burst);
+    const ssize_t count = send(fd(), piece.data(), piece.size(), flags);
+    was_reset_ |= count < 0 && (errno == ECONNRESET || errno == EPIPE);
+    if (count < 0) return sent > 0 ? sent : NothingMoved();
+    CountSent(count);
+    sent += count;
+    if (std::cmp_less(count, piece.size())) break;
+  } while (sent < bytes.size());
+  return sent;
+}
+
+void Socket::Pace(double bytes_per_second, size_t burst_bytes) {
+  const auto rate = static_cast<uint64_t>(bytes_per_second);
+  setsockopt(fd(), SOL_SOCKET, SO_MAX_PACING_RATE, &rate, sizeof rate);
+  burst_bytes_ = burst_bytes < kBurstBytesMax ? burst_bytes : 0;
 }
 
 uint64_t Socket::BytesSentByAll() { return bytes_sent_by_all.load(std::memory_order_relaxed); }

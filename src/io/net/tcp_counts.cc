@@ -5,12 +5,31 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
-namespace gimbal {
+#include <algorithm>
 
-TcpCounts TcpCountsOf(const Socket& socket) {
+namespace gimbal {
+namespace {
+
+tcp_info InfoOf(const Socket& socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
   getsockopt(socket.fd(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
+}  // namespace
+
+TcpProgress TcpProgressOf(const Socket& socket) {
+  const tcp_info info = InfoOf(socket);
+  const uint64_t sent = info.tcpi_bytes_sent - info.tcpi_bytes_retrans;
+  return {.bytes_delivered = info.tcpi_bytes_acked,
+          .bytes_in_flight = sent - std::min<uint64_t>(sent, info.tcpi_bytes_acked),
+          .round_trip = std::chrono::microseconds(info.tcpi_rtt),
+          .packet_bytes = info.tcpi_snd_mss};
+}
+
+TcpCounts TcpCountsOf(const Socket& socket) {
+  const tcp_info info = InfoOf(socket);
   // A segment that the other end says it got twice was only late.
   return {.bytes = info.tcpi_bytes_acked + info.tcpi_bytes_received,
           .segments = info.tcpi_data_segs_out,

@@ -24,4 +24,16 @@ struct TcpCounts {
 
 TcpCounts TcpCountsOf(const Socket& socket);
 
+// How the output of a connection fares at present. The kernels at both ends measure it, so it
+// includes no wait for either program.
+struct TcpProgress {
+  uint64_t bytes_delivered = 0;
+  size_t bytes_in_flight = 0;
+  // Averaged over the last few acknowledgements.
+  Duration round_trip{};
+  size_t packet_bytes = 0;
+};
+
+TcpProgress TcpProgressOf(const Socket& socket);
+
 }  // namespace gimbal

@@ -222,10 +222,7 @@ void ShardThread::Send(NodeId to, const Message& message) {
       clients_.link_budget().NoteEntries(entry.records.size());
     }
   }
-  if (LaneOf(message) == Lane::kUrgent) return mesh_.Send(to, message);
-  if (const ServerInfo* server = shard_.map().FindDialable(to.server)) {
-    bulk_.Send(to, {server->host, server->BulkPort()}, message);
-  }
+  mesh_.Send(to, message);
 }
 
 void ShardThread::SendChunk(NodeId to, ListedChunk&& listed) {

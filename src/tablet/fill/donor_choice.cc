@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "base/marks.h"
 
@@ -21,8 +22,38 @@ bool DonorChoice::IsGood(const Tablet& tablet, NodeId node) const {
           (Includes(tablet.members, node) && node != context_.self));
 }
 
-std::optional<NodeId> DonorChoice::Pick(const Tablet& tablet, const Nodes& refused,
-                                        const Nodes& passed_over) const {
+std::optional<NodeId> DonorChoice::FetcherOf(const Tablet& tablet, Slot slot) const {
+  const auto is_good = [&](NodeId node) { return IsGood(tablet, node); };
+  if (tablet.filling.size() != 2 || context_.map.CountCompleteCopies(tablet) != 1 ||
+      std::ranges::any_of(tablet.donors, is_good) || !tablet.returned.empty()) {
+    return std::nullopt;
+  }
+  const NodeId fetcher = tablet.filling[2 * (slot - tablet.slots.first) / tablet.slots.Size()];
+  return fetcher == context_.self ? std::nullopt : std::optional(fetcher);
+}
+
+std::optional<NodeId> DonorChoice::Pick(const Tablet& tablet, const Nodes& refused) const {
+  return Best(tablet, refused, {}, std::nullopt);
+}
+
+std::optional<NodeId> DonorChoice::PickForSweep(const Tablet& tablet, const SlotTask& task) {
+  const ClusterMap& map = context_.map;
+  if (std::exchange(surveyed_, map.version()) != map.version()) {
+    last_holders_.clear();
+    for (const Tablet& other : map.tablets()) {
+      if (other.filling.size() < 2 || other.IsMoving()) continue;
+      for (const NodeId member : other.members) {
+        if (!Includes(other.filling, member)) last_holders_.insert(member.server);
+      }
+    }
+  }
+  return Best(tablet, task.refused, task.passed_over, FetcherOf(tablet, task.slot));
+}
+
+// Those that were `passed_over` come last.
+std::optional<NodeId> DonorChoice::Best(const Tablet& tablet, const Nodes& refused,
+                                        const Nodes& passed_over,
+                                        std::optional<NodeId> fetcher) const {
   const Instant now = context_.clock.Now();
   const auto cost = [&](NodeId node) {
     const auto found = experience_.find(node);
@@ -31,8 +62,9 @@ std::optional<NodeId> DonorChoice::Pick(const Tablet& tablet, const Nodes& refus
     // One that was away as well is complete, but cannot tell what has changed.
     const bool was_away_too =
         is_good && Includes(tablet.returned, context_.self) && Includes(tablet.donors, node);
-    return std::tuple(std::max(known.shunned_until, now), Includes(passed_over, node), !is_good,
-                      was_away_too, known.in_flight, known.last_asked);
+    return std::tuple(std::max(known.shunned_until, now), Includes(passed_over, node),
+                      node != fetcher, !is_good, was_away_too, last_holders_.contains(node.server),
+                      known.in_flight, known.last_asked);
   };
   std::optional<NodeId> best;
   const auto consider = [&](NodeId node) {

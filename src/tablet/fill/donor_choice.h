@@ -2,8 +2,10 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "tablet/context.h"
+#include "tablet/fill/fill.h"
 #include "wire/cluster_map.h"
 
 namespace gimbal {
@@ -14,9 +16,13 @@ class DonorChoice {
  public:
   explicit DonorChoice(Context& context) : context_(context) {}
 
-  // Nothing if every live candidate has refused. Those that were `passed_over` come last.
-  std::optional<NodeId> Pick(const Tablet& tablet, const Nodes& refused,
-                             const Nodes& passed_over = {}) const;
+  // Nothing if every live candidate has refused.
+  std::optional<NodeId> Pick(const Tablet& tablet, const Nodes& refused) const;
+  // The same for a sweep, which spares the links of servers that have a tablet's last copy.
+  std::optional<NodeId> PickForSweep(const Tablet& tablet, const SlotTask& task);
+  // The last complete member should send each slot once. So its two fillers fetch a half each, and
+  // then get the other half from each other. This is the other filler, if `slot` is in its half.
+  std::optional<NodeId> FetcherOf(const Tablet& tablet, Slot slot) const;
   // Whether `node` is a live candidate, and likely to have all the data.
   bool IsGood(const Tablet& tablet, NodeId node) const;
 
@@ -38,7 +44,13 @@ class DonorChoice {
     Instant shunned_until = Instant::min();
   };
 
+  std::optional<NodeId> Best(const Tablet& tablet, const Nodes& refused, const Nodes& passed_over,
+                             std::optional<NodeId> fetcher) const;
+
   Context& context_;
+  // Of some tablet, as of this map.
+  std::set<ServerId> last_holders_;
+  MapVersion surveyed_ = 0;
   std::map<NodeId, Experience> experience_;
   uint64_t asked_ = 0;
 };

@@ -67,7 +67,7 @@ void Fills::OnInstalled(const TabletRef& tablet) {
   fill.tablet = tablet;
   fill.lost.resize(tablet.slots.Size());
   fill.misses.resize(tablet.slots.Size());
-  fill.began_at = fill.pulled_at = fill.size_heard_at = context_.clock.Now();
+  fill.began_at = fill.size_heard_at = context_.clock.Now();
   fill.reservation.emplace(context_.pool);
   fill.live_holders = LiveHolders(fill);
   for (const Slot slot : tablet.slots.Each()) {

@@ -130,7 +130,7 @@ struct Fill {
   // Or they crowd a server that has no room for the copy, so the coordinator is to find some.
   bool is_crowded_out = false;
 
-  Instant pulled_at;
+  Instant pulled_at = Instant::min();
 
   bool IsLost(Slot slot) const { return lost[slot - tablet.slots.first]; }
   // Pulled records have gone into the copy's store, whose NeededBytes() was `before`.

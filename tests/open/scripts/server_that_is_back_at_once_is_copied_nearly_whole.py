@@ -15,7 +15,7 @@ with Machines([f"127.0.0.{i}" for i in range(1, 6)], disks=True, memory="1G") as
     time.sleep(3)
     held = next(server["memory_used"] for server in c.api("status")["servers"] if server["name"] == "s1")
     ports = ", ".join(str(port_of(c, name) + 3) for name in c.servers)
-    sh(f"nft 'add table ip count; add chain ip count in {{ type filter hook input priority 0; }}; add rule ip count in tcp sport {{ {ports} }} counter'")
+    sh(f"nft 'add table ip count; add chain ip count in {{ type filter hook input priority 0; }}; add rule ip count in tcp dport {{ {ports} }} counter'")
     if CONTROL:
         must("restart", "s1", *AT)
     else:
