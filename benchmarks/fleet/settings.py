@@ -5,6 +5,8 @@ import dataclasses
 
 from ..rig.generator import size
 
+COPIES = ["catch-up", "move", "drain", "crashes"]
+
 
 @dataclasses.dataclass(frozen=True)
 class Settings:
@@ -14,6 +16,7 @@ class Settings:
     p99_ms: float
     overload: float
     operation_seconds: int
+    copies: list[str]
     writes_together: int
     generator_threads: int
     bench_flags: str
@@ -29,6 +32,7 @@ class Settings:
         add("--p99-ms", type=float, default=250, help="of auctions, at a rate that is borne")
         add("--overload", type=float, default=5, help="times the highest rate that was borne")
         add("--operation-seconds", type=int, default=300, help="the most that each may take")
+        add("--copies", nargs="+", choices=COPIES, default=COPIES, help="of the stage copy")
         add("--writes-together", type=int, default=5,
             help="a bidder pipelines this many writes; an auction has five")
         add("--generator-threads", type=int, default=4, help="on each clients' machine")

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from ..bad_day import phases
+from .copying import copy
 from .operations import operate
 from .report import line
 from .run import Run
@@ -60,3 +61,5 @@ def verify(run: Run) -> None:
 STAGES: dict[str, Callable[[Run], None]] = {
     "start": _phase("start"), "stream": _phase("stream"), "load": load, "operate": operate,
     "climb": climb, "hold": hold, "overload": overload, "verify": verify, "stop": _phase("stop")}
+# Played only when they are named.
+OTHER_STAGES = {"copy": copy}
