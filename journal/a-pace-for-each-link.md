@@ -59,3 +59,7 @@ When two members of a team died, both new members pulled everything from the sur
 |---|---|
 | The second waits until the first is complete | Simple, but a first filler that stalls leaves one copy while the second idles. |
 | **Each fetches half, and then the other half from the other** | Nobody waits. A slot that the other lacks is refused, and comes from the survivor after all, so a slow filler loses its share. |
+
+## Among 21 servers
+
+**The question.** With this pace, how far from bare streams are a move of 20 GB, a drain, a catch-up and the repair of two crashes, and what do their last machines wait for? A team's loss needs some 20 servers to show how it spreads.
