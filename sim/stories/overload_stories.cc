@@ -242,6 +242,10 @@ std::vector<Script> OverloadStories() {
            kManyInZones},
           {"an-overload-of-few-links-changes-no-member", AnOverloadOfFewChangesNoMember},
           {"a-long-overload-of-few-links-changes-no-member", ALongOverloadOfFewChangesNoMember},
+          {"a-handover-sends-only-what-a-member-lacks", HandoverSendsOnlyWhatAMemberLacks},
+          {"a-handover-stalls-only-when-its-bytes-stop", AHandoverStallsOnlyWhenItsBytesStop},
+          {"a-backup-asks-for-entries-that-were-left-out", ABackupAsksForEntriesThatWereLeftOut},
+          {"an-owner-asks-for-entries-that-were-left-out", AnOwnerAsksForEntriesThatWereLeftOut},
           {"a-crash-in-an-overload-is-acted-on", ACrashInAnOverloadIsActedOn, kManyInZones},
           {"a-cut-in-an-overload-is-repaired", ACutInAnOverloadIsRepaired, kManyInZones}};
 }
