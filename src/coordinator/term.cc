@@ -70,11 +70,7 @@ void Term::Decide() {
   std::set<Slot> held_back = moves_.HeldBack();
   held_back.merge(balancer_.HandoversThatWait());
   RecordProgress(context_, held_back);
-  if (!roster_.IsRegrouping()) repair_.Review();
-  repair_.ReplaceStragglers(roster_.forced());
-  repair_.ReplaceLeavers();
-  repair_.ReplaceLimpers();
-  repair_.EndRound();
+  repair_.Review();
   absentees_.Review();
   ReleaseLoadedCopies(context_);
   orders_.Review();

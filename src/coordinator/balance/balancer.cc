@@ -19,6 +19,8 @@ constexpr Duration kRestMin = 20ms;
 constexpr Duration kRestPerTablet = 50us;
 // A shorter burst would be over before a move could help.
 constexpr Duration kUnevenFor = 3s;
+// What servers manage to serve then swings widely, and says little of what they are asked.
+constexpr Duration kUnevenInOverloadFor = 15s;
 // Faults come in groups, and a copy across a cut that nobody has noticed yet stalls its slots. So
 // the servers of a repair are left alone for this long after it.
 constexpr Duration kCalmFor = 3s;
@@ -38,14 +40,17 @@ bool AwaitsADial(const Context& context) {
 
 }  // namespace
 
-void Balancer::Trigger::Observe(const Levels& levels, Levels::Concern counts, Instant now) {
-  std::erase_if(pulled, [&](NodeId id) { return !levels.IsOff(id) || !counts(id); });
+void Balancer::Trigger::Observe(const Levels& levels, Levels::Concern counts,
+                                const Context& context) {
+  const Instant now = context.clock.Now();
+  const bool wavers = context.detector.paces().lacks_capacity();
+  std::erase_if(pulled, [&](NodeId id) { return wavers || !levels.IsOff(id) || !counts(id); });
   const std::map<NodeId, Instant> earlier = std::exchange(uneven_since, {});
   for (const NodeId id : levels.Outliers()) {
     if (!counts(id)) continue;
     const auto found = earlier.find(id);
     uneven_since[id] = found == earlier.end() ? now : found->second;
-    if (now - uneven_since[id] >= kUnevenFor) pulled.insert(id);
+    if (now - uneven_since[id] >= (wavers ? kUnevenInOverloadFor : kUnevenFor)) pulled.insert(id);
   }
 }
 
@@ -161,16 +166,15 @@ void Balancer::PlanLevels(Plan& plan) {
     return entry.second.state == ServerState::kDraining &&
            !plan.census().Of(entry.first).peers.empty();
   });
-  const Instant now = context_.clock.Now();
   // What a server does for an absent neighbour is no reason to move its other slots.
   const auto counts = [&](NodeId id) {
     return !plan.IsBesideAnAbsence(id.server) || plan.census().IsOverloaded(id);
   };
   const auto anyone = [](NodeId) { return true; };
-  work_.Observe(LevelsOfServers(plan, kWork), counts, now);
-  owners_work_.Observe(LevelsOfServers(plan, kOwnersWork), counts, now);
-  memory_.Observe(LevelsOfServers(plan, kData), anyone, now);
-  shards_.Observe(LevelsOfShards(plan, plan.willing(), kWork), counts, now);
+  work_.Observe(LevelsOfServers(plan, kWork), counts, context_);
+  owners_work_.Observe(LevelsOfServers(plan, kOwnersWork), counts, context_);
+  memory_.Observe(LevelsOfServers(plan, kData), anyone, context_);
+  shards_.Observe(LevelsOfShards(plan, plan.willing(), kWork), counts, context_);
   const auto pulled_by = [&](const Trigger& trigger) {
     return [&](NodeId id) { return asked_ || trigger.pulled.contains(id); };
   };

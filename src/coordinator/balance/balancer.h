@@ -44,7 +44,7 @@ class Balancer {
     std::map<NodeId, Instant> uneven_since;
     std::set<NodeId> pulled;
 
-    void Observe(const Levels& levels, Levels::Concern counts, Instant now);
+    void Observe(const Levels& levels, Levels::Concern counts, const Context& context);
   };
 
   Context ContextForPlans();

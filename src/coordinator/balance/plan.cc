@@ -63,7 +63,10 @@ Plan::Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pa
     gentle_copies_max_ =
         std::max({gentle_copies_max_, kGentleCopiesMin, shards_ / kShardsPerGentleCopy,
                   size_t{kFillingPerShardMax} * server->shards});
-    if (context.reports.LatelyGotNoData(server->id)) KeepFree(server->id);
+    // One that is being filled may be slow for that.
+    const bool is_slow = context.FitnessOf(server->id).pace == coordination::Pace::kSlow &&
+                         census().Of(server->id).tablets_filling == 0;
+    if (is_slow || context.reports.LatelyGotNoData(server->id)) KeepFree(server->id);
   }
   if (!willing_.empty()) {
     const auto [ranges, tablets] = SizeOfFirstMap(willing_);

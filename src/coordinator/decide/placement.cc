@@ -138,8 +138,9 @@ std::optional<Nodes> Placement::Complete(const Tablet& old, SlotRange slots, Nod
   const double size = census_.memory().SizeOf(slots);
   const double weight = census_.BurdenOf(slots).weight;
   while (members.size() < kCopies) {
-    const std::optional<ServerId> server =
-        Recruit({old, slots, members, need, size, weight}, avoid);
+    const std::optional<ServerId> server = Recruit(
+        {old, slots, members, need, size, weight, context_.AnyLimps(NotIn(members, old.members))},
+        avoid);
     if (!server) return std::nullopt;
     members.push_back(members.empty() ? OwnerShard(*server, old)
                                       : BackupShard(*server, old, members));
@@ -155,13 +156,14 @@ std::optional<ServerId> Placement::BestOf(const Servers& candidates, const Table
                      members,
                      Need::kVital,
                      census_.memory().SizeOf(old.slots),
-                     census_.BurdenOf(old.slots).weight};
+                     census_.BurdenOf(old.slots).weight,
+                     false};
   const auto rank = [&](const ServerInfo* server) { return RankOf(server->id, seat); };
   return std::ranges::min(candidates, {}, rank)->id;
 }
 
 std::optional<Placement::Rank> Placement::RankOf(ServerId id, const Vacancy& seat) const {
-  const auto& [old, slots, members, need, size, weight] = seat;
+  const auto& [old, slots, members, need, size, weight, is_for_a_limper] = seat;
   const MemoryAccount& memory = census_.memory();
   Nodes joined = members;
   joined.push_back({id});
@@ -176,6 +178,9 @@ std::optional<Placement::Rank> Placement::RankOf(ServerId id, const Vacancy& sea
     const size_t used = context_.map().CountMachines(seat.members);
     return used < machines_ && (draining || context_.map().CountMachines(joined) == used ||
                                 (overflow > 0 && seat.need != Need::kStandIn && !would_accept()));
+  };
+  const auto is_a_stranger = [&](NodeId node) {
+    return !census_.Of(id).peers.contains(node.server);
   };
   const Fitness fitness = context_.FitnessOf(id);
   const bool shaky = fitness.contact > Contact::kSteady;
@@ -193,6 +198,7 @@ std::optional<Placement::Rank> Placement::RankOf(ServerId id, const Vacancy& sea
       .lacks_most = need == Need::kRelief && lacking > size / 2,
       .among_neighbours = AreNeighbours(joined),
       .strains_peers = StrainsPeers(joined),
+      .new_links = is_for_a_limper ? std::ranges::count_if(members, is_a_stranger) : 0,
       .begins_a_range = !ContinuesARange(slots, joined, weight),
       .burden = BurdenWith(id, weight)};
   rank.fit = !rank.unheard && !draining && (need == Need::kRelief ? would_accept() : overflow == 0);

@@ -107,6 +107,8 @@ class Placement {
     bool lacks_most = false;
     bool among_neighbours = false;
     bool strains_peers = false;
+    // A stand-in copies nothing, so its seats need not be spread, and writes to few peers batch.
+    ptrdiff_t new_links = 0;
     // The slots before these are on other servers, so the map would get one more range.
     bool begins_a_range = false;
     double burden = 0;
@@ -125,6 +127,7 @@ class Placement {
     // Of one copy: by the memory account, and by the census.
     double size;
     double weight;
+    bool is_for_a_limper;
   };
 
   // `work_share` is how far the choice goes by the shards' work, and not by their data.

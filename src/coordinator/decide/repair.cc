@@ -13,6 +13,7 @@
 #include "coordinator/decide/planned_absences.h"
 #include "coordinator/decide/proposal.h"
 #include "coordinator/decide/refusal.h"
+#include "coordinator/decide/roster.h"
 #include "coordinator/decide/succession.h"
 
 namespace gimbal::coordination {
@@ -54,13 +55,13 @@ std::optional<Tablet> ProposeWithout(const Context& context, const Placement& pl
 // The copies whose machines must not be lost when a filler lacks memory. After a fault there are
 // none, since a third copy beside the second is better than no third copy. Nor are there if a donor
 // must go.
-Nodes HoldersToKeepApart(const Context& context, const Tablet& tablet,
-                         const std::set<ServerId>& forced) {
+Nodes HoldersToKeepApart(const Context& context, const Tablet& tablet) {
   if (!tablet.absentees.empty() || tablet.IsRecovering()) return {};
   Nodes holders = NotIn(tablet.filling, tablet.members);
   for (const NodeId donor : tablet.donors) {
     const ServerId id = donor.server;
-    if (!context.IsRunning(id) || context.IsLeaving(id) || forced.contains(id)) return {};
+    if (!context.IsRunning(id) || context.IsLeaving(id) || context.roster->forced().contains(id))
+      return {};
     holders.push_back(donor);
   }
   return holders;
@@ -221,6 +222,14 @@ Tablet ProposeFromCuts(const Tablet& frozen, const Nodes& members, std::span<con
 }  // namespace
 
 void Repair::Review() {
+  if (!context_.roster->IsRegrouping()) ReplaceTheFailed();
+  ReplaceStragglers();
+  ReplaceLeavers();
+  ReplaceLimpers();
+  EndRound();
+}
+
+void Repair::ReplaceTheFailed() {
   // By their complete copies, since those with the fewest get the first choice of servers.
   std::multimap<size_t, std::pair<Tablet, std::string>> cases;
   for (const Tablet& tablet : context_.Troubled()) {
@@ -276,7 +285,7 @@ void Repair::ReconsiderHubs() {
   EndRound();
 }
 
-void Repair::ReplaceStragglers(const std::set<ServerId>& forced) {
+void Repair::ReplaceStragglers() {
   std::vector<Straggler> stragglers = stragglers_.Find();
   if (stragglers.empty()) return;
   // A tablet that lacks two copies needs room on two servers, so it gets the first choice.
@@ -287,23 +296,20 @@ void Repair::ReplaceStragglers(const std::set<ServerId>& forced) {
   for (const auto& [tablet, member, cause] : stragglers) {
     if (!MayChange(context_, tablet, Urgency::kOrdinary)) continue;
     const std::string& name = context_.Server(member.server).name;
+    const bool is_unheard = cause == Straggler::Cause::kUnheard;
+    const Nodes apart = is_unheard ? tablet.members : HoldersToKeepApart(context_, tablet);
     if (cause == Straggler::Cause::kOutOfMemory) {
-      const std::vector<Tablet> parts = RelieveOfMemory(
-          context_, placement, tablet, member, HoldersToKeepApart(context_, tablet, forced));
+      const std::vector<Tablet> parts = RelieveOfMemory(context_, placement, tablet, member, apart);
       if (parts.empty()) continue;
       Mark("coordinator.replaced_a_full_member");
       Replace(placement, tablet, parts, name + " has run out of memory", Urgency::kOrdinary);
-    } else if (cause == Straggler::Cause::kGetsNoData) {
-      const auto elsewhere = ProposeWithout(context_, placement, tablet, tablet.slots, member,
-                                            HoldersToKeepApart(context_, tablet, forced));
-      if (!elsewhere) continue;
-      Mark("coordinator.replaced_a_filler_without_data");
-      Replace(placement, tablet, {*elsewhere}, name + " gets none of the data that it asks for",
-              Urgency::kOrdinary);
-    } else if (const auto next = ProposeWithout(context_, placement, tablet, tablet.slots, member,
-                                                tablet.members)) {
-      Mark("coordinator.replaced_an_unheard_member");
-      Replace(placement, tablet, {*next}, name + " cannot be heard to say that it is complete",
+    } else if (auto next =
+                   ProposeWithout(context_, placement, tablet, tablet.slots, member, apart)) {
+      is_unheard ? Mark("coordinator.replaced_an_unheard_member")
+                 : Mark("coordinator.replaced_a_filler_without_data");
+      Replace(placement, tablet, {*next},
+              name + (is_unheard ? " cannot be heard to say that it is complete"
+                                 : " gets none of the data that it asks for"),
               Urgency::kOrdinary);
     }
   }

@@ -25,14 +25,22 @@ class Repair {
  public:
   Repair(const Context& context, Absentees& absentees) : context_(context), absentees_(absentees) {}
 
+  // Replaces the members that are down or cut off, then those that only hold a tablet up.
   void Review();
   // The next review looks for better members for the tablets that have a hub, too. The balancer
   // parts no copies through a hub, nor onto a server that the coordinator cannot dial, so this
   // does.
   void ReconsiderHubs();
-  // Only with a server that will do better, since their tablets serve as they are. `forced` are
-  // being drained even if copies must then share a machine.
-  void ReplaceStragglers(const std::set<ServerId>& forced);
+
+  // The two changes of a recovery. The first gives those tablets a frozen epoch. The second takes
+  // the cuts of frozen tablets, in order, and changes all of them or none.
+  std::vector<TabletRef> Freeze(const std::vector<SlotRange>& tablets);
+  absl::Status GoOnFrom(std::span<const Cut> cuts);
+
+ private:
+  void ReplaceTheFailed();
+  // Only with a server that will do better, since their tablets serve as they are.
+  void ReplaceStragglers();
   // Does now what their stopping would force later, while they can still answer a seal. One that
   // has no heir on a third machine only gives up its ownership.
   void ReplaceLeavers();
@@ -41,13 +49,6 @@ class Repair {
   void ReplaceLimpers();
   // Logs how many of this round's changes got no event of their own.
   void EndRound();
-
-  // The two changes of a recovery. The first gives those tablets a frozen epoch. The second takes
-  // the cuts of frozen tablets, in order, and changes all of them or none.
-  std::vector<TabletRef> Freeze(const std::vector<SlotRange>& tablets);
-  absl::Status GoOnFrom(std::span<const Cut> cuts);
-
- private:
   // Changes the tablet at most once, so it loses one leaver at a time.
   void ReplaceALeaver(Placement& placement, const HeirSearch& search, const Tablet& tablet);
   // `parts` are the next epochs of some or all of the slots of `old`, in order.
