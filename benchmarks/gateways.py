@@ -41,7 +41,8 @@ def define(parser: argparse.ArgumentParser) -> None:
     parser.set_defaults(servers=60, threads=1, generators=10, no_disk=True,
                         server_flags="--busy-poll off")
     add = parser.add_argument
-    add("--ways", nargs="+", choices=WAYS, default=["gateway", "client"])
+    add("--ways", nargs="+", choices=WAYS, default=["gateway", "client"],
+        help="name one again for another run")
     add("--auctions", nargs="+", type=size, help="a second",
         default=[size(rate) for rate in "1K 10K 15K 20K 30K 40K 60K 80K 100K 140K".split()])
     add("--p99-ms", type=float, default=30, help="of the auctions")
@@ -141,7 +142,9 @@ def run_redis(args: argparse.Namespace, cores: Cores, folder: Path) -> Iterator[
     with redis_cluster(args, cores, folder) as primaries:
         address = primaries[0].address
         Generator(args, cores, folder, address, "--keys", args.records).load()
-        yield from climb(args, cores, primaries, folder, "redis", [address, "--maps", args.clients])
+        for _ in range(args.ways.count("redis")):
+            yield from climb(args, cores, primaries, folder, "redis",
+                             [address, "--maps", args.clients])
 
 
 def run(args: argparse.Namespace, folder: Path) -> list[Figures]:

@@ -129,7 +129,8 @@ Pipeline& Remote::PickLeastStuck() {
 
 Duration Remote::Gap() const {
   if (!all_.settings().carries_many || is_home_) return {};
-  return GapBetweenPackets(all_.queueing().usual(), all_.current().size());
+  return std::max(all_.least_gap(),
+                  GapBetweenPackets(all_.queueing().usual(), all_.current().size()));
 }
 
 Stream::Target Remote::Target() const {

@@ -44,6 +44,9 @@ class EventLoop final : private Watcher {
   // Returns whether anything was ready, other than for background work.
   bool Poll(Instant deadline, Duration run_for = 200us);
 
+  // Sleeps through whatever happens, unless the last Poll() has left something.
+  void RestUntil(Instant until) const;
+
   // Some watchers are ready and have not run yet.
   bool Behind() const { return next_event_ < events_.size(); }
 

@@ -152,6 +152,8 @@ void ShardThread::Run(uint16_t index, const std::shared_ptr<Witness>& witness) {
     Turn();
     if (shard_.departure()) FollowDeparture();
     if (shard_.scheduler().WantsCpuWait()) NoteCpuWait(waits.Read());
+    if (Beat& beat = clients_.beat(); beat.WantsCpuWait(loop_.woke_at()))
+      beat.NoteCpuWait(waits.Read(), loop_.Now());
   }
   shard_.inbox().Close();
   shard_.Stop();
@@ -176,9 +178,10 @@ void ShardThread::Turn() {
   const bool stays_awake =
       has_input || has_output || shard_.scheduler().StaysAwake() || !shard_.inbox().BeginSleep();
   if (!stays_awake && next_flush != Instant::max()) link_tick_.Set(next_flush);
-  const bool found_input = loop_.Poll(
-      stays_awake ? Instant{} : std::min(shard_.NextDeadline(), clients_.input_queue().ReadyAt()),
-      Scheduler::kTurnBudget);
+  const Instant wake_at =
+      stays_awake ? Instant{} : std::min(shard_.NextDeadline(), clients_.input_queue().ReadyAt());
+  loop_.RestUntil(std::min(wake_at, loop_.woke_at() + clients_.beat().length()));
+  const bool found_input = loop_.Poll(wake_at, Scheduler::kTurnBudget);
   shard_.inbox().EndSleep();
   const bool idle = !found_input && !has_input && !shard_.inbox().HasMail();
   if (idle && stays_awake && !has_output && !shard_.scheduler().HasWork()) PauseBetweenPolls();
