@@ -8,7 +8,11 @@ import subprocess
 import time
 from collections.abc import Callable, Sequence
 
+from harness import COPIES, SLOTS
+
+from ..bad_day.machine import holds_by
 from ..bad_day.plan import SERVER_PORTS, Server
+from ..rig.generator import GENERATOR, RECORD_BYTES
 from .report import line
 from .run import Run
 
@@ -16,9 +20,10 @@ PORT_OFFSET = SERVER_PORTS + 21
 STREAM_SECONDS = 5
 # The move's target has at least as many donors.
 STREAMS_INTO_ONE = 3
-POLL_SECONDS = 0.25
-# Long enough to be declared down, and short enough that no repair has begun to copy.
-PAUSE_SECONDS = 2.5
+POLL_SECONDS = 0.15
+# A server comes back when this share of its data is new, in values of this size.
+CHANGED_SHARE = 1 / 8
+CHANGED_VALUE_BYTES = 2000
 
 
 class Progress:
@@ -87,13 +92,26 @@ class Copying:
                 rate = received and received["bits_per_second"] / 8
         return self._run.meeting.gather(rate, lambda rates: sorted(filter(None, rates)))
 
+    def rest(self) -> None:
+        """Whatever was copied meanwhile would slow the streams, and so flatter every limit."""
+        if self._machine.is_control:
+            self._api.call("balancer", {"on": False})
+            self._await(lambda tablets: all(each["state"] == "ok" for each in tablets))
+            time.sleep(STREAM_SECONDS)
+
+    def _await(self, has_ended: Callable[[list[dict]], bool]) -> bool:
+        def holds() -> bool:
+            time.sleep(POLL_SECONDS)
+            return has_ended(self._api.tablets())
+
+        return holds_by(time.time() + self._run.settings.operation_seconds, holds)
+
     def streams(self) -> None:
         members, spare = self._run.plan.members, self._run.plan.spare
         pairs = self._streams(list(zip(members[::2], members[1::2])))
         into_one = self._streams([(each, spare) for each in members[:STREAMS_INTO_ONE]])
         self._stream = statistics.median(pairs)
         if self._machine.is_control:
-            self._api.call("balancer", {"on": False})
             self._record("streams", {
                 "median MB/s": self._stream / 1e6, "slowest": pairs[0] / 1e6,
                 "fastest": pairs[-1] / 1e6, "three into the spare": sum(into_one) / 1e6})
@@ -103,12 +121,12 @@ class Copying:
 
     def _follow(self, name: str, has_ended: Callable[[list[dict]], bool],
                 gone: Sequence[str] = ()) -> None:
-        progress, ended = Progress(), False
-        while not ended and time.time() < progress.began + self._run.settings.operation_seconds:
-            time.sleep(POLL_SECONDS)
-            tablets = self._api.tablets()
+        def note(tablets: list[dict]) -> bool:
             progress.note(tablets, set(gone))
-            ended = has_ended(tablets)
+            return has_ended(tablets)
+
+        progress = Progress()
+        ended = self._await(note)
         self._record(name if ended else f"{name}, which did NOT end",
                      progress.figures(self._stream, len(self._run.plan.servers)))
 
@@ -136,13 +154,41 @@ class Copying:
         if self._machine.server and self._machine.server.name in names:
             self._machine.signal("server", number)
 
+    def _write(self, size: float, away: list[str]) -> None:
+        """Each of the other servers' machines writes its part."""
+        plan = self._run.plan
+        writers = [each for each in plan.members if each.name not in away]
+        if self._machine.server in writers:
+            first, end = ((writers.index(self._machine.server) + step) * SLOTS // len(writers)
+                          for step in (0, 1))
+            subprocess.run(list(map(str, [
+                GENERATOR, "bench", "--servers", f"{self._machine.address}:{plan.server_port}",
+                "--range", f"1-{SLOTS - 1},keys={int(size / CHANGED_VALUE_BYTES)}",
+                "--value-size", CHANGED_VALUE_BYTES, "--only", f"{first}-{end - 1}", "--load",
+                "--duration", 0, "--timeout", 30])), capture_output=True, check=True)
+        self._run.meeting.gather(None, lambda _: None)
+
     def catch_up(self) -> None:
-        paused = self._run.meeting.gather(None, self._choose_a_team)[:1]
-        self._signal(paused, signal.SIGSTOP)
-        time.sleep(PAUSE_SECONDS)
-        self._signal(paused, signal.SIGCONT)
+        """Of a server that is paused, and in maintenance so that it is not replaced meanwhile."""
+        def choose(parts: list) -> list[str]:
+            name = self._choose_a_team(parts)[0]
+            self._api.call("maintenance", {"name": name})
+            return [name]
+
+        plan, away = self._run.plan, self._run.meeting.gather(None, choose)
+        self._signal(away, signal.SIGSTOP)
+        time.sleep(2)
+        written = CHANGED_SHARE * plan.records * RECORD_BYTES
+        self._write(written, away)
+        self._signal(away, signal.SIGCONT)
         if self._machine.is_control:
-            self._follow("catch-up", lambda tablets: all(each["state"] == "ok" for each in tablets))
+            began, missed = time.time(), written * COPIES / len(plan.members)
+            ended = self._await(lambda tablets: not any(
+                away[0] in (*each["filling"], *each["absentees"]) for each in tablets))
+            self._record("catch-up" if ended else "catch-up, which did NOT end", {
+                "took s": time.time() - began, "MB": missed / 1e6,
+                "limit s": missed / self._stream})
+            self._api.call("maintenance", {"name": away[0], "end": True})
 
     def crashes(self) -> None:
         crashed = self._run.meeting.gather(None, self._choose_a_team)[:2]
@@ -158,6 +204,6 @@ def copy(run: Run) -> None:
     copying, rate = Copying(run), run.plan.rate
     steps = {"crashes": copying.crashes, "move": copying.move, "drain": copying.drain,
              "catch-up": copying.catch_up}
-    run.under_traffic([("rest", rate, STREAM_SECONDS), ("streams", rate, copying.streams),
+    run.under_traffic([("rest", rate, copying.rest), ("streams", rate, copying.streams),
                        *((name, rate, steps[name]) for name in run.settings.copies)],
                       reads_back=True)
