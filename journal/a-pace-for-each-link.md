@@ -39,7 +39,7 @@ A throwaway build read its constants from a file, so that variants took turns. *
 
 ## The decision
 
-The sender paces each bulk connection with `SO_MAX_PACING_RATE`, and steers by the kernel's round trip (`io/peer/link_pace`). No program's delay is in that figure, so the probes at rest, the lag and the turns all went.
+The sender paces each bulk connection with `SO_MAX_PACING_RATE`, and steers by the kernel's round trip (`io/peer/link_pace`). No shard's turn is in that figure, so the probes at rest, the lag and the turns all went.
 The filler keeps only a plain window of 0.2 s of data. Pulls now go on the urgent connection, since on the bulk one they would wait behind the other direction's backlog.
 
 | tried | what happened |
@@ -48,8 +48,17 @@ The filler keeps only a plain window of 0.2 s of data. Pulls now go on the urgen
 | judge only whole spells | In the unit test's model, a link that fell from 200 to 20 MB/s had a queue of 0.88 s. With a brake on the bytes in flight it has 0.1 s. |
 | begin at 16 MB/s | In the model, three senders on 20 Mbit/s had a mean queue of 28 ms in their first second. Beginning at 1,400 packets a second gives 1.3. |
 | leave bursts to the kernel | Not measured. It sends 64 KB at a time on a short path, which takes 0.5 ms of 1 Gbit/s. Sends that end a record keep a burst to 0.1 ms. |
+| judge by round trips alone | **Found by a rehearsal on crowded CPUs:** 14 MB took 4 to 7.5 s, where the window took 0.5. We had thought the kernel's round trip free of the programs' delays, but Linux holds an acknowledgement while the receiver has data unread. Such an acknowledgement leaves little in flight, and none behind a queue does, so that now counts as noise. With that, and a start that survives one cut, it took 0.8 s. |
 
 The window's growth also counted only bytes that arrived. A sweep for changes reads much and sends little, so a member that came back stayed near the floor of 4 KiB. What a pull has swept now counts.
+
+## Starved servers
+
+Servers that run for 25 ms in every 100 no longer get links called broken when theirs drops to 4 to 8 Mbit/s ([the bug](bugs/bug-a-move-on-a-very-slow-link-ejects-members.md)).
+Time in which the kernel had run dry is left out of a spell. Without that, the model's starved senders never seemed to use their pace, and got 11% of a link for 27%.
+
+We could not reproduce [the repairs that trickled](faults-on-the-paths-of-0-4-0.md#what-was-found) in release builds. Five servers with 200,000 records in tiny slots repaired a crash in 3.2 s with the window and 3.6 with the pace when stopped so,
+and in 1.1 and 1.3 s on one CPU, once each.
 
 ## The last copy
 

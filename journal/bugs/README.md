@@ -44,7 +44,6 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A lossy machine was seated as a log member again and again](bug-a-lossy-machine-was-seated-again-and-again.md) | open | none |
 |  | [A machine that a cut leaves alone does not know the time](bug-a-machine-that-is-left-alone-does-not-know-the-time.md) | open | none |
 |  | [Half of the servers or more go on serving after `accept-loss` has given them up](bug-a-majority-that-is-given-up-serves-on.md) | open | none |
-|  | [A move between throttled servers on a very slow link can eject sound members](bug-a-move-on-a-very-slow-link-ejects-members.md) | open | none |
 |  | [A move without faults shows some requests other errors than `MOVED`](bug-a-move-shows-sweeps-other-errors-than-moved.md) | partly fixed | none |
 |  | [A move to a new server waits for a lost name server](bug-a-move-to-a-new-server-waits-for-a-lost-name-server.md) | partly fixed | where servers have host names, each thread of a proxy asks for the map's changes every 1 to 1.5 s instead of every 10 to 15 s; not measured |
 |  | [A pipeline's read at a replica overtakes its write](bug-a-pipelines-read-at-a-replica-overtakes-its-write.md) | open, and no server can mend it | none |
@@ -295,6 +294,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A move between two shards of a server stopped reads beside a silent member](bug-a-move-between-shards-stopped-reads.md) | fixed | 64 KiB for each server |
 |  | [A move to a backup's neighbour could not be given again](bug-a-move-could-not-be-given-again.md) | fixed | none |
 |  | [A move in waves lost the room that it was promised](bug-a-move-in-waves-lost-its-room.md) | fixed | a paused move keeps writes out of the room for its remaining waves |
+|  | [A move between throttled servers on a very slow link can eject sound members](bug-a-move-on-a-very-slow-link-ejects-members.md) | fixed | none |
 |  | [A move that was sent on to a second target kept restarted servers unready](bug-a-move-that-was-sent-on-kept-servers-unready.md) | fixed | while copies that share a machine are being parted, a move that would drop an unfinished copy from the third machine is refused |
 |  | [One part of a move waited for another, which waited for its memory](bug-a-move-waited-for-its-own-memory.md) | fixed | in a move that lacks memory, clients may have to load the map more than once |
 |  | [A move could be confirmed before its record was in etcd](bug-a-move-was-confirmed-before-its-record-was-written.md) | fixed | A decision with more notes than one transaction takes is confirmed a transaction or more later. |

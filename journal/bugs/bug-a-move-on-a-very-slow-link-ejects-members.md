@@ -1,7 +1,7 @@
 # A move between throttled servers on a very slow link can eject sound members
 
 - Row: none
-- State: open
+- State: fixed
 - Found by: an independent model tester
 - Cost: none
 
@@ -9,4 +9,6 @@ The servers ran for 25 ms at a time, and all their traffic, with that of the coo
 So it did in one of two runs in which the link dropped to 8 Mbit/s during the move. At a steady 8 to 20 Mbit/s nobody was ejected. Nothing was lost.
 
 The counts were the same before and after [moves got their floor](bug-recoveries-and-rebalancing-crawl-on-starved-cores.md). The queue reached 0.6 s, which is longer than a ping may take, but we have not established why it grows so far.
-No fix was tried. `tests/known/test_slow_links.py::test_a_move_between_starved_servers_on_a_very_slow_link_ejects_nobody` shows it.
+
+It went away with [the pace at the sender](../a-pace-for-each-link.md), which sees the queue while the programs are stopped. The test failed in both runs before that, and passed in all four after, of five moves each.
+`tests/known/test_slow_links.py::test_a_move_between_starved_servers_on_a_very_slow_link_ejects_nobody` keeps it.

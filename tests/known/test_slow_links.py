@@ -77,7 +77,6 @@ def test_large_writes_do_not_make_a_slow_link_look_broken(new_cluster):
         promise(not within(20, lambda: "link is broken" in cluster["c1"].log()), "a link broke")
 
 
-@known_issue("journal/bugs/bug-a-move-on-a-very-slow-link-ejects-members.md")
 def test_a_move_between_starved_servers_on_a_very_slow_link_ejects_nobody(new_cluster):
     """It is a race, so several moves are tried."""
     for megabits, stopped_ms in (8, 75), (4, 75), (8, 75), (4, 40), (6, 40):

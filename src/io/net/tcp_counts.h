@@ -24,8 +24,8 @@ struct TcpCounts {
 
 TcpCounts TcpCountsOf(const Socket& socket);
 
-// How the output of a connection fares at present. The kernels at both ends measure it, so it
-// includes no wait for either program.
+// How the output of a connection fares at present. The kernel measures it, also while this
+// program is kept off its CPU.
 struct TcpProgress {
   uint64_t bytes_delivered = 0;
   size_t bytes_in_flight = 0;
