@@ -240,6 +240,15 @@ def test_what_cannot_be_carried_fails_the_import(new_cluster, new_redis, follow)
     assert "keys were left out: 'grows'" in process.log() and "other databases" in process.log()
 
 
+def test_a_cluster_that_is_too_small_ends_the_import(new_cluster, new_redis, follow):
+    cluster = new_cluster(servers=3, disks=False, memory="64M")
+    address, source = new_redis(*NO_DELAY, "--enable-debug-command", "yes")
+    source.call("DEBUG", "POPULATE", 100_000, "k", 1000)
+    process = follow(cluster, address)
+    assert process.wait() == 1 and "OOM" in process.log()
+    assert "\nsync_full:1\r" in source.call("INFO")
+
+
 def test_keys_of_the_cluster_go_only_if_that_is_asked_for(new_cluster, new_redis, follow):
     cluster = new_cluster(servers=3, disks=False)
     address, source = new_redis(*NO_DELAY, "--rename-command", "CONFIG", "")

@@ -226,7 +226,9 @@ void Carrier::OnResult(Slot slot, client::Repeats repeats, const client::Result&
   } else if (!Outlasts(result, repeats)) {
     const bool is_unmarked =
         result.outcome == client::Outcome::kUncertain && !result.error.starts_with("UNCERTAIN");
-    const absl::Status cause = absl::UnavailableError(
+    const absl::Status cause(
+        result.error.starts_with("OOM") ? absl::StatusCode::kResourceExhausted
+                                        : absl::StatusCode::kUnavailable,
         fmt::format("slot {}: {}{}", slot, is_unmarked ? "UNCERTAIN " : "", result.error));
     failure_.Update(errand_->OnFailure(slot, result, cause));
   }

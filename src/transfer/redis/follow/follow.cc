@@ -146,7 +146,8 @@ absl::Status FollowingImport::FollowUntilCutOver() {
       ready_at = now;
       setbacks = 0;
     } else if (!sum.ok()) {
-      if (absl::IsFailedPrecondition(sum.status()) ||
+      // Another attempt would cost the source a fork, and fare no better.
+      if (absl::IsFailedPrecondition(sum.status()) || absl::IsResourceExhausted(sum.status()) ||
           (++setbacks >= kSetbacksMin && now - ready_at > kSetbacksLastMax)) {
         return sum.status();
       }
