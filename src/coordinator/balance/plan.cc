@@ -63,9 +63,11 @@ Plan::Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pa
     gentle_copies_max_ =
         std::max({gentle_copies_max_, kGentleCopiesMin, shards_ / kShardsPerGentleCopy,
                   size_t{kFillingPerShardMax} * server->shards});
-    // One that is being filled may be slow for that.
-    const bool is_slow = context.FitnessOf(server->id).pace == coordination::Pace::kSlow &&
-                         census().Of(server->id).tablets_filling == 0;
+    // One that is being filled may be slow for that; and if all are full, none is worse than
+    // another.
+    const bool is_slow = context.FitnessOf(server->id).pace > coordination::Pace::kBrisk &&
+                         census().Of(server->id).tablets_filling == 0 &&
+                         !context.detector.paces().lacks_capacity();
     if (is_slow || context.reports.LatelyGotNoData(server->id)) KeepFree(server->id);
   }
   if (!willing_.empty()) {

@@ -107,14 +107,13 @@ void Paces::NotePeriod(ServerId id, SpeedEvidence& latest) {
   LimpEvidence& evidence = history.evidence;
   latest.filling = IsFilling(*reports_.Find(id));
   const Speed speed = JudgeSpeed(latest, evidence.limping_for.has_value());
-  if (latest.link_is_full || (speed != Speed::kNormal && IsBusy(latest))) history.full_periods |= 1;
+  if (latest.link_is_full || (speed != Speed::kNormal && IsBusy(latest))) {
+    if (history.pace < Pace::kFull) budget_.NoteOverload(clock_.Now());
+    history.full_periods |= 1;
+  }
   if (speed == Speed::kExcused || lacks_capacity_) return;
-  const bool was_suspected = IsSuspectedOfLimping(evidence);
   evidence.slow_periods = evidence.slow_periods << 1 | (speed != Speed::kNormal ? 1 : 0);
   evidence.busy_periods = evidence.busy_periods << 1 | (speed == Speed::kBusy ? 1 : 0);
-  if (speed == Speed::kBusy && !was_suspected && IsSuspectedOfLimping(evidence)) {
-    budget_.NoteOverload(clock_.Now());
-  }
 }
 
 void Paces::ReviewLimp(ServerId id, const SpeedEvidence& latest, size_t suspects, size_t servers) {
@@ -122,7 +121,13 @@ void Paces::ReviewLimp(ServerId id, const SpeedEvidence& latest, size_t suspects
   const Duration unchanged_for = clock_.Now() - changed_at;
   const bool was_limping = evidence.limping_for.has_value();
   if (was_limping) evidence.limping_for = unchanged_for;
-  if (lacks_capacity_ || JudgeLimping(evidence, suspects, servers) == was_limping) return;
+  // A server goes on holding its clients back for some seconds after its link has room again.
+  const bool was_busy =
+      WasLatelyBusy(evidence, !budget_.IsWhole(clock_.Now()) || latest.link_is_full);
+  // A handover costs less than an ejection, so it is made with twice as many suspects.
+  if (lacks_capacity_ ||
+      JudgeLimping(evidence, suspects, was_busy ? 2 * servers : servers) == was_limping)
+    return;
 
   const std::string& name = reports_.Find(id)->info.name;
   if (was_limping) {
@@ -132,7 +137,7 @@ void Paces::ReviewLimp(ServerId id, const SpeedEvidence& latest, size_t suspects
     return events_.Add("server", "{} is no longer limping", name);
   }
   budget_.NoteChange(clock_.Now());
-  if (WasLatelyBusy(evidence, budget_.IsWhole(clock_.Now()))) {
+  if (was_busy) {
     if (IsBusy(latest)) excesses_[id] = ExcessOf(latest);
     return;
   }

@@ -230,9 +230,9 @@ bool JudgeLimping(const LimpEvidence& evidence, size_t suspects, size_t servers)
 }
 
 // In the first period after a relief its queues are still draining.
-bool WasLatelyBusy(const LimpEvidence& evidence, bool budget_is_whole) {
+bool WasLatelyBusy(const LimpEvidence& evidence, bool is_in_doubt) {
   const bool stays_slow = (evidence.slow_periods & 0b11) == 0b11;
-  return (evidence.busy_periods & (stays_slow && budget_is_whole ? 0b11 : kDrainingPeriods)) != 0;
+  return (evidence.busy_periods & (stays_slow && !is_in_doubt ? 0b11 : kDrainingPeriods)) != 0;
 }
 
 Pace JudgePace(const LimpEvidence& evidence, uint32_t full_periods, bool answers_slowly) {
