@@ -94,8 +94,7 @@ void BulkPort::TakeDelivery(Mesh::Node& node, Store& store) {
     arrived_->Borrow(store);
     return dock_.to_fill.Send(std::exchange(arrived_, nullptr));
   }
-  for (const Message& message : arrived_->TakeSlice()) node.OnMessage(arrived_->from(), message);
-  if (arrived_->HasSlices()) return;
+  if (const auto& message = arrived_->message()) node.OnMessage(arrived_->from(), *message);
   arrived_->Settle(store);
   dock_.inbound.Return(std::exchange(arrived_, nullptr));
 }

@@ -3,47 +3,45 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "wire/codec.h"
+#include "node/server/bulk_relay.h"
 
 namespace gimbal {
 namespace {
 
-constexpr size_t kRecordsPerChunk = SlotLog::kSegmentRecordsMax;
-
-// As a donor's shard would gather it.
-std::string ParcelOf(size_t value_bytes) {
-  const std::string value(value_bytes, 'v');
-  std::string parcel;
-  for (uint32_t index = 0; parcel.size() < 120 * kKiB; ++index) {
-    std::string run;
-    for (size_t i = 0; i < kRecordsPerChunk; ++i) {
-      const std::string key = fmt::format("{}-{}", index, i);
-      AppendRecord({.key = {key}, .value = value, .version = Version{1}}, run);
-    }
-    std::string message;
-    EncodeMessage(SlotChunk{.index = index, .parts = {{.records = run}}}, message);
-    Encode(message, parcel);
-  }
-  return parcel;
+std::string PackedChunkOf(std::string_view run) {
+  std::string packed;
+  PackForRelay(SlotChunk{.parts = {{.records = run}}}, packed);
+  return packed;
 }
 
-TEST(Delivery, OfOrdinaryRecordsIsOneSlice) {
-  Delivery delivery;
-  delivery.Unpack({}, ParcelOf(200));
-  EXPECT_GT(delivery.TakeSlice().size(), 1U);
-  EXPECT_FALSE(delivery.HasSlices());
+std::string RunOf(size_t records) {
+  std::string run;
+  for (size_t i = 0; i < records; ++i) {
+    AppendRecord({.key = {fmt::to_string(i)}, .value = "value", .version = Version{1}}, run);
+  }
+  return run;
 }
 
-TEST(Delivery, OfSmallRecordsComesInOrderInShortSlices) {
+const SlotPart& PartOf(const Delivery& delivery) {
+  return std::get<SlotChunk>(delivery.message().value()).parts.at(0);
+}
+
+TEST(Delivery, KeepsItsRecordsWhenTheInputHasGone) {
   Delivery delivery;
-  delivery.Unpack({}, ParcelOf(8));
-  uint32_t chunks = 0;
-  while (delivery.HasSlices()) {
-    const std::span<const Message> slice = delivery.TakeSlice();
-    EXPECT_LT(slice.size() * kRecordsPerChunk, 1000U);
-    for (const Message& message : slice) EXPECT_EQ(std::get<SlotChunk>(message).index, chunks++);
-  }
-  EXPECT_GT(chunks * kRecordsPerChunk, 4000U);
+  std::string input = PackedChunkOf(RunOf(1000));
+  delivery.Unpack({}, input);
+  std::ranges::fill(input, 0);
+  EXPECT_EQ(PartOf(delivery).records, RunOf(1000));
+  EXPECT_EQ(PartOf(delivery).surveyed->RecordCount(), 1000U);
+}
+
+TEST(Delivery, VouchesForNothingThatIsMalformed) {
+  Delivery delivery;
+  delivery.Unpack({}, PackedChunkOf(RunOf(10) + "torn"));
+  EXPECT_EQ(PartOf(delivery).surveyed, nullptr);
+  delivery.Unpack({}, PackedChunkOf(RunOf(10)).substr(0, 50));
+  EXPECT_FALSE(delivery.message());
+  EXPECT_FALSE(delivery.AwaitsBlocks());
 }
 
 }  // namespace
