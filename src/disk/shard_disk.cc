@@ -225,7 +225,9 @@ void ShardDisk::Beat(Instant now) {
   // may wait long.
   const bool yields =
       tablets_.fills().AnyIncomplete() && context_.pool.Room() > 0 && context_.pool.Awaited() == 0;
-  saver_.Allow(yields ? kSweepBytesPerBeatWhileFilling : kSweepBytesPerBeat);
+  const size_t paced = yields ? kSweepBytesPerBeatWhileFilling : kSweepBytesPerBeat;
+  // A shard that has stopped has no requests to spare, so only the disk's backlog holds it.
+  saver_.Allow(closing_ ? std::numeric_limits<int32_t>::max() : paced);
   const bool busy = closing_ || (IsWriting() && saver_.WantsToSweep());
   next_beat_ = busy ? now + kSweepBeat : flushed_at_ + kFlushInterval;
 }
