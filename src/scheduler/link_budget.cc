@@ -8,6 +8,7 @@ namespace {
 
 // More than the bursts of a link with room to spare, and less than most links' buffers.
 constexpr Duration kQueueingMax = 8ms;
+constexpr Duration kQueueingOfAnIdleLink = 1ms;
 
 // TCP shares a link well enough among fewer, and one or two may have slow links of their own.
 constexpr int kStrainedClientsMin = 3;
@@ -26,6 +27,8 @@ constexpr int kCutsInVainMax = 16;
 constexpr Duration kRestAfterCutsInVain = 2s;
 
 constexpr Duration kRefusingTime = 2s;
+constexpr Duration kSwampedAfter = 700ms;
+constexpr Duration kPauseInRefusals = 300ms;
 
 // Of the capacity. While the link stays full it is still delivering, so a deep cut costs nothing,
 // and drains what a surge has left in the sockets.
@@ -46,14 +49,16 @@ constexpr double kRefusedInputShare = 0.5;
 constexpr double kRefusalsShare = 0.2;
 constexpr double kAnswersRemembered = 64;
 
-// Credit makes up for a thread that wakes late. One long reply holds up others for no longer than
-// the second.
-constexpr Duration kLinkCreditMax = 10ms;
+// Credit makes up for requests that come in bursts. One long reply holds up others for no longer
+// than the second.
+constexpr Duration kLinkCreditMax = 30ms;
 constexpr Duration kLinkDebtMax = 250ms;
 
 // Replies can be a hundred times as long as their requests.
 constexpr Duration kReadTime = 100us;
 constexpr size_t kReadBytesMin = 512;
+constexpr Duration kRepliesTime = 8ms;
+constexpr double kReplyBytesMin = 256;
 
 bool IsBackedUp(const LinkBudget::Look& look) {
   return look.clients.strained >= std::max(kStrainedClientsMin, look.clients.active / 4) ||
@@ -70,7 +75,11 @@ void LinkBudget::Charge(Account& account, double bytes) {
 }
 
 void LinkBudget::NoteRefusals(size_t read, size_t replied) {
-  refuses_until_ = clock_.Now() + kRefusingTime;
+  const Instant now = clock_.Now();
+  swamped_ &= IsRefusing(now);
+  if (now > refuses_until_ - kRefusingTime + kPauseInRefusals) refusing_since_ = now;
+  swamped_ |= now >= refusing_since_ + kSwampedAfter;
+  refuses_until_ = now + kRefusingTime;
   Charge(refusals_, std::max(static_cast<double>(read) / kRefusedInputShare,
                              static_cast<double>(replied) / kRefusalsShare));
 }
@@ -84,6 +93,11 @@ void LinkBudget::NoteAnswers(size_t count, size_t replied) {
 
 size_t LinkBudget::ReadBytesMax() const {
   return std::max(static_cast<size_t>(rate_ * Seconds(kReadTime)), kReadBytesMin);
+}
+
+uint64_t LinkBudget::RequestsMax() const {
+  const double reply_bytes = std::max(usual_reply_bytes_, kReplyBytesMin);
+  return 1 + static_cast<uint64_t>(rate_ * Seconds(kRepliesTime) / reply_bytes);
 }
 
 void LinkBudget::Review(Duration queueing, absl::FunctionRef<Look()> look) {
@@ -101,7 +115,7 @@ void LinkBudget::Review(Duration queueing, absl::FunctionRef<Look()> look) {
   backlog_ = queues || surges ? std::max(backlog_ + growth, 0.0) : 0;
   const double carried = std::max({delivered / seconds, read / seconds, kCapacityMin});
   if (!queues || !IsBackedUp(seen)) {
-    if (IsLimited()) Raise(queues);
+    if (IsLimited()) Raise(queueing);
   } else if (IsLimited()) {
     Cut(carried, /*kept_up=*/std::abs(growth) <= kKeptUpWithin * written);
   } else if (const double capacity = std::max(carried, usual_rate_);
@@ -122,13 +136,14 @@ void LinkBudget::Cut(double carried, bool kept_up) {
   Lift();
 }
 
-void LinkBudget::Raise(bool queues) {
+void LinkBudget::Raise(Duration queueing) {
   cuts_in_vain_ = 0;
   const double share = rate_ / capacity_;
   if (share < kCut) {
-    rate_ = queues ? rate_ * kQuickGrowth : capacity_ * kCut * kGrowth;
+    rate_ = queueing > kQueueingMax ? rate_ * kQuickGrowth : capacity_ * kCut * kGrowth;
   } else {
-    rate_ *= share > kShareOfQuickGrowth ? kQuickGrowth : kGrowth;
+    rate_ *=
+        share > kShareOfQuickGrowth || queueing < kQueueingOfAnIdleLink ? kQuickGrowth : kGrowth;
   }
   if (share < kShareWithoutLimit) return;
   // While some are refused, stale requests would be served, and fill it again.

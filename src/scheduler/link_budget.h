@@ -61,10 +61,14 @@ class LinkBudget {
   bool IsLimited() const { return rate_ > 0; }
   // It is limited, and requests have lately been refused.
   bool IsRefusing(Instant now) const { return now < refuses_until_; }
+  // And that has gone on for longer than a stall or a burst would explain.
+  bool IsSwamped(Instant now) const { return IsRefusing(now) && swamped_; }
   // While it is limited: from when another read may be served, or refused, and how long it may be.
   Instant ServesAt() const { return std::max(in_.paid_at, out_.paid_at); }
   Instant RefusesAt() const { return std::max(in_.paid_at, refusals_.paid_at); }
   size_t ReadBytesMax() const;
+  // To be served from one read. A refused or a large request may have brought many along.
+  uint64_t RequestsMax() const;
 
  private:
   struct Account {
@@ -79,7 +83,7 @@ class LinkBudget {
   }
   void Charge(Account& account, double bytes);
   void Cut(double carried, bool kept_up);
-  void Raise(bool queues);
+  void Raise(Duration queueing);
   void Lift();
 
   const Clock& clock_;
@@ -88,6 +92,9 @@ class LinkBudget {
   Account refusals_;
   Instant reviewed_at_;
   Instant refuses_until_;
+  // Since then refusals have had no pause.
+  Instant refusing_since_;
+  bool swamped_ = false;
   Instant unlimited_until_;
   // Delivered, over about the last second.
   double usual_rate_ = 0;

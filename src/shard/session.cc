@@ -88,7 +88,7 @@ bool Session::Ready() const {
          in_flight_.bytes() + replies_.bytes() + unsent < kBufferedBytesMax;
 }
 
-size_t Session::Receive(std::string_view input) {
+size_t Session::Receive(std::string_view input, uint64_t requests_max) {
   const Instant now = services_.clock.Now();
   client_.clock_doubted_at = std::max(client_.clock_doubted_at, services_.standstills.Check(now));
   received_at_ = now;
@@ -107,7 +107,8 @@ size_t Session::Receive(std::string_view input) {
   }
   if (client_.multiplexed && offered >= kFullReadBytes) services_.run_queue.ExpectMoreInput();
   if (Ready() && !services_.run_queue.BeginSlice()) Yield(Lane::kReady);
-  while (!input.empty() && Ready()) {
+  const uint64_t requests_before = client_.requests;
+  while (!input.empty() && Ready() && client_.requests - requests_before < requests_max) {
     if (services_.run_queue.SliceIsSpent()) {
       Yield(Lane::kPipelines);
       break;
@@ -282,12 +283,11 @@ uint16_t Session::ShardOf(Slot slot) const {
 }
 
 bool Session::IsRefusedForLateness(const Call& call, std::string& out) {
-  if (!refuses_ && !deadlines_.HavePassed(services_.clock)) return false;
+  if (refusal_.empty() && !deadlines_.HavePassed(services_.clock)) return false;
   services_.run_queue.Charge({});
   Reply reply(out, call.protocol);
-  if (refuses_) {
-    // It is short, since it shares a full link with the answers.
-    reply.Error("TRYAGAIN 200 overloaded");
+  if (!refusal_.empty()) {
+    reply.Error(refusal_);
     return true;
   }
   Mark("request.refused_behind_a_time_out");

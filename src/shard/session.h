@@ -63,12 +63,13 @@ class Session final : private Requester, private RunQueue::Task {
 
   // Runs the whole requests at the front of `input`, while Ready(), and returns how many bytes they
   // took. The transport keeps the rest, and offers it again with what follows.
-  size_t Receive(std::string_view input);
+  // It may also be told to stop after so many.
+  size_t Receive(std::string_view input, uint64_t requests_max = UINT64_MAX);
 
   // Before Receive(): the transport has left that input unread for this long, to serve others.
   void NotePutOff(Duration time) { deadlines_.NotePutOff(time); }
-  // Until it is called again, requests on keys get TRYAGAIN and are not run.
-  void SetRefusing(bool refuses) { refuses_ = refuses; }
+  // While this is not empty, requests on keys get that error and are not run.
+  void SetRefusal(std::string_view error) { refusal_ = error; }
   // Not if its input is overdue already. Nor in the midst of a client's greeting, or its several
   // round trips would each wait a second.
   bool MayBePutOff() const;
@@ -208,7 +209,7 @@ class Session final : private Requester, private RunQueue::Task {
   WritePace pace_;
   uint64_t writes_ = 0;
   bool has_named_a_key_ = false;
-  bool refuses_ = false;
+  std::string_view refusal_;
   // That of the last request, if it was a write that can wait, and later replies would wait for it.
   std::optional<Slot> unhurried_slot_;
   // Null until a request has had to wait, or was refused.

@@ -130,6 +130,7 @@ class ClientPort::Connection final : private Watcher,
   static constexpr Duration kRefusingTimeMax = 2s;
   // Gimbal's client heeds a refusal's hint, but takes a long silence for a fault, and asks others.
   static constexpr Duration kMultiplexedRefusedAfter = 600ms;
+  static constexpr Duration kSwampedRefusedAfter = 100ms;
 
   struct Input {
     // Whole requests may be waiting in the stream.
@@ -175,16 +176,20 @@ class ClientPort::Connection final : private Watcher,
     return may_be_refused ? WorkClass::kShort : WorkClass::kPipelined;
   }
 
+  bool IsSwamped() const { return port_.link_budget().IsSwamped(port_.TurnBegan()); }
+
   // Input that may not be put off must not pass the link's budget by either.
   bool MustRefuse() const {
-    return IsRefused() || (port_.link_budget().IsRefusing(port_.TurnBegan()) &&
-                           session_->HasNamedAKey() && !MustQueue());
+    return IsRefused() || refused_since_ ||
+           (port_.link_budget().IsRefusing(port_.TurnBegan()) && session_->HasNamedAKey() &&
+            !MustQueue());
   }
 
   // Refusals go on until the socket is empty, since what waited at the client is as old. If that
   // does not come, only a new connection rids the link of a backlog that nobody waits for.
   void FollowRefusals(Instant now) {
-    if (!IsRefused() || !(bursts_.has_more() || input_.stalled)) return refused_since_.reset();
+    const bool refuses = IsRefused() || (refused_since_ && port_.link_budget().IsLimited());
+    if (!refuses || !(bursts_.has_more() || input_.stalled)) return refused_since_.reset();
     refused_since_ = refused_since_.value_or(now);
     broken_ |= now - *refused_since_ > kRefusingTimeMax;
   }
@@ -204,11 +209,16 @@ class ClientPort::Connection final : private Watcher,
     const auto answers = [&] { return session_->requests() - session_->RequestsUnanswered(); };
     const uint64_t answers_before = answers();
     const uint64_t bytes_before = BytesReplied();
-    session_->SetRefusing(refuses);
-    const size_t taken = session_->Receive(input);
-    session_->SetRefusing(false);
-    const size_t replied = std::max(BytesReplied(), bytes_before) - bytes_before;
+    // They are short, since they share a full link with the answers.
+    if (refuses)
+      session_->SetRefusal(IsSwamped() ? "TRYAGAIN 1000 overloaded" : "TRYAGAIN 200 overloaded");
     LinkBudget& link = port_.link_budget();
+    const uint64_t requests_before = session_->requests();
+    const uint64_t requests_max = refuses ? UINT64_MAX : link.RequestsMax();
+    const size_t taken = session_->Receive(input, requests_max);
+    session_->SetRefusal({});
+    input_.stalled = taken < input.size() && session_->requests() - requests_before >= requests_max;
+    const size_t replied = std::max(BytesReplied(), bytes_before) - bytes_before;
     refuses ? link.NoteRefusals(taken, replied)
             : link.NoteAnswers(answers() - answers_before, replied);
     ChargeOutput();
@@ -225,7 +235,8 @@ class ClientPort::Connection final : private Watcher,
   void Queue(bool is_rest_of_burst) {
     Instant since = is_rest_of_burst ? bursts_.since() : port_.loop_.woke_at();
     if (session_->IsMultiplexed() && port_.link_budget().IsLimited()) {
-      since -= InputQueue::kRefusedAfter - kMultiplexedRefusedAfter;
+      since -= InputQueue::kRefusedAfter -
+               (IsSwamped() ? kSwampedRefusedAfter : kMultiplexedRefusedAfter);
     }
     if (refused_since_) since = *refused_since_ - InputQueue::kRefusedAfter;
     port_.unread_.Add(*this, ClassOfWork(), rank_, since);
@@ -350,7 +361,7 @@ class ClientPort::Connection final : private Watcher,
     const uint64_t requests = session_->requests() - before;
     port_.unread_.CountRequests(ClassOfWork(), requests, put_off);
     bursts_.NoteRequests(requests, session_->writes() - writes_before, session_->IsMultiplexed());
-    input_.stalled = taken < input.size() && !session_->Ready();
+    input_.stalled |= taken < input.size() && !session_->Ready();
     return taken;
   }
 
