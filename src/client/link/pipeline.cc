@@ -189,7 +189,15 @@ void Pipeline::Queue(Request* request, Kind kind, std::string_view encoded, Inst
   ++unanswered_;
   reads_queued_ += kind == Kind::kRead;
   holds_a_read_ |= kind != Kind::kWrite && kind != Kind::kClock;
-  awaited_.Add({request, nullptr, now, reads_queued_, Instant::max(), kind});
+  // Field by field: a copy of one that was just made would wait for those stores.
+  Attempt& attempt = awaited_.Add();
+  attempt.request = request;
+  attempt.read = nullptr;
+  attempt.sent = now;
+  attempt.reads = reads_queued_;
+  attempt.left = Instant::max();
+  attempt.kind = kind;
+  attempt.was_refused = false;
   FlushSoon();
 }
 

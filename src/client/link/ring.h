@@ -21,9 +21,10 @@ class Ring {
   const T& operator[](uint64_t place) const { return elements_[place & mask_]; }
   const T& front() const { return (*this)[begin_]; }
 
-  void Add(const T& element) {
+  // Returns the new element, as an earlier one has left it.
+  T& Add() {
     if (size() > mask_) Grow();
-    (*this)[end_++] = element;
+    return (*this)[end_++];
   }
   void DropFront() {
     if (++begin_ == end_ && mask_ >= kKeptMax) Resize(kFirstSize);

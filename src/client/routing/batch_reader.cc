@@ -103,7 +103,12 @@ void BatchReader::Flight::OnReply(FirstAttempt& read, Remote& from, const RespVa
                                   std::string_view encoded, Duration round_trip, Instant now) {
   read.pipeline = nullptr;
   reader.StopSharing(read);
-  reader.router_.policy_->OnAnswered(reader.fresh_read_, from, round_trip);
+  RoutingPolicy& policy = *reader.router_.policy_;
+  if (std::exchange(reader.last_round_trip_, round_trip) == round_trip) {
+    policy.OnAnsweredAlongside(from, round_trip);
+  } else {
+    policy.OnAnswered(reader.fresh_read_, from, round_trip);
+  }
   for (FirstAttempt* next = &read; next != nullptr;) {
     const FirstAttempt& one = *std::exchange(next, next->next_sharer);
     Flight& flight = FlightOf(one);

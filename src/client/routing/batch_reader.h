@@ -82,6 +82,8 @@ class BatchReader {
   // By slot, the last read that is in its first attempt.
   std::vector<Joinable> joinable_;
   size_t unfinished_ = 0;
+  // Reads that travel together have the very same.
+  Duration last_round_trip_{};
 };
 
 }  // namespace gimbal::client

@@ -161,12 +161,13 @@ class GimbalPolicy final : public NamingPolicy {
     if (is_timed) hedging_.NoteAnswer(round_trip);
     const bool is_first = !request.progress.finished && request.progress.retries == 0;
     if (is_first && request.IsWrite() && !request.is_large) write_timer_.NoteAnswer(round_trip);
-    if (!is_first) return;
-    if (from.speed().Queueing(round_trip) <= kTimelyQueueingMax) {
-      budget_.NoteTimely();
-    } else if (is_timed) {
-      budget_.NoteLate();
-    }
+    if (is_first) NoteInBudget(from, round_trip, is_timed);
+  }
+
+  // A packet is one sample. Hundreds of equal ones would take the delay down to the last packet's
+  // time, and make the next one late.
+  void OnAnsweredAlongside(Remote& from, Duration round_trip) override {
+    NoteInBudget(from, round_trip, /*is_timed=*/true);
   }
 
   RepeatBudget* budget() override { return &budget_; }
@@ -177,6 +178,14 @@ class GimbalPolicy final : public NamingPolicy {
     return remote.speed().Expected(environment().polled_at());
   }
   bool IsSlow(Remote& remote) const { return CopyChooser::IsSlow(Expected(remote), Usual()); }
+
+  void NoteInBudget(Remote& from, Duration round_trip, bool is_timed) {
+    if (from.speed().Queueing(round_trip) <= kTimelyQueueingMax) {
+      budget_.NoteTimely();
+    } else if (is_timed) {
+      budget_.NoteLate();
+    }
+  }
 
   // Whether a read that is still awaited elsewhere should go to `other` too.
   bool MayAlsoAsk(const Request& read, Remote& other) {

@@ -67,6 +67,8 @@ class RoutingPolicy {
   // refused it.
   virtual Duration Backoff(const Request& request, std::optional<Duration> hint) = 0;
   virtual void OnAnswered(const Request& /*request*/, Remote& /*from*/, Duration /*round_trip*/) {}
+  // For a first attempt of a read that left with the one before it, and has come back with that.
+  virtual void OnAnsweredAlongside(Remote& /*from*/, Duration /*round_trip*/) {}
   virtual void OnWriteEnded(const Request& /*write*/) {}
   // Null if repeats have no limit.
   virtual RepeatBudget* budget() { return nullptr; }
