@@ -53,7 +53,7 @@ The three changes of the third row were measured only together. By itself the in
 
 ## The result
 
-[The figures](../docs/benchmarks.md#moves) of e5de606e, for 9.9 GB: 1,240, 1,476 and 1,542 MB/s at 59% busy, with ratios of 1.22, 1.35 and 1.20; and 1,189, 1,335 and 1,190 MB/s at 89%, with 1.49, 1.47 and 2.11.
+The figures of e5de606e, for 9.9 GB: 1,240, 1,476 and 1,542 MB/s at 59% busy, with ratios of 1.22, 1.35 and 1.20; and 1,189, 1,335 and 1,190 MB/s at 89%, with 1.49, 1.47 and 2.11.
 The goal was 1,500 MB/s within 1.2. At 89% the worst figure was always that of whole auctions, and all requests read 1.18 to 1.42. The same series for 0.3.0 outlasted its time limit, so its 321 MB/s is from an earlier one.
 
 A drain of 2.8 GB took 1.1 s, where 0.3.0 took 4.7, but read 2.27 for 1.11; a second read 1.85. The prototype's drains read the same when all tablets began together.
@@ -74,8 +74,7 @@ The target's shards spent about 50, of which probes were 10.
 
 ## Left
 
-- Receiving straight into lent blocks would save about 60 ms a GB, and a second relay would use a second spare core.
-- The tail of a short drain.
+[The tail of a fast move](the-tail-of-a-fast-move.md) goes on from here, with the relay, the drain and the disks.
+
 - The first move to a server that already holds data is still bound by cold memory.
-- Saving a copy still sweeps its records on the shard, and loading does not use the builder.
 - While a slot is built, none of it can be read, and an interrupted sweep keeps nothing. That matters only for slots of gigabytes.
