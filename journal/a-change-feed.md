@@ -3,13 +3,15 @@
 **The problem.** Nothing could follow a cluster's writes. An entry leaves the log when it commits, a move copies outcomes and no history, and a large collection's entry holds pages, which mean nothing outside.
 [changes.md](../docs/changes.md) says what was built. The code is in `src/command/feed` and `src/client/feed`.
 
+It was first written beside 0.3.0, and left out of that. Ported to slots that move as segments, it passed its stories and 430 seeds with no change of logic: it hooks only where a copy applies an entry or ends, and a built slot changes neither.
+
 ## Decisions
 
 Only the chosen designs were built. The others were rejected by argument, and have no figures.
 
 | question | chosen | rejected |
 |---|---|---|
-| Where is the history? | Every member keeps what it applies, on the heap, so a failover loses none. | As records of the slot: each write would be sent, saved and moved twice, and a full server would refuse writes for a reader's sake. A scan for newer versions: it misses overwritten values and deletions. |
+| Where is the history? | Every member keeps what it applies, outside the store, so a failover loses none. | As records of the slot: each write would be sent, saved and moved twice, and a full server would refuse writes for a reader's sake. A scan for newer versions: it misses overwritten values and deletions. |
 | How does it survive a move? | It stays where it was written. When an owner lacks the next write, the reader asks every server. | Copying it with the slot, which lengthens every move and repair. |
 | What is a position? | An entry's own version, or a commit point. A tablet's slots share one, so a cursor and an idle request have one term for each tablet. | The point at which a member applied it: for an inherited entry that differs between members. |
 | How is a hole found? | Each kept write names the copy's `last_write` before it. | Spans for each membership, which every kind of install, fold and load would have had to maintain. |
@@ -30,19 +32,30 @@ It found no silent skip. That last rule found three ways to a needless gap or st
   I did not build repeats of the `Outcome`: they need a timer, and can come after the copy has been freed.
 - **There and back**, in 4 of 530 seeds. Only the old copies knew that the slot had no write just before it left, and each forgot that when the new copy was folded into it.
 
-`swarm-feed-waves` also met a fault of the coordinator's. Two members that it could not hear were replaced in two epochs, which after a stalled proposal made four changes in 5 s. They now go in one.
-That proposal had named an unheard server as the owner, and still stalls for 3 s while the old epoch serves.
-
 ## Cost
 
-Three one-thread servers on loopback, on a shared and crowded machine, took 25,000 writes of 200 bytes a second each, with Zipf 0.99. The three runs with no reader came first, since a log stays on for an hour.
+**With no reader** a write costs one virtual call and one branch more. Three one-shard servers took pipelines of writes as fast as they could, in turns with the commit before the feed, on a quiet machine:
 
-| | no reader | `gimbal changes` |
+| medians of three rounds, in three runs | before | with the feed |
 |---|---|---|
-| CPU of a server, in cores | 0.70, 0.78, 0.77 | 0.79, 0.77, 0.84 |
-| CPU of the reader | | 0.08, 0.07, 0.08 |
-| longest time from a probe's reply to its line, ms | | 64, 58, 53 |
-| the writes' p50, ms | 1.2, 0.6, 0.6 | 1.6, 1.7, 0.9 |
-| the writes' p99, ms | 9.3, 8.9, 8.1 | 11.5, 12.5, 12.0 |
+| CPU for a write's three copies, µs | 5.31, 5.64, 8.44 | 5.39, 5.76, 7.33 |
 
-So a reader costs about 7% of the servers' CPU, which is within the spread of the runs. No write waits for it, but at this load its work does show in their latency.
+The runs differ by more than the programs do, so this shows only that there is no large cost.
+
+**Keeping a write** was the first version's main cost, and servers pay it for an hour after the last reader. These are shares of a shard's samples, in single profiles of 60,000 writes a second on a crowded machine, with a reader:
+
+| how writes are kept | share |
+|---|---|
+| a string for each, in a deque for each slot, dropped one at a time | 23% |
+| **appended to blocks, linked backwards, with every 32nd in an index; dropped a block at a time** | 9%; 17% while the log first grows, probably by page faults |
+| blocks, with a vector of places for each slot | Not built: growing a hot slot's vector would stall the shard for many milliseconds. |
+
+**With a reader**, [the benchmarks](../docs/benchmarks.md#the-change-feed) show 4 to 5% more CPU in the shards, and the auctions' p99 at 1.04, 1.16 and 1.53 times that without. The cause of the last was not found.
+The stretches were 3 s long and not interleaved, since the log stays on, so the ratios are rough: those after the reader had gone read 0.87 to 0.98.
+
+| | measured | limit | what binds |
+|---|---|---|---|
+| a write's delay: median, longest | 25 ms, 50 ms | a round trip, 0.2 ms | The reader asks every 50 ms. Each request makes every shard look at all its server's slots, so asking more often would cost the auctions. |
+| catching up | 0.61 to 0.65 M writes a second | 11 M, at the 1.1 µs for which each keeps one of twelve shards busy | The reader's one thread, which was busy throughout. `--slots` shares the work out. |
+
+Sixty servers take 1.5 M writes a second, which by this arithmetic needs three readers. That was not run.

@@ -68,5 +68,5 @@ On three CPUs of a busy machine, shared with three servers; seconds of the tool'
 - **A small file** has about one record for each slot, so each is a request and a log entry. 30,000 counters take 0.2 s, and 50,000 `SET`s three times as long as `--pipe` into Redis.
 - **One slot** has one request in flight, so a single list grows by only 160,000 to 250,000 elements a second.
 - **A command with no form**, such as `APPEND`, still takes a round trip: 2,000 to 4,500 a second. A file that alternates writes with removals of other keys goes in waves of 1,024, at 120,000 a second.
-- **`import --redis`** reads its source on one thread, with seven commands for a hash: 50,000 a second. Reading the source's RDB stream would replace that.
+- **`import --redis`** reads its source on one thread, with seven commands for a hash: 50,000 a second. A large source [now sends a snapshot](following-redis.md).
 - A flush was not timed beside auctions, since it would delete their keys.

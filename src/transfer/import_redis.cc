@@ -15,8 +15,8 @@
 namespace gimbal::transfer {
 namespace {
 
-// A server sends a snapshot ten times as fast as it can be scanned, but by default it first waits
-// 5 s for other replicas.
+// A server sends a snapshot seven times as fast as it can be scanned, but by default it first
+// waits 5 s for other replicas.
 constexpr int64_t kKeysOfASnapshotMin = 500'000;
 
 // Copies each server of a source once: from a snapshot if it is large and allows that, and
