@@ -53,7 +53,7 @@ In the simulator, `--cases noise --trace 1` prints these times in seconds, witho
 | growth by half | 5.2; 5.3 | 14.2; 14.1 |
 
 Those are of the first seed, before drains lost their waves and fourth members. The 1,000 took 14 minutes of CPU time and 8.5 GB; why their hot server took longer at rest is not traced.
-Of four seeds among 200, the third failed: its move took 27.4 s. That is the length of one wait for a limping member, and was not traced further.
+Of four seeds among 200, the third failed: its move took 27.4 s. A backup of slots that had arrived was limping, and the move waited for it. [It no longer does](slowness-is-a-lack-of-capacity.md), and the four seeds pass.
 
 The drains first took 8.1 s. A draining member ends its tablet's stand-ins, and the copy then waited 3 s for the absentee once more.
 
@@ -69,6 +69,6 @@ Planning strays again took more lines than that.
 
 ## What is left
 
-- An operation whose own tablet has a limping backup waits for it: 18 s or more. A short one can then take far more than twice its time.
+- A move whose target limps waits for it: 18 s or more. A short one can then take far more than twice its time.
 - A fault still ends a cancel as `overtaken`, and a step of a drain or of the balancer loses its partial copy.
 - A disrupted network, a scan, a server that has not been dialled yet and, for the evening out of data, a drain still hold up the whole balancer.

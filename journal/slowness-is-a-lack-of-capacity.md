@@ -4,3 +4,61 @@
 With the links 68% full, one crash did the same: its heirs were found limping, then theirs. Each remedy made the traffic that called for the next. [Two patches to the detector](bugs/bug-an-overload-got-sound-members-replaced.md) had failed.
 
 **Choice.** `watch/paces` asks whether a slow server is slow for what it carries. [The manual](../docs/coordinator.md#when-links-are-full) has the rules.
+The one new measurement is what a server's process sends, to clients and peers alike. The bytes between peers, which it already had, miss the replies and the copies that fill a link.
+
+## What a full link looks like
+
+We printed every server's figures for each half second of those two scenes.
+
+| | round trip | packets lost | sent, against the typical server |
+|---|---|---|---|
+| a crashed server's heirs and donors | 10 to 40 ms | none | 1.2 to 1.4 |
+| everyone, in the first 5 s of the surge | 80 to 130 ms | none | 0.3 to 2, and different in each period |
+| everyone, later | 200 ms or more | up to 25% | the same |
+
+So loss comes late and is no use, and the queue of one full link is far shorter than a timeout. What falls silent is a single connection, whose pings wait behind its own backlog.
+
+## The options
+
+| for | option | verdict |
+|---|---|---|
+| the surge | Count it as the detector's *congestion* | Not built. Any silence in a crowd then gets 30 s, and so does a server that is cut from its peers. |
+| | Excuse links while they answer 100 ms late | The surge changed almost no member, but the excuse ended while backlogs were draining: 217 changes, and no recovery. |
+| | **Excuse them from 50 ms over the usual, until 8 s after, while both ends answer somebody** | Chosen: no change, and normal 12 s after the surge. That was before [links had a budget](a-budget-for-a-full-link.md). |
+| an unheard server | Any peer's late answer vouches for it | A crash in an overload took over 1 s to act on, since answers outlive their sender. It now counts only once reports have been held up too. |
+| the crash | Busy means 1.15 times the typical bytes | Right at 68%. In a model at 90% a full link carries only 1.05 times as much, and its server was ejected. So it is 0.9: under real traffic every slow server gives up ownership first. |
+| | Hand over whole tablets until it sends 0.75 of the typical | Worse than nothing. One heir got 1.8 times its share in the model; real processes failed 15,506 requests and ejected one server. |
+| | **The balancer first, and then 8% of its work to each heir** | Chosen: no verdict and no failed request, in one run. |
+| the budget | The same quarter of the servers for handovers as for ejections | With three shards a server, six donors of 17 were full, and nothing relieved them for 15 s. Handovers now have half. |
+
+**Wrong guess: that the median of its links clears a server.** One whose peers are mostly full is slow and idle, which is just what limping looks like. Links to busy peers are now left out of its figure.
+
+Lateness is weighed by place, as the second patch had taught: one slow zone makes two thirds of the links late, and must still be replaced. And it is measured from the usual round trip, so that a wide network is not full for ever.
+
+## What it costs
+
+- While all links are full, a cut of a single link is acted on after 30 s, and at one full server after 5 s. A server that hangs there has its verdict up to 1.3 s after its last answer, instead of 0.7 s.
+- A limping server under heavy traffic is out about 1 s later, and its layout is restored only by the balancer.
+- A machine so crowded that all pings are 50 ms late counts as full, and nobody on it is found limping.
+- A move whose backup limps copies that tablet to the stand-in.
+
+## One fitness
+
+Planners combined the detector's predicates in a dozen ways. They now ask `Context::FitnessOf`.
+
+It has two scales, contact and pace. One scale was tried on paper. A recall must refuse a slow server and take a shaky one, while a repair must prefer the slow one, and a server that is both would have shown only as the worse.
+
+**Deleted:** `IsLimping`, `IsAnyLimping`, `AnswersSlowly`, `IsShaky`, `IsUnreachable` and `IsAccusedWithoutCause` of the detector; `Absentees::IsFit`; the placement's own rank for a server that got no data; the search for links that are in use, since a limper now always passes its ownership on first; and four of the calls in `Term::Decide`, which `Repair::Review` now makes.
+
+**That did not make the coordinator smaller.** Predicates are one line each, and the rules above took more: it grew by about 460 lines. The lines are in the choosers of members for faults, stragglers, leavers, limpers, absentees and third machines, and those are still six.
+
+## Stand-ins and the balancer
+
+On 60 machines whose hosts took up to two thirds of their CPUs, limpers' stand-ins came from all over their zones, which multiplied the links. A stand-in is now the server that needs the fewest new ones.
+The balancer chased what those servers managed to serve, so it gives a slow one nothing, and waits 15 s while all are full. Neither change has been measured on many machines.
+
+## Not built
+
+- Judging lost packets by zone. A lossy zone raises the typical loss with its own, so it needs evidence by pairs of zones, which nothing above has.
+- A spare member of the log whose acknowledgement can stand in.
+- One link that stays 0.5 s late is still called broken: `known/a-link-that-fills-up-again-changes-no-member`.
