@@ -23,6 +23,8 @@ bool DonorChoice::IsGood(const Tablet& tablet, NodeId node) const {
 }
 
 std::optional<NodeId> DonorChoice::FetcherOf(const Tablet& tablet, Slot slot) const {
+  // The map may have split the tablet before this fill is sealed.
+  if (!tablet.slots.Contains(slot)) return std::nullopt;
   const auto is_good = [&](NodeId node) { return IsGood(tablet, node); };
   if (tablet.filling.size() != 2 || context_.map.CountCompleteCopies(tablet) != 1 ||
       std::ranges::any_of(tablet.donors, is_good) || !tablet.returned.empty()) {
