@@ -48,9 +48,19 @@ The filler keeps only a plain window of 0.2 s of data. Pulls now go on the urgen
 | judge only whole spells | In the unit test's model, a link that fell from 200 to 20 MB/s had a queue of 0.88 s. With a brake on the bytes in flight it has 0.1 s. |
 | begin at 16 MB/s | In the model, three senders on 20 Mbit/s had a mean queue of 28 ms in their first second. Beginning at 1,400 packets a second gives 1.3. |
 | leave bursts to the kernel | Not measured. It sends 64 KB at a time on a short path, which takes 0.5 ms of 1 Gbit/s. Sends that end a record keep a burst to 0.1 ms. |
+| a brake that falls to a quarter with each sample | Found by reading: the kernel pauses after a burst by the pace at which it left, so a few quick samples could stop a connection for 1.8 s. A pause is now no longer than the braking has lasted. |
 | judge by round trips alone | **Found by a rehearsal on crowded CPUs:** 14 MB took 4 to 7.5 s, where the window took 0.5. We had thought the kernel's round trip free of the programs' delays, but Linux holds an acknowledgement while the receiver has data unread. Such an acknowledgement leaves little in flight, and none behind a queue does, so that now counts as noise. With that, and a start that survives one cut, it took 0.8 s. |
+| take one such spell as proof of noise | In the model, the end of a drained queue passed for it, and a link that had slowed down was filled again for a second. The next spell must now be as slow. |
 
 The window's growth also counted only bytes that arrived. A sweep for changes reads much and sends little, so a member that came back stayed near the floor of 4 KiB. What a pull has swept now counts.
+
+## A slow and quiet link
+
+**This is a miss, and worse than the window.** `./dev bench move short/link=140/mb=50/rate=200K`, three runs on a quiet machine of 32 cores: 94, 101 and 85 MB/s at **18, 24 and 12** times the p99 at rest (the last is void).
+The p99 of all requests went from 0.3 to 0.4 ms to 2.4 to 4.3; the median move read 2.5 to 5.8, and 0.02 to 0.07% of auctions were late. [The window](the-tail-sets-the-pace.md) had 75 MB/s at 1.5, when such a move still copied first. It was not run again in turn.
+
+Not traced. These moves last half a second, so they are mostly a connection's start, which doubles until it has twice met a queue; the model shows 2 to 6 ms for that. And three donors with packets of 9 KB each allow over 0.5 ms.
+We tuned to the model's mean and 95th percentile, and the promise is about the 99th. Next: start by quarters once near a rate that any of the server's connections has found, and hold at 0.55 of a link whose spread is under 0.1 ms, as the window did.
 
 ## Starved servers
 
@@ -73,4 +83,39 @@ When two members of a team died, both new members pulled everything from the sur
 
 **The question.** With this pace, how far from bare streams are a move of 20 GB, a drain, a catch-up and the repair of two crashes, and what do their last machines wait for? A team's loss needs some 20 servers to show how it spreads.
 
+Twenty-one servers of two shards held 5.8 GB each, on 4 cores; the spare had 8. Forty clients asked for 80,000 keys a second. [The command](../docs/scale.md#copying-among-21-servers) ran on two sets of machines, and 0.3.0 on the first.
+The second had the brake's present rule, and neither had the last row of the table above. A limit is the bytes over one bare stream for each server at the narrower end. **In the first, other copying went on while the streams were timed, so its limits are too long.**
+
+| | took, s | the limit; with all servers | half; 90%; the last | why the last were last |
+|---|---|---|---|---|
+| *first: a stream carried 103 MB/s, and three into the spare 225* | | | | |
+| a move of 21 GB | 98 | 93, by those three | | The target's host took 4 of its 8 cores. Sampled for 24 s, it got 140 MB/s then, and 450 once that ended. |
+| its drain | 36 | 22; 14 | 33; 34; 35 | The balancer began it in batches, and a donor limped, whose tablets are counted too. |
+| two crashes, 13 GB; until two copies | 15.9; 10.2 | 18.8; 5.8 | 7.9; 12.5; 15.6 | One filler began its other tablets only after those with one copy. |
+| two more, 13 GB, with a stream of 79 | 21.3; 17.2 | 28.6; 7.8 | 11.3; 20.5; 21.0 | not traced |
+| *second: 169 MB/s, and 509* | | | | |
+| a catch-up of 0.7 GB | 3.5 | 4.3 | | |
+| a move of 23 GB | 57 | 46, by those three | | The target's shards ran for 0.8 cores, its other threads 1.5, and the tunnel 1.6; its host took up to 1.4. |
+| its drain | 19.4 | 19.7; 6.3 | 18.7; 19.2; 19.2 | Only the seven servers of one zone fill. |
+| two crashes, 15 GB; until two copies | **32**; 15.5 | 13.3; 4.0 | 6.0; 17; 32 | **More work:** a server that had been emptied for limping got 9 of one dead server's 15 tablets. |
+| *0.3.0: 87 MB/s, and 192* | | | | |
+| after a pause of 2.5 s | not at rest after 75 | | | Other servers limped meanwhile. 34 MB were copied in all. The first run above took 0.8 s. |
+| two crashes, 14.5 GB | 43 | not comparable | 21; 37; 43 | Those catch-ups were still going on. |
+| the move | not ended after 75 | | | It came at 75 MB/s. |
+
+In the repairs and drains, the median server's shards ran for 0.3 to 0.4 cores, the tunnel for 0.7, and its threads waited for a CPU for 0.1 to 0.2. The rest was idle, waiting for the links.
+Auctions' p99 was 26 and 31 ms at rest, 88 and 46 in the moves, and 50 to 433 in the drains and repairs. No request failed, and no answer was wrong.
+
+**Left.** Placement weighs a recruit's fullness above the work that it has been given, so an empty server takes most of a repair. A filler loses its share only when it limps, lacks memory or gets nothing at all.
+A slow donor keeps the slot that it has begun.
+
 **And for teams.** Do four teams a server repair faster than three, and what do they cost in packets? The same machines answer that with a third of the data.
+
+With three shards and 80 M records, once each; a throwaway build chose the number. The second run was disturbed by a server that limped.
+
+| teams a server | a shard's peers | a server's packets out at rest, K a second | two crashes: donors | the survivor's bytes over a stream, s | until two copies; three, s |
+|---|---|---|---|---|---|
+| 3 | 2 | 3.9 | 10 | 5.5 | 4.3; 4.9 |
+| 4 | 8 | 4.3 | 17 | 4.1 | 5.6; 7.4 |
+
+Four teams lower the limit by a quarter, and cost a tenth more packets at this light load. This pair of runs shows no gain in time, so the layout stays.
