@@ -27,7 +27,8 @@ An auction meets every shard, so 24 of those in a second are its slowest hundred
 | a few tablets at a time, with the old relay | 2,634; 2,435 | 1.87, 1.59 |
 | all together, with the relay as below | 2,981; 3,148; 3,400 | 1.56, 1.60, 1.96 |
 
-So that was faster, and **no better for the tail**: the median auction rose by half.
+So that was faster, and **no better for the tail**: the median auction rose by half. In turn with 0.3.0, where uneven memory left few fillers, three such drains ran at 1.7 to 1.8 GB/s and read 2.24, 2.47 and 1.63.
+0.3.0's ran at 0.45 to 0.59, and read 1.47, 1.39 and 1.42.
 
 **Wrong guess: the hardware.** Shards of the donors were 10 points busier, though their own part was under one. A loop of additions runs at 53 to 62% of its speed when all CPUs spin, so we suspected that relays share cores with shards.
 Stand-ins on the same spare CPUs, with nothing moving, refute most of that:
@@ -48,6 +49,21 @@ Stand-ins on the same spare CPUs, with nothing moving, refute most of that:
 | 100 MB, nineteen times, with 48 clients | 1 | 1,025 | 2.83 |
 
 The clusters also held different amounts of other data. The last also has its handover, and a redirection of every client, within a tenth of a second. 0.3.0 hid those by making such a move last two seconds.
+
+**Taking the misses away confirms it.** These ran in turn in one cluster each, on a host that took up to 1.6% of the time; two further runs, with three moves of 2.5 GB in 16 waves, were lost to it.
+
+| | MB/s | ratio |
+|---|---|---|
+| a drain at 50% busy, whose new owners serve while they fill | 2,788; 2,894 | 2.69, 2.49 |
+| **the draining owner serves until they have filled** | 2,357; 2,911 | 1.68, 1.64 |
+| a complete backup becomes the owner for good, as on SIGTERM | 3,183 | 1.32 |
+| 100 MB, ownership first; eleven moves pooled | 910 | 2.61 |
+| the same, copy first; ten | 903 | 1.96 |
+| the same, ownership first in eight waves; seven | 511 | 1.86 |
+
+A drain now copies first where its new owner has to fill. That costs those tablets a fourth member and a second handover, and **still misses 1.5**.
+The third row may not, but it is one run. It also leaves all the drained server's requests with its backups until the balancer spreads them, and leaves a pause no waves to hold. It is the next thing to measure.
+A move of a tenth of a second misses the bound in every way that we have.
 
 **At 90% busy a single move cannot be judged on this machine.** At one rate, the hottest shard was 82 to 97% busy from one rest to the next. The rests before and after a move differed by up to 2.2, and shams read up to 1.28.
 The tracer found no long span of the move's own there. At 60% the source's shards spent 50 to 60 ms a GB on freeing and compacting, and the target's 20 to 30 on chunks.

@@ -225,14 +225,21 @@ void ChooseWay(const Context& context, Way wanted, std::vector<Leg>& legs, Opera
   } else if (std::ranges::any_of(legs, is_cut_off)) {
     operation.way = Way::kThroughBackups;
     operation.why_this_way = "the link between the source and the target is broken";
+  } else if (operation.cause == Cause::kDrain) {
+    // All its tablets fill at once, so each auction would meet misses for as long as it lasts.
+    operation.way = Way::kCopyFirst;
+    operation.why_this_way = "a draining server needs no relief";
   } else {
     operation.way = Way::kOwnershipFirst;
     operation.why_this_way = "it is the default";
   }
   const Instant since = context.clock.Now() - Latencies::kKeptFor;
   for (Leg& leg : legs) {
-    leg.way = operation.way;
-    // A drained backup leaves at once, as on SIGTERM, which spares a fourth member and a handover.
+    // If the owner is complete, a drained member leaves at once, as on SIGTERM. That spares a
+    // fourth member and a handover.
+    const bool leaves_at_once = wanted == Way::kAuto && operation.way == Way::kCopyFirst &&
+                                Includes(leg.from, leg.to.front());
+    leg.way = leaves_at_once ? Way::kOwnershipFirst : operation.way;
     leg.keeps_backups = wanted == Way::kAuto && operation.cause != Cause::kDrain;
     if (leg.keeps_backups || NotIn(leg.to, leg.from).size() <= 1) continue;
     // A named way has no use for them, unless the clients would read from them.
