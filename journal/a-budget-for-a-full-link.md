@@ -51,3 +51,43 @@ It takes the last two together, and a backlog that has grown by 100 ms. If deep 
   Among 60 machines whose hosts stole their CPUs, that failed gateways' requests at rates that could be sustained, in 5 steps of 14. It is now 0.6 s and 0.2 s until refusals have gone on for 0.7 s, and the backlog that sets a limit went from 30 to 100 ms.
 - **Small reads bound the replies.** A long read that was to be refused could run out of its slice, and the rest was then served: a megabyte at once. Gimbal's client got 22 to 34% of the capacity, and had not recovered 12 s later. A turn now serves a bounded number of requests.
 - **What was delivered is the capacity.** With delay and loss from elsewhere, each cut lowered the next figure, down to nothing. The unit test found that.
+
+## Measured
+
+**No run was on a quiet machine.** These are single runs of `./dev bench surge --limit links --kinds stock --servers 6 --capacity 6420`, on eight CPUs that about a hundred other threads wanted.
+The generator was often over a second late, which counts as served some requests that were sent after the surge. Trust the changes of members, and the shares only roughly.
+
+| offered, times the capacity | 0.3.0: served, % of the capacity; changes of members; normal after | now |
+|---|---|---|
+| 1.2, for 20 s | 20; 861; not in 12 s | 94; 0; 6.5 s |
+| 2, for 20 s | 15; 700; not in 12 s | 90; 0; 1 s |
+| 5, for 20 s (0.3.0) and 60 s (now) | 13; 620; not in 12 s | 67; 0; 3.5 s, and 76; 0; 5 s |
+
+"Now" also has the coordinator's new rules for slowness. The abridged handover was not measured by itself.
+With nine servers, earlier versions of the budget served stock clients 77 to 84% at five times for 15 to 20 s, and 32 to 40% as whole auctions. Before the coordinator's rules, two of those three runs changed about 30 members.
+
+In the runs with Gimbal's client, and with three shards a server, the generator was 9 to 19 s late, so their shares are void. They were normal again after 6.5, 10.5 and 7 s, with 0, 8 and 0 changes of members.
+
+## What stands in the way
+
+- **The first second.** A limit comes 0.1 to 0.25 s into a surge. By then the sockets hold a second of the link's work, and TCP loses packets until that has drained.
+- **Whole auctions.** The clients at the margin are served by some servers and not by others.
+- **Short values.** A refusal has 25 bytes, and refusals may take a fifth of the output. Only values of 4 and 8 KB were tried.
+- **Plain clients.** A gateway forwards everything, and the shards' budgets cannot see its bytes. At five times, 35% of the capacity was served, and 0.3% as whole auctions; see below.
+- **An overload of the CPUs** is [as it was](leaving-sockets-unread.md), and was not measured again.
+
+## A door at the gateway, which is not in the program
+
+It refuses whole commands before they leave, beyond a window of requests in flight. It closes only once requests are timing out anyway: among 60 busy machines auctions took up to a second and all succeeded.
+Its last form is in the history. These are single runs of 15 to 30 s at five times, including the 4 s before it closes.
+
+| the window | keys; whole auctions, % of the capacity |
+|---|---|
+| cut when the mean wait passes twice the least and 20 ms; at least one auction | 45; 34 |
+| and 100 ms | 46; 36 |
+| the same with no budget at the shards | 58; 44 |
+| with the budget, cut when half of the results are slow; at least three auctions | 59; 48 and 59; 46 |
+| counting only the requests of the last 0.8 s, timed from when they left, and not the sound keys of a late `MGET` | 60; 12 and 59; 17 |
+
+The fourth is unsafe. Requests that wait for a dead server fill its window: in a model, a fault in a third of the slots shut out three quarters of all requests.
+The fifth mends that, and loses most of the gain. We suspect that some gateways then never close, and did not trace it.
