@@ -130,6 +130,11 @@ class Planner {
           context_.clock.Now() - context_.reports.Find(member.server)->steady_since < kSteadyFor) {
         return Refusal("{} is not answering", context_.Server(member.server).name);
       }
+      // One that has come back deaf is heard, and its links are not found broken for a while yet.
+      const auto is_member = [&](ServerId peer) { return NodeOn(members, peer).has_value(); };
+      if (std::ranges::any_of(context_.reports.Latest(member)->silent, is_member)) {
+        return Refusal("a link is silent among {}", context_.List(members));
+      }
     }
     return absl::OkStatus();
   }
