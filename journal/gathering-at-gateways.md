@@ -79,7 +79,7 @@ The goal was twice the client's rate within a p99 of 30 ms. **Gateways have abou
 At a light load an auction takes 0.37 ms longer than a direct one, where the goal was 0.2. The steep ticks (eight times the queue beyond 0.3 ms, up to 4 ms) lie within the noise.
 
 Here the direct clients' work is on ten other CPUs, and the gateways' on the servers' twenty. At 12,000 a gateway also has an eighth of its full rate, so its packets are still nearly empty.
-Whether the ticks help where the network binds, which they were made for, needs many machines.
+Whether the ticks help where the network binds, which they were made for, needed [many machines](sixty-gateways.md): they do.
 
 ## What binds
 

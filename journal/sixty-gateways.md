@@ -5,7 +5,7 @@
 The gateway had never run between machines. What binds there, on the way to 13.5 M keys a second on 60 servers, and does gathering gain anything?
 Nine servers at the same rate for each can say what a machine's CPUs and network bear. Only sixty have sixty links from each gateway, and so its nearly empty packets.
 
-All runs are of `python3 -m benchmarks.fleet`: plain clients, Zipf 0.8, one write in nine, no disks, steps of 4 s. A bidder pipelines an auction's five writes.
+All runs are of `python3 -m benchmarks.fleet`: plain clients, Zipf 0.8, one write in nine, no disks, and steps of 4 s unless it says otherwise. A bidder pipelines an auction's five writes.
 The machines are virtual, and their network is a tunnel whose two threads run on their own cores. **Their hosts take CPU time, unevenly**, so compare only within one table.
 
 ## Nine servers: the gateway's thread binds first
@@ -65,6 +65,54 @@ All rows with gaps but the bold one also held a client's replies until its pipel
 - **The gateway names the gap** (`GIMBAL GAP`). In the trial each server chose its own from its pings, for every multiplexed connection. That would hold the reply of a direct client that writes one key at a time, and sends nothing more until it has it.
 - **Few servers get no gap.** With a fixed number of requests in flight, the queue is the batch itself, and a gap would only feed it.
 - **35 ms**, because TCP acknowledges in a packet of its own after 40. The gateway's bare acknowledgements fell from 3,000 a second to under 1,000 once replies went with the next packet's answers.
+
+## Where the time goes
+
+Sixty servers of 8 cores with three shards and two gateway threads, 60 M records, and 4,000 clients on 18 machines. This build also has the coordinator's new rules for slowness and the budget for a full link,
+and these hosts took less than the first sixty's, so the gain over those is not the gap's alone. Each row is one run; all are on the same machines.
+
+**The limit is about 15 M keys a second.** The median server never sent more than 132 MB a second through its tunnel, and 13.5 M keys take 116. Its shards were then under half busy, and its gateway 70%.
+The least latency is two round trips of 2 ms for an auction, and three for a write.
+
+| keys a second; for how long | failed | auctions: median; p99, ms | writes | members changed; MB copied | cores: gateway; shards; tunnel and kernel | stolen: median; most | packets out; MB out |
+|---|---|---|---|---|---|---|---|
+| *as it comes* | | | | | | | |
+| 2.7 M; 5 s | 0.04% | 71; 601 | 151; 1,810 | 4; 22 | 0.5; 0.7; 1.5 | 1.1; 4.7 | 21,800; 25 |
+| 4.05 M; 5 s | 0 | 75; 450 | 117; 596 | 19; 56 | 0.6; 0.7; 1.5 | 1.2; 4.6 | 22,600; 37 |
+| 5.4 M; 5 s | 0 | 87; 260 | 100; 268 | 20; 841 | 0.7; 0.8; 1.5 | 0.8; 4.1 | 23,200; 50 |
+| 8.1 M; 5 s | 3 requests | 108; 469 | 129; 969 | 55; 752 | 0.8; 1.0; 1.6 | 0.5; 3.8 | 24,600; 74 |
+| 10.8 M; 5 s | 0 | 133; 663 | 150; 562 | 9; 606 | 1.0; 1.1; 1.6 | 0.5; 3.6 | 24,000; 96 |
+| 13.5 M; 5 s | 0.4% | 176; 2,934 | 301; failed | 4; 138 | 1.1; 1.2; 1.6 | 0.5; 3.3 | 23,500; 116 |
+| 10.8 M; 60 s | 1.7% | 209; failed | 402; failed | 345; 7,439 | 1.1; 1.2; 1.5 | 1.0; 3.1 | 22,700; 98 |
+| *a fresh layout, and the balancer off* | | | | | | | |
+| 10.8 M; 60 s | 1.2% | 142; failed | 209; failed | 0; 699 | 1.0; 1.1; 1.5 | 0.7; 4.1 | 22,900; 95 |
+| **8.1 M; 60 s** | **0** | **92; 251** | **100; 251** | **0; 0** | 0.8; 0.9; 1.5 | 0.8; 2.7 | 25,000; 71 |
+
+Loading took 8.2 s for half of the machines, 13.2 for 90% and 15.5 for the last, at 50 MB a second each way. No answer was wrong; 51 M written keys were read back, and all 64 M records were right after the overload below.
+
+- **Machines mostly wait.** At 8.1 M the median one computes on 3.3 of its 8 cores. Of an auction's 92 ms, 44 pass in the gateway, by its mean; up to 23 of those are the gap. The rest lie between it and the client, in two tunnels. Threads wait 0.7 s a second for a CPU although cores are idle; that was not traced.
+- **Packets no longer grow with the rate**, but bytes do. The goal needs 88% of what the median machine's tunnel carries.
+- **The last are last because of their hosts.** A server that loses 3 to 4 cores falls behind from about 10 M: its gateway's writes took 1.2 s on average, where the median's took 0.13. It then refuses with `overloaded`, or does not answer.
+  Every write to its tablets waits for it, and a twentieth of all tablets are its. The run does not keep each machine's figures, so that the slowest is also the most robbed is inferred.
+- **The balancer does not rest.** It took 2,855 steps in four minutes, as when one server had 1.60 of its share of the owners' work and another 0.25. It judges by busy time, which the hosts distort.
+
+### Overload
+
+The generators could offer 24.8 M, which is 2.3 times 10.8, for a minute; before and after it they offered 7.56 M. The balancer was on.
+
+| | goal | one run |
+|---|---|---|
+| served meanwhile | 80% of the capacity | 15.1 M keys a second, but the median auction took 6.4 s, and 39% of the requests failed. The worst second served 3 M. |
+| copies made for it | none | No server was found limping or down. **The balancer copied 4.8 GB.** |
+| normal again | within 10 s | **No.** Failures fell from 9.6% to 0.12% in 10 s, and ended after 14. The p99 was 3.3 s after 15, and fell by a second each second. |
+
+Before it 0.05% were failing already. A gateway takes in all that its clients send, so seconds of requests wait in their connections, and the weakest gateways work that off slowly.
+
+## What stands in the way of 13.5 M
+
+1. Machines that have half their CPU time, with 12% to spare on the sound ones. Their clients and their ownership would have to go elsewhere within a second.
+2. The balancer's copies, which take the tunnel's last room.
+3. Bytes. Servers send a read's value twice, and a write's three times. Fewer packets would leave the tunnel more for them: see the last point below.
 
 ## Not kept, and not built
 
