@@ -1,4 +1,4 @@
-// Any parcel of bulk messages, unpacked, lent blocks and merged as the relay and a shard do it. The
+// Any bulk message, unpacked, lent blocks and merged as the relay and a shard do it. The
 // slot must end up as it would if each record were merged by itself.
 
 #include "base/check.h"
@@ -20,31 +20,28 @@ struct Slots {
   std::unique_ptr<SlotStore> singly;
 };
 
-void Deliver(std::string_view parcel, bool lends, Store& store, Slots& slots) {
+void Deliver(std::string_view encoded, bool lends, Store& store, Slots& slots) {
   Delivery delivery;
-  delivery.Unpack({}, parcel);
+  delivery.Unpack({}, encoded);
   if (lends) delivery.Borrow(store);
   delivery.FillBlocks();
-  while (delivery.HasSlices()) {
-    for (const Message& message : delivery.TakeSlice()) {
-      const auto* chunk = std::get_if<SlotChunk>(&message);
-      if (chunk == nullptr) continue;
-      for (const SlotPart& part : chunk->parts) slots.Merge(part);
-    }
-    store.Work();
+  const std::optional<Message>& message = delivery.message();
+  if (const auto* chunk = message ? std::get_if<SlotChunk>(&*message) : nullptr) {
+    for (const SlotPart& part : chunk->parts) slots.Merge(part);
   }
+  store.Work();
   delivery.Settle(store);
 }
 
-void Feed(char flags, std::string_view parcel) {
+void Feed(char flags, std::string_view encoded) {
   MemoryPool pool(64 * kMiB, MemoryPool::Backing::kHeap);
   Store store(pool);
   Slots slots{store.Create(), store.Create()};
   slots.in_bulk->KeepTombstones((flags & 1) != 0);
   slots.singly->KeepTombstones((flags & 1) != 0);
-  Deliver(parcel, (flags & 2) != 0, store, slots);
+  Deliver(encoded, (flags & 2) != 0, store, slots);
   // Now every key is there already.
-  Deliver(parcel, (flags & 4) != 0, store, slots);
+  Deliver(encoded, (flags & 4) != 0, store, slots);
   CHECK(slots.in_bulk->Digest() == slots.singly->Digest());
   CHECK(slots.in_bulk->RecordCount() == slots.singly->RecordCount());
   CHECK(slots.in_bulk->KeyValueBytes() == slots.singly->KeyValueBytes());
