@@ -132,3 +132,28 @@ Another model read the tests that were deleted or lost most lines.
 | The pipeline of writes to one key | It counts commands, and no longer checks a time. |
 | An older coordinator reading log members | Deleted with the form that 0.2.0 needed. **No test has 0.3.0 read format 8's log members**; by reading, it does. |
 | `test_mending.py`, `conftest.py`, `test_security.py`, `test_tutorial.py` | As strict, or stricter. |
+
+## From 750f5354
+
+A model that wrote none of these changes read them, and ran nothing. No planted bug, seed or judge was dropped or loosened. These are weaker:
+
+| test | what is weaker | what would restore it |
+|---|---|---|
+| `link_pace_test`, for `link_window_test`: a link that slows down | The mean queue may be 1.5 ms, where it was 0.5. It gets 1 s to settle, for 0.2, and 5 s to recover, for 1. It has three senders, for one. | The old bound and times, with one sender. |
+| The same: a shared near link | Two senders had to keep the queue's p95 under 150 µs. Now one must, and twelve get 500 µs. The product [has regressed here](a-pace-for-each-link.md#a-slow-and-quiet-link), and no test shows it. | The old bound with two senders, and an expected failure for the short move. |
+| The same: cases that are gone | The queue's p95 on a far and noisy link; the queue beside an overloaded peer; another job's queue before the start; senders sharing a link that slows down, for 30 s; senders that run for 5 ms in 104. Starved senders run for 10 s, for 30. A repair must use 0.8 of a near link, for 0.9. | Those cases in the new model. |
+| The filler's window | The old tests ran the real one. The new model has its own imitation of `PullWindow`, so no unit test covers that, or its rule for a donor of 0.3.0. | A test of `PullWindow`. |
+| `test_a_repair_uses_a_slow_link_…`, for the script of V9 | It sends no request, and judges the link's backlog. The link's burst is 64 KB, for 4, and so hides up to 26 ms of data. It does add a least rate. | The median read against that at rest, with a burst of 4 KB. |
+| The script of V10 | Only the model's `UsesMostOfALinkThatKeepsStalling` replaces it. No real process moves data over a noisy link. | The script as a test that demands 8 MB/s. |
+| Three of `plain_caller_test` | They await each answer before the next request, since writes now have their own connection. They no longer match replies to pipelined requests. | Two auctions in flight on one connection, also when it breaks. |
+
+These are sound:
+
+| test | why |
+|---|---|
+| `a-rebalance-waits-for-calm-after-a-repair` | It forbade any move, and now only copies by the repair's servers. That is narrower, and was done after 7 seeds of 12 failed, but it is the rule that `docs/coordinator.md` already gave. The times are the same, and such a copy must then begin. |
+| `delivery_test` and `bulk_fuzz` | The slices that they checked are gone. The fuzzer compares as before. |
+| The coordinator's rig | It no longer reports answered pings of a server that is not running. |
+| The simulator's network | It delays the same two messages as before. |
+| The script of a server that is back at once | It counts the bytes that go to the bulk ports, and no longer those from them. Its bound is the same. |
+| Three stories of overloads, and the test of F11 | They were expected failures, and now must pass unchanged. |
