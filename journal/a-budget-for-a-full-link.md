@@ -54,19 +54,19 @@ It takes the last two together, and a backlog that has grown by 100 ms. If deep 
 
 ## Measured
 
-**No run was on a quiet machine.** These are single runs of `./dev bench surge --limit links --kinds stock --servers 6 --capacity 6420`, on eight CPUs that about a hundred other threads wanted.
+**No run was on a quiet machine.** Unless it says otherwise these are single runs of `./dev bench surge --limit links --kinds stock --servers 6 --capacity 6420`, on eight CPUs that about a hundred other threads wanted.
 The generator was often over a second late, which counts as served some requests that were sent after the surge. Trust the changes of members, and the shares only roughly.
 
 | offered, times the capacity | 0.3.0: served, % of the capacity; changes of members; normal after | now |
 |---|---|---|
 | 1.2, for 20 s | 20; 861; not in 12 s | 94; 0; 6.5 s |
 | 2, for 20 s | 15; 700; not in 12 s | 90; 0; 1 s |
-| 5, for 20 s (0.3.0) and 60 s (now) | 13; 620; not in 12 s | 67; 0; 3.5 s, and 76; 0; 5 s |
+| 5, for 20 s (0.3.0) and 60 s (now) | 13; 620; not in 12 s | three runs: 67, 76 and 75; none; 3.5, 5 and 5 s |
 
 "Now" also has the coordinator's new rules for slowness. The abridged handover was not measured by itself.
 With nine servers, earlier versions of the budget served stock clients 77 to 84% at five times for 15 to 20 s, and 32 to 40% as whole auctions. Before the coordinator's rules, two of those three runs changed about 30 members.
 
-In the runs with Gimbal's client, and with three shards a server, the generator was 9 to 19 s late, so their shares are void. They were normal again after 6.5, 10.5 and 7 s, with 0, 8 and 0 changes of members.
+In the runs with Gimbal's client, and with three shards a server, the generator was 9 to 19 s late, so their shares are void. They were normal again after 6.5, 10.5 and 3 s with Gimbal's client, with 0, 8 and 0 changes of members, and after 7 s with three shards, with none.
 
 ## What stands in the way
 
