@@ -91,7 +91,7 @@ A profile at 35,000 auctions a second, which is past saturation, with 14 packets
 | gateways | 16% | 23% |
 
 - **Half is no longer packets.** A key costs a gateway about 3 µs, spread evenly over some thirty functions: it has two large objects, in the session and in the library, and three processes share each CPU's cache.
-  The bare model spent 217 µs on a whole auction. Next, an `MGET` should be one object in both, with a few words for each key.
+  The bare model spent 217 µs on a whole auction. Since then [an `MGET` is one object in both](an-auction-is-one-object.md), and [threads keep a beat](a-beat-on-a-saturated-cpu.md).
 - **Wake-ups** are 15% of all the time, on the gateways' threads alone.
 - **Writes.** Without them 40,000 auctions a second had a median of 3.8 ms and a p99 of 9.4. A plain client sends each in a packet of its own, and its next `MGET` waits behind the reply.
 

@@ -20,7 +20,7 @@ namespace gimbal::client {
 // of one slot, and picks nothing at random. They take effect in any order.
 class ReadBatch {
  public:
-  // So many of its reads cost about as much as one other request, and count as one.
+  // So many of its reads hold about as much memory as one other request, and count as one.
   static constexpr size_t kReadsPerRequest = 8;
 
   virtual ~ReadBatch() = default;

@@ -11,7 +11,7 @@ namespace gimbal {
 // the packet that causes it, and takes the CPU and its caches from another thread. So a thread that
 // spends much of its time waiting for its CPU sleeps instead, and handles a whole beat's input in
 // one turn. With a CPU of its own it never does. It does no I/O.
-// See journal/gathering-at-gateways.md.
+// See journal/a-beat-on-a-saturated-cpu.md.
 class Beat {
  public:
   // A beat shortens the tail only once the CPU is saturated, and a gateway then waits for that for
@@ -41,7 +41,7 @@ class Beat {
   }
 
  private:
-  // Twice as long saved a tenth more CPU time, and tripled the p99.
+  // An auction waits for several beats, so a longer one costs more in the tail than it saves.
   static constexpr Duration kLengthMax = 1ms;
   // The beat itself cuts the wait. At a load that needs the longest, it is still above this.
   static constexpr double kShareToGoOn = 0.1;

@@ -263,7 +263,7 @@ class Client {
   // Call() for a command that only reads keys of that slot, and picks nothing at random. Equal ones
   // that wait for the same packet are fetched once, which is as linearizable, and spares a hot key.
   [[nodiscard]] bool SharedRead(uint16_t slot, Words command, Callback done, Timeout timeout = {});
-  // The same for many at once, at a tenth of the cost for each. It is for Gimbal's gateway.
+  // The same for many at once, at a fraction of the cost for each. It is for Gimbal's gateway.
   [[nodiscard]] bool ReadTogether(std::shared_ptr<ReadBatch> batch, Timeout timeout = {});
   // FLUSHALL with an end. It asks for the time left before each step, which gets no more than that.
   // When none is left it stops, as kUncertain.
