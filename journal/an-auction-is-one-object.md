@@ -43,6 +43,9 @@ Three things came with it:
 - Eight keys of a row count as one request. With 512 keys in flight at most, a bidder that had one reply 150 ms late never caught up.
 - A gateway has a thread for every two shards, where it had one for four.
 
+**The aim is missed.** A gateway with a CPU of its own takes 0.70 to 0.78 µs for a key of an `MGET`, with its system calls; [the manual](../docs/benchmarks.md#gateways) has the other commands.
+On a slower and busier machine the same test took 2.08 µs before, and 1.20 after the third step, in one run each. A write in a pipeline, a lone command and a large value cost what they did.
+
 ## What was tried and gained nothing
 
 Sending to the own server last, since its shard may take the gateway's CPU in the middle of the other sends: at a light load the medians were 0.39 to 0.61 ms with it, and 0.41 to 0.81 without, on a busy machine.
