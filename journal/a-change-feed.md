@@ -59,3 +59,8 @@ The stretches were 3 s long and not interleaved, since the log stays on, so the 
 | catching up | 0.61 to 0.65 M writes a second | 11 M, at the 1.1 µs for which each keeps one of twelve shards busy | The reader's one thread, which was busy throughout. `--slots` shares the work out. |
 
 Sixty servers take 1.5 M writes a second, which by this arithmetic needs three readers. That was not run.
+
+## Undecided entries out of order
+
+Seed 19 of `swarm-feed-collections` reported a gap though no server had ended. Two moves in 20 ms had left the first owner two copies of a slot, each with a pending edit of a large collection.
+They were freed newest first, so their entries were listed out of order, and the reader's search stopped before the older one. A copy that ends now lists its older copies' entries first.

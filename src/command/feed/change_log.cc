@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <utility>
+#include <vector>
 
 #include "base/marks.h"
 
@@ -58,10 +60,19 @@ void ChangeLog::KeepEntries(ListId list, const Copy& copy, std::span<const Entry
   if (excerpt_buffer_.capacity() > kIdleBufferBytesMax) std::string().swap(excerpt_buffer_);
 }
 
+// The list must be in the order of versions, and a slot's copies end newest first.
 void ChangeLog::KeepUndecided(const Copy& copy) {
   if (copy.loaded || copy.pending.empty() || Planted("feed.leaves_inherited_edits_to_fillers"))
     return;
-  KeepEntries(UndecidedOf(copy.slot), copy, copy.pending, copy.pending.back().version);
+  std::vector<const Copy*> copies;
+  for (const Copy* each = &copy; each != nullptr; each = each->older.get()) copies.push_back(each);
+  const ListId list = UndecidedOf(copy.slot);
+  for (const Copy* each : copies | std::views::reverse) {
+    if (each->loaded || each->pending.empty()) continue;
+    const Version last = each->pending.back().version;
+    const std::optional<Write> latest = kept_.LastUpTo(list, EndOf(kEpochMax));
+    if (!latest || latest->version < last) KeepEntries(list, *each, each->pending, last);
+  }
 }
 
 void ChangeLog::Work() {
@@ -126,10 +137,7 @@ Version ChangeLog::ReadUndecided(Slot slot, Version position, Version committed,
   if (committed <= position || position < StartOf(state.recovered)) return position;
   const ListId list = UndecidedOf(slot);
   for (const Copy* copy = state.copy.get(); copy != nullptr; copy = copy->older.get()) {
-    const std::optional<Write> latest = kept_.LastUpTo(list, EndOf(kEpochMax));
-    const bool is_kept = latest && latest->version >= committed;
-    if (!is_kept && std::ranges::count(copy->pending, committed, &Entry::version) > 0)
-      KeepUndecided(*copy);
+    if (std::ranges::count(copy->pending, committed, &Entry::version) > 0) KeepUndecided(*copy);
   }
   // Those before it in its own log have committed too. Another log's may have been abandoned.
   std::optional<Write> first;

@@ -320,8 +320,8 @@ void SlotTable::FreeIf(std::unique_ptr<Copy>& first,
       continue;
     }
     Mark("donor.freed");
+    context_.events.OnCopyEnding(**link);
     const std::unique_ptr<Copy> copy = std::exchange(*link, std::move((*link)->older));
-    context_.events.OnCopyEnding(*copy);
     if (copy->loaded) --loaded_count_;
     if (watcher_ != nullptr) watcher_->OnDropped(*copy);
     SharedSlot& shared = slots_[copy->slot].shared;
