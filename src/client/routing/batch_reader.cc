@@ -137,7 +137,8 @@ void BatchReader::EscalateLateReads(Flight& flight) {
 
 Request& BatchReader::MakeRequest(FirstAttempt& read) {
   read.pipeline = nullptr;
-  StopSharing(read);
+  // Its further attempts may leave at any moment.
+  if (!Planted("client.shares_a_read_that_has_left")) StopSharing(read);
   --unfinished_;
   const Flight& flight = FlightOf(read);
   Request& request = router_.Continue(read, flight.began, flight.deadline);
@@ -151,6 +152,7 @@ void BatchReader::Finish(FirstAttempt& read, const Result& result, Instant now) 
     flight.batch->OnResult(&one - flight.reads.data(), result, now);
     Release(flight);
   };
+  if (Planted("client.shares_a_read_that_has_left")) StopSharing(read);
   FirstAttempt* next = read.next_sharer;
   tell(read);
   while (next != nullptr) {
