@@ -35,6 +35,18 @@ So loss comes late and is no use, and the queue of one full link is far shorter 
 
 Lateness is weighed by place, as the second patch had taught: one slow zone makes two thirds of the links late, and must still be replaced. And it is measured from the usual round trip, so that a wide network is not full for ever.
 
+## Figures
+
+Real processes with one shard a server, on a quiet machine of 32 cores, one run each.
+
+| | aa31933d | cc13b82a |
+|---|---|---|
+| the surge | not normal in 98 s | no change of members, and no failed request afterwards |
+| the crash | 99,015 to 820,634 requests failed | none did, and nobody was found limping; late auctions went from 7.9% to 19.9% |
+| 16 callers ask for the status of 340 servers | 7 and 9 takeovers | none; failovers took 0.7 to 0.8 s |
+
+With three shards a server, on a busy machine, the crash ejected nobody, but 15,298 requests failed.
+
 ## What it costs
 
 - While all links are full, a cut of a single link is acted on after 30 s, and at one full server after 5 s. A server that hangs there has its verdict up to 1.3 s after its last answer, instead of 0.7 s.
