@@ -13,6 +13,8 @@ constexpr uint64_t kAllowancesPerClaim = 4;
 // And those that wait, up to one part in this many of the room. Other owners take what is claimed
 // for gone, so a larger part would make them refuse writes that fit.
 constexpr uint64_t kShareForQueuedWrites = 6;
+// After this many claims without a rest, writes are queueing for room.
+constexpr size_t kClaimsOfAQueue = 16;
 
 }  // namespace
 
@@ -79,7 +81,11 @@ Room Admission::LeastRoom() const {
 Admission::Verdict Admission::AdmitWithinRoom(size_t bytes, size_t uncommitted) {
   const Room least = LeastRoom();
   if (uncommitted + bytes <= least.allowance) return Verdict::kNow;
-  if (awaited_) return Verdict::kLater;
+  if (awaited_) {
+    if (bytes > spare_) return Verdict::kLater;
+    spare_ -= bytes;
+    return Verdict::kNow;
+  }
   if (bytes <= claim_.bytes) {
     claim_.bytes -= bytes;
     used_ = true;
@@ -97,6 +103,8 @@ Admission::Verdict Admission::AdmitWithinRoom(size_t bytes, size_t uncommitted) 
 void Admission::ClaimWhatIsWanted() {
   if (wanted_ == 0) return;
   Mark("owner.claimed_room");
+  const bool has_a_queue = ++claims_in_a_row_ > kClaimsOfAQueue;
+  spare_ = has_a_queue ? std::min(claim_.bytes, LeastRoom().allowance) : 0;
   Claim(std::exchange(wanted_, 0) + std::exchange(queued_, 0));
 }
 
@@ -115,6 +123,7 @@ bool Admission::OnGranted(size_t member, const RoomClaim& granted) {
 }
 
 void Admission::Tick() {
+  if (!awaited_) claims_in_a_row_ = 0;
   if (overdraft_ > 0 && LeastRoom().bytes > 0) overdraft_ = 0;
   const bool holds_any = std::ranges::any_of(members_, [&](const Member& member) {
     return member.granted.id == claim_.id && member.granted.bytes > 0;

@@ -97,6 +97,11 @@ class Admission {
   // For the next claim: by the first write that has to wait, and by those behind it.
   uint64_t wanted_ = 0;
   uint64_t queued_ = 0;
+  // A long queue takes several turns to run, so the next claim is out before its small writes have
+  // been reached. They may still use this much of the last one. The members may count that room
+  // toward the next, so it is no more than an owner may use unasked.
+  uint64_t spare_ = 0;
+  size_t claims_in_a_row_ = 0;
   bool awaited_ = false;
   bool used_ = false;
   bool awaits_leeway_ = false;

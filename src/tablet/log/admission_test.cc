@@ -22,6 +22,23 @@ TEST(Admission, ASmallWriteDoesNotQueueBehindALargeOneThatWantsTheNextClaim) {
   EXPECT_EQ(admit(10), kLater);
 }
 
+TEST(Admission, SmallWritesPassALongQueueWithinOneAllowance) {
+  using enum Admission::Verdict;
+  Admission admission(/*members=*/1, /*overdraft_max=*/0);
+  admission.OnRoom(0, {.bytes = 40'000, .allowance = 500});
+  const auto admit = [&](size_t bytes) { return admission.Admit({bytes}, /*uncommitted=*/1000); };
+  for (int round = 0; round < 30; ++round) {
+    ASSERT_EQ(admit(6000), kLater);
+    admission.ClaimWhatIsWanted();
+    if (round >= 20) {
+      EXPECT_EQ(admit(400), kNow);
+      EXPECT_EQ(admit(400), kLater);
+    }
+    ASSERT_TRUE(admission.OnGranted(0, admission.claim()));
+    ASSERT_EQ(admit(6000), kNow);
+  }
+}
+
 TEST(Admission, AClaimCoversWritesThatWaitUpToAPartOfTheRoom) {
   for (const auto& [writes, claimed] : {std::pair{1, 8000}, {2, 14'000}, {50, 28'000}}) {
     Admission admission(/*members=*/1, /*overdraft_max=*/0);
