@@ -42,6 +42,10 @@ That alone mended seed 420, and seeds 465 and 715 then failed in the same way. A
 So a claim now also covers the writes that wait, up to a sixth of the least room. None of 2,500 seeds then missed the bound. The table above was not measured again, nor was the known issue's own test.
 Seeds 1094, 1387 and 1972 failed otherwise, with a tablet that did not settle; before the sixth, one seed of 2,000 had a membership that flapped. Neither was traced.
 
+Seed 340 later missed the bound in the same way. Its queue took several turns to run, so each next claim was out before the `SET` was reached, and 2 to 6 kB of the last one went unused.
+Once sixteen claims have followed one another, small writes may now use up to an allowance of that rest while the next is awaited. Doing so from the first claim was not tried.
+Seed 342 was a fault of the check: second copies had taken a server to 83%, and clients' collections took the rest. It now accepts `OOM` from a server that had room when the wait began, if no copy has taken or reserved any since.
+
 ## The fix
 
 An overwrite is now [charged for what it adds](../charging-for-memory.md), and so needs no claim. Writes that add data still do, but there is room for only a few dozen of those, and the rest get `OOM`.

@@ -30,13 +30,48 @@ struct Probe {
   }
 };
 
+// What fills have brought to each server that has room to serve.
+using PulledBytes = std::map<ServerId, size_t>;
+
+size_t BytesPulledBy(ServerProcess& server) {
+  size_t bytes = 0;
+  for (uint16_t index = 0; index < server.info().shards; ++index) {
+    const SlotTable& slots = server.loop(index).shard().tablets().slots();
+    for (const Slot slot : kAllSlots.Each()) {
+      for (const Copy* copy = slots[slot].copy.get(); copy != nullptr; copy = copy->older.get()) {
+        bytes += copy->pulled_bytes;
+      }
+    }
+  }
+  return bytes;
+}
+
+bool IsFull(const MemoryPool& pool) { return pool.Room() < pool.Budget() / 64; }
+
+PulledBytes NoteServersWithRoom(Scenario& scenario) {
+  PulledBytes pulled;
+  for (ServerProcess& server : scenario.cluster.servers()) {
+    if (server.alive() && !IsFull(server.pool())) pulled[server.info().id] = BytesPulledBy(server);
+  }
+  return pulled;
+}
+
+// It had room then, and no copy has taken or reserved any since.
+bool OnlyWritesHaveFilled(ServerProcess& server, const PulledBytes& earlier) {
+  const auto then = earlier.find(server.info().id);
+  return then != earlier.end() && then->second == BytesPulledBy(server) &&
+         server.pool().Incoming() + server.pool().Queued() == 0;
+}
+
 // A server may be full of clients' writes, or of the copies that finish its repairs. But repairs
 // that it cannot finish must leave it room to serve.
-bool HasARightlyFullMember(Scenario& scenario, const Ballast& ballast, const Tablet& tablet) {
+bool HasARightlyFullMember(Scenario& scenario, const Ballast& ballast, const PulledBytes& earlier,
+                           const Tablet& tablet) {
   return std::ranges::any_of(tablet.members, [&](NodeId member) {
     const MemoryPool& pool = scenario.ServerOf(member).pool();
-    if (pool.Room() >= pool.Budget() / 64) return false;
+    if (!IsFull(pool)) return false;
     if (ballast.WasNearlyFull(NumberOf(member)) || pool.Awaited() == 0) return true;
+    if (OnlyWritesHaveFilled(scenario.ServerOf(member), earlier)) return true;
     // A repair that can end as a whole may fill a server with some copies, and then send it more.
     return ballast.HasAnyBeenNearlyFull() && ballast.Fullness() <= 1;
   });
@@ -208,12 +243,13 @@ void ExpectClusterDownOnlyIn(Scenario& scenario, std::span<const Stretch> stretc
 
 void ExpectServiceBy(Scenario& scenario, Instant deadline, Ballast* ballast) {
   constexpr Duration kStretch = 300ms;
+  const PulledBytes earlier = ballast == nullptr ? PulledBytes{} : NoteServersWithRoom(scenario);
   scenario.WatchFor(deadline - kStretch - scenario.world.now());
   std::vector<Probe> probes = ProbesForEveryTablet(scenario);
   if (ballast != nullptr) AddProbesOfStoredKeys(scenario, *ballast, probes);
   const auto is_rightly_refused = [&](const Probe& probe) {
     return ballast != nullptr && probe.command[0] == "SET" && probe.LackedMemory() &&
-           HasARightlyFullMember(scenario, *ballast,
+           HasARightlyFullMember(scenario, *ballast, earlier,
                                  scenario.cluster.TabletOf(SlotOfKey(probe.command[1])));
   };
   while (!probes.empty()) {
