@@ -26,3 +26,6 @@ The two cases of `tests/known/test_slow_links.py::test_a_server_whose_link_drops
 
 At `a31c644` the check from outside also saw five reads of one pipeline take 2.4 to 2.5 s at a move's target on a link of 5 Mbit/s.
 At `c7ffb9b8`, with seed 86300, nine requests had no answer within 2 s: one at 1 Mbit/s, and eight at 5, seven of them in one pipeline.
+
+Seed 662 of `swarm-compound` answered after 2.03 s: a pipeline spent 0.4 s in short waits, which add no lag, and its owner was then cut off, for a whole hold and one ordinary wait.
+That last wait is now left out after 0.3 s of short ones. A pipeline that is over 0.5 s behind when its owner is cut off can still be late; counting short waits against the hold would shorten it for every client that keeps its connection full.

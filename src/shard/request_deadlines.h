@@ -46,11 +46,19 @@ class RequestDeadlines {
     if (blocked) {
       lag_ = LagAt(now);
       blocked_at_ = now;
-    } else if (std::exchange(timed_out_, false) || now - blocked_at_ >= ShortestLongBlock()) {
+      if (now >= short_blocks_end_at_) short_blocks_ = {};
+    } else if (timed_out_ || now - blocked_at_ >= ShortestLongBlock()) {
       lag_ += now - blocked_at_ + std::exchange(unread_for_, {});
+      // Input that short blocks had already kept so long has no time for one more ordinary wait.
+      if (std::exchange(timed_out_, false) && std::exchange(short_blocks_, {}) >= kShortBlocksMax) {
+        lag_ += kOrdinaryWaitMax;
+      }
+      short_blocks_end_at_ += now - blocked_at_;
       lag_ends_at_ = now + kBacklogTime;
     } else {
       lag_ends_at_ += now - blocked_at_;
+      short_blocks_ += now - blocked_at_;
+      short_blocks_end_at_ = now + kBacklogTime;
     }
   }
 
@@ -76,6 +84,8 @@ class RequestDeadlines {
   static constexpr Duration kOverdueLag = kHoldMax / 3;
   // To read what piled up during a block.
   static constexpr Duration kBacklogTime = 200ms;
+  // With a hold and an ordinary wait on top, this comes close to 2 s.
+  static constexpr Duration kShortBlocksMax = 300ms;
 
   // On a link that loses packets, block after block ends just short of an ordinary wait.
   Duration ShortestLongBlock() const {
@@ -87,6 +97,9 @@ class RequestDeadlines {
   Duration lag_{};
   Duration unread_for_{};
   Duration put_off_{};
+  // The sum of those that have followed one another.
+  Duration short_blocks_{};
+  Instant short_blocks_end_at_;
   Instant offered_at_;
   Instant lag_ends_at_;
   Instant blocked_at_;

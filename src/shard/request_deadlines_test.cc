@@ -32,5 +32,17 @@ TEST_F(RequestDeadlinesTest, BlocksJustShortOfAnOrdinaryWaitCountOnlyOnceInputIs
   EXPECT_TRUE(deadlines_.HavePassed(*this));
 }
 
+TEST_F(RequestDeadlinesTest, AWholeHoldAfterManyShortBlocksLeavesNoOrdinaryWait) {
+  for (const int short_blocks : {1, 8}) {
+    now_ += 10s;
+    Block(50ms, short_blocks);
+    deadlines_.SetBlocked(true, *this);
+    now_ += kHoldMax;
+    deadlines_.NoteTimeOut();
+    deadlines_.SetBlocked(false, *this);
+    EXPECT_EQ(deadlines_.HavePassed(*this), short_blocks == 8);
+  }
+}
+
 }  // namespace
 }  // namespace gimbal
