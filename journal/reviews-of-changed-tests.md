@@ -157,3 +157,8 @@ These are sound:
 | The simulator's network | It delays the same two messages as before. |
 | The script of a server that is back at once | It counts the bytes that go to the bulk ports, and no longer those from them. Its bound is the same. |
 | Three stories of overloads, and the test of F11 | They were expected failures, and now must pass unchanged. |
+
+## `OOM` from a server that only writes have filled
+
+A model that did not write 081d7d63 read it. The simulator's check already allowed a server to be full of clients' writes, but recognised that only by its ballast.
+It now also accepts a server that had room when the wait began, if no copy has taken or reserved any since. That is the same rule. It would miss a repair that leaves only just over a 64th of the memory, which the old check caught only if clients then used that up.
