@@ -59,8 +59,31 @@ The window's growth also counted only bytes that arrived. A sweep for changes re
 **This is a miss, and worse than the window.** `./dev bench move short/link=140/mb=50/rate=200K`, three runs on a quiet machine of 32 cores: 94, 101 and 85 MB/s at **18, 24 and 12** times the p99 at rest (the last is void).
 The p99 of all requests went from 0.3 to 0.4 ms to 2.4 to 4.3; the median move read 2.5 to 5.8, and 0.02 to 0.07% of auctions were late. [The window](the-tail-sets-the-pace.md) had 75 MB/s at 1.5, when such a move still copied first. It was not run again in turn.
 
-Not traced. These moves last half a second, so they are mostly a connection's start, which doubles until it has twice met a queue; the model shows 2 to 6 ms for that. And three donors with packets of 9 KB each allow over 0.5 ms.
-We tuned to the model's mean and 95th percentile, and the promise is about the 99th. Next: start by quarters once near a rate that any of the server's connections has found, and hold at 0.55 of a link whose spread is under 0.1 ms, as the window did.
+We had tuned to the model's mean and 95th percentile, and the promise is about the 99th. A trace of every sample in two runs (commit 2bd04953 has it, and the switches) showed:
+
+- **The start overshoots.** The path takes 0.06 ms, but the median round trip during a start was 2.5 ms. A sender samples only every 2.3 ms, so a spell lasts 9 or 18.
+- **The queue is then learned as noise.** A spell in which it comes or goes has a wide spread. The usual spread rose to over 3 ms, and a tenth of the later samples exceeded 1.5 to 2.7 ms.
+- **The queue stops growing** at 3 to 4 ms, probably by TCP's own limits. A delay that does not grow brings no further cut, so one stood for 0.1 s at an unchanged pace.
+
+**Wrong guess:** that TCP's round trip does not see the shaper's queue. It does.
+
+These runs added `--seconds 9 --staying-mb 100`, so each has three to six moves, of which two start their connections. A ratio is the worst of the four series; a star marks a void run. Most rows are **one run**.
+
+| | MB/s | pooled | the median move |
+|---|---|---|---|
+| as it is, three runs | 95, 93, 83 | 25, 24, 20 | 24, 11, 16 |
+| fixed at 30 MB/s a donor | 67 | 2.0* | 1.9 |
+| where path and spread are under 0.4 ms: start by quarters, sample every 0.7 ms, cut after two late samples, and take the lesser spread of two spells | 80 | 13 | 4.0 |
+| also allow one packet's time less | 52 | 5.0* | 1.9 |
+| that, with cuts to 0.6 | 54 | 19 | 21 |
+| that, with cuts to 0.8, where path and spread are under 1 ms | 95 | 2.6 | 2.2 |
+| the fourth row, but with each spell's own spread, twice | 74, 54 | 22*, 14 | 2.6, 3.1 |
+| **the best so far:** a path under 0.4 ms, a spread under 1 ms, and a further cut while under 0.93 of the pace arrives; three runs | 79, 78, 94 | 19*, 6.1, 3.6 | 6.1, 1.9, 2.4 |
+
+**It is not merged** (commit 54cd84d1). It still misses 1.5, as even the fixed pace did. And on loopback at 90% busy (`short/mb=300/rate=1000K`) it moved 459 MB/s for 710, once each, in turn. That may be noise: with the trace, the present rule had 416 on another machine, and two variants without the further cut 755 and 870.
+It keeps every bound of `link_pace_test`, and adds one for the start: in the model the longest queue falls from 2.4 to 11 ms to under 1. It has not run between machines.
+
+Next: repeat the loopback case with and without the further cut, since a sender that is bound by its CPU also falls short of its pace. Give the model a limit on the bytes in flight, without which it shows no standing queue.
 
 ## Starved servers
 
