@@ -69,6 +69,11 @@ In both pairs the new program also served 14 to 21% fewer requests a second than
 - On links of 10 or 20 Mbit/s under a flood, four pipelines took 2.1 to 3.0 s, which looks like [the known bug](bugs/bug-answers-are-late-on-a-slow-link.md). So did some of 100 to 300 commands at gateways, for up to 4.4 s, on narrow links or under sanitizers.
 - Among servers of 0.3.0, `gimbal changes` exits with `unknown subcommand`.
 
+## After the last fixes
+
+Three fixes followed `ccfdb868`. The author of one of them ran the tester's mixed run, unchanged, on the last program (`74bbf44d`), with seed 655271, on saturated CPUs:
+1,270 moves, 2.9 M keys read through gateways, 136,000 recorded requests and seven readers of the feed. No write was lost and no answer was wrong. Three direct requests at one server took 2.8 to 3.0 s; that was not traced.
+
 ## Not covered
 
 - Run 253571 aimed at the abort that `b34cec48` mends, on the program before it, and did not meet it. The simulator had.
