@@ -181,3 +181,53 @@ A failover's first second, which was the largest remainder at 100,000 keys a sec
 
 **The ruler's own weak points.** Some generators fall behind without the zone, at 72,000 keys a second each; the late auctions charged to that were nearly all stock clients'.
 With the busiest server at 86 to 98% of its CPU, events with 3 to 10% stolen had 10 to 51% late for Gimbal's client, so a void day among 18 says very little.
+
+## A regression, the gateways, or the host?
+
+Five days at ebe8ea70, **one run each**, in the order of the columns, on one machine of 32 cores. The host was busy until the middle of the fourth, so **all four of Gimbal's days are void**, and Redis had the only quiet one.
+"No gateway traffic" is `--kinds stock,gimbal,gimbal`. 0.3.0 ran the same way, with its own generator and without the sampling for causes.
+Figures are % late for stock; plain; Gimbal's clients, and in brackets the % stolen. Events that are not void are bold.
+
+| | 18 servers | 18, no gateway traffic | 18: 0.3.0 | 60 servers | 18: Redis 8.8, stock |
+|---|---|---|---|---|---|
+| steady | 31; 19; 15 (4.4) | 9.9; -; 1.7 (2.9) | **3.0; -; 0.33** (0.75) | 68; 51; 40 (4.7) | **1.4** (0.0) |
+| viral | 27; 15; 9.0 (3.1) | 9.2; -; 1.5 (2.6) | 3.8; -; 0.17 (2.0) | 60; 42; 32 (4.3) | **0.93** (0.0) |
+| regions | 35; 20; 12 (3.1) | **0.99; -; 0.28** (0.81) | 3.7; -; 0.71 (2.1) | 68; 55; 44 (3.9) | **0** (0) |
+| move | 16; 7.2; 4.1 (2.3) | **0.02; -; 0** (0.03) | 1.9; -; 0.22 (1.6) | 53; 41; 30 (4.8) | **13** (0.0) |
+| drain | 29; 14; 9.5 (2.9) | 9.0; -; 1.8 (1.7) | 3.6; -; 0.32 (2.2) | 30; 19; 13 (1.2) | **0.86** (0) |
+| reload | 33; 24; 12 (1.9) | 18; -; 4.9 (3.0) | 31; -; 11 (4.5) | 78; 72; 58 (1.5) | **33** (0.1) |
+| restart | 22; 15; 8.9 (1.9) | 9.2; -; 1.7 (2.4) | 25; -; 8.3 (4.8) | 37; 21; 14 (1.2) | **15** (0.0) |
+| crashes | **4.7; 3.6; 1.7** (0.37) | 9.8; -; 1.8 (2.7) | 88; -; 68 (16) | **16; 8.3; 4.1** (0.15) | 13, not played (0.0) |
+| packet loss | 77; 31; 25 (2.3) | 73; -; 15 (2.1) | 93; -; 67 (11) | **50; 0.56; 0.28** (0.0) | **11** (0) |
+| zone loss | 81; 59; 36 (2.0) | 31; -; 10 (2.4) | 65; -; 16 (4.3) | **73; 56; 53** (0) | **100** (0) |
+| zone return | 36; 28; 14 (2.4) | 14; -; 3.5 (2.9) | 16; -; 8.2 (2.6) | **15; 7.7; 3.7** (0.0) | **73** (0.0) |
+| the day | 34; 21; 13 (2.3) | 15; -; 3.6 (2.2) | 31; -; 16 (4.9) | 47; 32; 25 (1.7) | **25** (0.0) |
+| the generator's lag, p99, ms: the day; the zone's loss | 22; 486 | 14; 199 | 121; 598 | 2.5; 0.8 | 9,011; 10,088 |
+| MB/s: the move; the drain | 34; 35 | 72; 115 | 85; 50 | 29; 15 | 19; 36 |
+| the reload's writes a second | 195,000 | 238,000 | 242,000 | 151,000 | 362,000 |
+| events that ended unsettled | 5 | 8 | 4 | 7 | 3 |
+
+In all five no answer was wrong and all 6.4 M records were right. `gimbal check` passed Gimbal's four; in Redis's it found only 7,598 replies that Gimbal does not document.
+Redis's day is no fair comparison: its third restarted server was not ready in time, so the crashes were left out, and without the zone the generator fell 10 s behind.
+
+The causes, summed as above, in % of each kind's late auctions:
+
+| cause | 18 servers | 18, no gateway traffic | 60 servers | Redis |
+|---|---|---|---|---|
+| the gateway awaited its CPU | -; 53; - | | -; 44; - | |
+| the shard awaited its CPU | 19; 10; 30 | 0.1; -; 0 | 66; 29; 70 | 33 |
+| the shard was busy | 19; 4; 18 | 18; -; 20 | | 1 |
+| lost packets, or a silent server | 7; 0; 2 | 17; -; 8 | 6; 0; 0 | 3 |
+| the server was down | 4; 0; 0 | 9; -; 0 | 4; 0; 0 | |
+| *the host took the CPU* | 32; 26; 36 | 33; -; 25 | 18; 23; 24 | |
+| *the generator* | 15; 3; 11 | 21; -; 44 | 4; 3; 4 | 62 |
+
+The zone's loss has the most late auctions in both days with gateways: 24 to 28% among 18, and 16 to 21% among 60. Without them it shares the lead with lost packets, where the shards were busy.
+
+- **The gateways' load is a large part.** The first two days lost about the same to the host. With gateways, 13% of the auctions of Gimbal's client were late, and without them 3.6%; for stock clients, 34% and 15%.
+  Without them the shards' wait for a CPU vanishes from the causes.
+- **So is the host.** The same 0.3.0 on the same day read 7.1; 1.6 with 0.6% stolen, and 31; 16 with 4.9%.
+- **A regression is neither shown nor ruled out.** Without gateways, no event is valid for both versions. Against one: the two valid events, the regions and the move, were no worse than in either of 0.3.0's days among 18.
+  For one: the drain read 9.0; 1.8 against 3.6; 0.32, with less stolen, though it moved twice as fast.
+- **Among 60 the host is not the whole cause.** On a quiet host, Gimbal's client had 53% late without the zone and 4.1% in the crashes, where 0.3.0's earlier day had 14% and 0.04%. Lost packets and the zone's return were a little better than 0.3.0's.
+  Nearly all of those late auctions awaited a CPU. That day has not been played without gateway traffic, which is the next run to make.
