@@ -21,6 +21,14 @@
 namespace gimbal::sim {
 namespace {
 
+// ASan makes a run about eight times as long, which is no hang. The plain build runs the same
+// cases.
+#ifdef __SANITIZE_ADDRESS__
+constexpr time_t kSlowdown = 4;
+#else
+constexpr time_t kSlowdown = 1;
+#endif
+
 constexpr size_t kFailureBytesMax = 8 * 1024;
 constexpr size_t kResultBytesMax = 64 * 1024;
 
@@ -68,7 +76,7 @@ class Worker {
   [[noreturn]] void Serve() {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     while (read(socket_, &index_, sizeof index_) == sizeof index_) {
-      const itimerval limit{.it_value = {.tv_sec = trial().what->seconds_max}};
+      const itimerval limit{.it_value = {.tv_sec = kSlowdown * trial().what->seconds_max}};
       setitimer(ITIMER_VIRTUAL, &limit, nullptr);
       std::string bytes;
       Encode(RunTrial(trial(), Verbosity::kSilent), bytes);
