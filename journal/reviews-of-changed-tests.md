@@ -162,3 +162,8 @@ These are sound:
 
 A model that did not write 081d7d63 read it. The simulator's check already allowed a server to be full of clients' writes, but recognised that only by its ballast.
 It now also accepts a server that had room when the wait began, if no copy has taken or reserved any since. That is the same rule. It would miss a repair that leaves only just over a 64th of the memory, which the old check caught only if clients then used that up.
+
+## The simulator's watchdog under ASan
+
+On a slow machine one story passed the 60 s after which a run is called hung. It takes 56 s under ASan and 7.5 s without, as it did before the change under test. The limit is now four times as long under ASan.
+A model that did not write that read it: the plain build runs the same cases and seeds at the old limit, so only a slowdown that ASan alone shows would now pass.
