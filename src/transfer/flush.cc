@@ -50,14 +50,17 @@ class Flushing final : public Errand {
 }  // namespace
 
 // Going slot by slot, it misses none that moves meanwhile.
-absl::StatusOr<Tally> Flush(const Options& options) {
+absl::StatusOr<Tally> FlushSlots(const Options& options, std::span<const Slot> slots) {
   Progress progress(options);
   Flushing flushing(progress);
   Courier courier(options.cluster);
-  if (absl::Status walked = courier.Deliver(SlotsIn(kAllSlots), flushing); !walked.ok())
-    return walked;
+  if (absl::Status walked = courier.Deliver(slots, flushing); !walked.ok()) return walked;
   if (absl::Status kept = courier.CheckNoneWasUndone(); !kept.ok()) return kept;
   return progress.tally();
+}
+
+absl::StatusOr<Tally> Flush(const Options& options) {
+  return FlushSlots(options, SlotsIn(kAllSlots));
 }
 
 }  // namespace gimbal::transfer

@@ -42,7 +42,7 @@ class SnapshotReader final : private Errand {
     name_ = std::to_string(std::uniform_int_distribution<uint64_t>()(entropy));
   }
 
-  absl::StatusOr<Tally> Read(SlotRange range);
+  absl::StatusOr<Tally> Read(std::vector<Slot> unread);
 
  private:
   using Outcome = SnapshotStep::Outcome;
@@ -78,8 +78,7 @@ class SnapshotReader final : private Errand {
   Tally tally_;
 };
 
-absl::StatusOr<Tally> SnapshotReader::Read(SlotRange range) {
-  std::vector<Slot> unread = SlotsIn(range);
+absl::StatusOr<Tally> SnapshotReader::Read(std::vector<Slot> unread) {
   slot_count_ = static_cast<double>(unread.size());
   while (true) {
     if (absl::Status read = courier_.Deliver(unread, *this); !read.ok()) return read;
@@ -161,11 +160,11 @@ void SnapshotReader::NoteShare(Slot slot, double share, const Tally& used) {
 
 }  // namespace
 
-absl::StatusOr<Tally> ReadSnapshots(const Options& options, SlotRange slots,
+absl::StatusOr<Tally> ReadSnapshots(const Options& options, std::vector<Slot> slots,
                                     const std::filesystem::path& beside, UseSlot use) {
   SlotSpool spool;
   if (absl::Status made = spool.Create(beside); !made.ok()) return made;
-  return SnapshotReader(options, spool, use).Read(slots);
+  return SnapshotReader(options, spool, use).Read(std::move(slots));
 }
 
 Tally VisitKeysOfSlot(std::span<const std::string_view> runs,

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "transfer/transfer.h"
 
@@ -16,7 +17,7 @@ using UseSlot = absl::FunctionRef<absl::StatusOr<Tally>(std::span<const std::str
 
 // Shows `use` each of the slots, as it was at one moment. Those that are large wait in a file
 // beside that one until they are whole.
-absl::StatusOr<Tally> ReadSnapshots(const Options& options, SlotRange slots,
+absl::StatusOr<Tally> ReadSnapshots(const Options& options, std::vector<Slot> slots,
                                     const std::filesystem::path& beside, UseSlot use);
 
 // Gives the keys in such runs, a large collection as its parts and then its tag. One that lacks a

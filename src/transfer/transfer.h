@@ -24,6 +24,8 @@ enum class Keep : uint8_t {
 struct Options {
   CourierOptions cluster;
   Keep keep = Keep::kNone;
+  // Nobody else writes to these keys, so a load that is repeated undoes nothing and needs no name.
+  bool is_only_writer = false;
   // Called often, by one thread at a time, with a share from 0 to 1.
   std::function<void(double done, const Tally&)> on_progress;
 };
@@ -45,6 +47,7 @@ absl::StatusOr<Tally> Restore(const Options& options, const RestoreOrder& order)
 
 // Deletes every key that existed when it began. One that is written meanwhile may stay or go.
 absl::StatusOr<Tally> Flush(const Options& options);
+absl::StatusOr<Tally> FlushSlots(const Options& options, std::span<const Slot> slots);
 
 // Database 0 of a Redis, or of all of a Redis Cluster. The tally has whatever Gimbal cannot hold.
 // It fails unless it can tell that it has seen every key.

@@ -1,16 +1,14 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/node_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <deque>
 #include <span>
 
-#include "command/feed/excerpt.h"
+#include "command/feed/kept_writes.h"
 #include "tablet/context.h"
 #include "tablet/slots/slot_table.h"
 
@@ -56,33 +54,25 @@ class ChangeLog {
   // Like Read(), for the entries that were pending here, up to the one that has that version.
   Version ReadUndecided(Slot slot, Version position, Version committed, Visitor visit);
 
-  bool HasWork() const { return !order_.empty() && bytes_ > Limit(); }
+  bool HasWork() const { return !kept_.empty() && kept_.MemoryBytes() > Limit(); }
   void Work();
 
-  size_t MemoryBytes() const { return bytes_ + lulls_.capacity() * sizeof(*lulls_.begin()); }
+  size_t MemoryBytes() const {
+    return kept_.MemoryBytes() + lulls_.capacity() * sizeof(*lulls_.begin());
+  }
   Context& context() { return context_; }
   SlotTable& slots() { return slots_; }
 
  private:
-  struct Write {
-    Version version{};
-    // The slot has no other write in this range.
-    VersionRange alone_in;
-    Excerpt excerpt;
-
-    bool IsHole() const { return alone_in.after == version; }
-  };
+  using Write = KeptWrites::Write;
   // A slot's committed writes are listed under its own number.
-  using ListId = uint16_t;
+  using ListId = KeptWrites::ListId;
   static ListId UndecidedOf(Slot slot) { return kSlotCount + slot; }
 
   void RaiseDemand(uint64_t demand);
-  static size_t BytesOf(const Write& write);
   size_t Limit() const;
   void KeepEntries(ListId list, const Copy& copy, std::span<const Entry> entries, Version commit);
   void KeepUndecided(const Copy& copy);
-  void Keep(ListId list, Write write);
-  void DropOldest();
   // How far the slot is known to have had no write after `position`.
   Version PassLulls(Slot slot, Version position) const;
 
@@ -92,11 +82,8 @@ class ChangeLog {
   uint64_t highest_demand_ = 0;
   Instant wanted_until_ = Instant::min();
 
-  // Each list's are in the order of their versions, and never empty.
-  absl::node_hash_map<ListId, std::deque<Write>> writes_;
-  // The list of each write, oldest first.
-  std::deque<ListId> order_;
-  size_t bytes_ = 0;
+  KeptWrites kept_;
+  std::string excerpt_buffer_;
   // From the last write to the end of each of the slot's latest copies that were freed. Its next
   // members cannot tell that nothing happened there.
   absl::flat_hash_map<Slot, std::array<std::pair<Version, Version>, 3>> lulls_;

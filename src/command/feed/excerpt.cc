@@ -27,14 +27,13 @@ bool HadPage(const Paging& paging, PageNumber number) {
 
 // `large` has the collections whose heads the entry writes.
 bool AddLeaves(const Entry& entry, const std::set<CollectionId>& large, RecordFinder find,
-               Excerpt& excerpt) {
+               std::string& records, std::string& replaced) {
   // A member that is filling may have pulled the outcome of this write, or of a later one.
   const auto find_earlier = [&](const Key& key) -> std::optional<Record> {
     const std::optional<Record> found = find(key);
     if (!found || found->IsTombstone()) return std::nullopt;
     return found->version < entry.version ? found : std::nullopt;
   };
-  std::string replaced;
   std::map<CollectionId, Paging> earlier;
   for (std::string_view run = entry.records; const auto record = TakeRecord(run);) {
     if (record->key.space != KeySpace::kUser) continue;
@@ -50,7 +49,7 @@ bool AddLeaves(const Entry& entry, const std::set<CollectionId>& large, RecordFi
   for (std::string_view run = entry.records; const auto record = TakeRecord(run);) {
     const std::optional<CollectionId> id = IdOfTreePage(record->key);
     if (!id || !large.contains(*id)) continue;
-    AppendIfLeaf(*record, excerpt.bytes);
+    AppendIfLeaf(*record, records);
     const auto paging = earlier.find(*id);
     if (paging == earlier.end() || !HadPage(paging->second, PageKey::NumberIn(record->key)))
       continue;
@@ -58,26 +57,26 @@ bool AddLeaves(const Entry& entry, const std::set<CollectionId>& large, RecordFi
     if (!page && !Planted("feed.takes_a_missing_page_for_empty")) return false;
     if (page) AppendIfLeaf(*page, replaced);
   }
-  excerpt.replaced_at = excerpt.bytes.size();
-  excerpt.bytes += replaced;
   return true;
 }
 
 }  // namespace
 
-std::optional<Excerpt> ExcerptOf(const Entry& entry, RecordFinder find) {
-  Excerpt excerpt;
+std::optional<Excerpt> ExcerptOf(const Entry& entry, RecordFinder find, std::string& buffer) {
+  buffer.clear();
   std::set<CollectionId> large;
   std::string_view run = entry.records;
   for (const char* begin = run.data(); const auto record = TakeRecord(run); begin = run.data()) {
     if (record->key.space != KeySpace::kUser) continue;
-    excerpt.bytes.append(begin, run.data() - begin);
+    buffer.append(begin, run.data() - begin);
     if (const std::optional<CollectionId> id = IdInHead(*record)) large.insert(*id);
   }
-  excerpt.replaced_at = excerpt.bytes.size();
-  if (!large.empty() && !AddLeaves(entry, large, find, excerpt)) return std::nullopt;
-  excerpt.bytes.shrink_to_fit();
-  return excerpt;
+  if (large.empty()) return Excerpt{buffer};
+  std::string replaced;
+  if (!AddLeaves(entry, large, find, buffer, replaced)) return std::nullopt;
+  const size_t replaced_at = buffer.size();
+  const std::string_view both = buffer += replaced;
+  return Excerpt{both.substr(0, replaced_at), both.substr(replaced_at)};
 }
 
 std::string NarrowTo(const User& user, std::string_view run, WorkMeter& meter) {

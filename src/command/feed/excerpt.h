@@ -17,18 +17,15 @@ namespace gimbal::feed {
 
 using RecordFinder = absl::FunctionRef<std::optional<Record>(const Key&)>;
 
-// The two runs of an Item, one after the other.
+// The two runs of an Item.
 struct Excerpt {
-  std::string bytes;
-  size_t replaced_at = 0;
-
-  std::string_view records() const { return std::string_view(bytes).substr(0, replaced_at); }
-  std::string_view replaced() const { return std::string_view(bytes).substr(replaced_at); }
+  std::string_view records;
+  std::string_view replaced;
 };
 
 // `find` gives what the member has before it applies the entry. Nothing if the entry changes a
-// large collection, and the member cannot tell what that was before.
-std::optional<Excerpt> ExcerptOf(const Entry& entry, RecordFinder find);
+// large collection, and the member cannot tell what that was before. The result lies in `buffer`.
+std::optional<Excerpt> ExcerptOf(const Entry& entry, RecordFinder find, std::string& buffer);
 
 // Either run of an excerpt, without the keys that the user may not see and their leaves.
 std::string NarrowTo(const User& user, std::string_view run, WorkMeter& meter);

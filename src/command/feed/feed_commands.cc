@@ -163,17 +163,17 @@ class ChangesQuestion {
   }
 
   void AddWrite(Slot slot, Version version, const Excerpt& excerpt) {
-    slice_ += excerpt.bytes.size() + kSliceBytesPerStep;
-    passed_bytes_ += excerpt.bytes.size() + sizeof(Position);
+    const size_t bytes = excerpt.records.size() + excerpt.replaced.size();
+    slice_ += bytes + kSliceBytesPerStep;
+    passed_bytes_ += bytes + sizeof(Position);
     const auto add = [&](std::string_view records, std::string_view replaced) {
       if (records.empty()) return;
       AppendItem({Kind::kWrite, {slot, slot}, version, records, replaced}, items_);
     };
     const User* user = request_->user.get();
-    if (user == nullptr) return add(excerpt.records(), excerpt.replaced());
+    if (user == nullptr) return add(excerpt.records, excerpt.replaced);
     WorkMeter matching;
-    add(NarrowTo(*user, excerpt.records(), matching),
-        NarrowTo(*user, excerpt.replaced(), matching));
+    add(NarrowTo(*user, excerpt.records, matching), NarrowTo(*user, excerpt.replaced, matching));
     slice_ += matching.used() / kSliceTimePerByte;
   }
 

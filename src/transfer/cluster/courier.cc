@@ -74,13 +74,14 @@ absl::Status Courier::Deliver(std::span<const Slot> slots, Errand& errand) {
   }
   const std::vector<std::vector<Slot>> shares = Deal(slots);
   std::atomic<bool> stop = false;
+  const std::stop_callback on_stop(options_.stop, [&stop] { stop = true; });
   absl::Status first_failure;
   RunOnThreads(shares.size(), [&](size_t i) {
     absl::Status status = i == 0 ? absl::OkStatus() : Join(carriers_[i]);
     if (status.ok()) status = carriers_[i].Carry(shares[i], errand, stop);
     if (!status.ok() && !stop.exchange(true)) first_failure = status;
   });
-  return first_failure;
+  return options_.stop.stop_requested() ? absl::CancelledError() : first_failure;
 }
 
 std::vector<Slot> SlotsIn(SlotRange range) {

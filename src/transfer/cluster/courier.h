@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <span>
+#include <stop_token>
 #include <vector>
 
 #include "transfer/cluster/carrier.h"
@@ -20,6 +21,8 @@ struct CourierOptions {
   size_t threads = 1;
   // In place of real sockets and time, for one thread.
   client::Environment* environment = nullptr;
+  // It makes a delivery fail, once what is on its way has arrived.
+  std::stop_token stop;
 };
 
 // Paces a tool's requests, and keeps them in order within a slot. The client library takes them to

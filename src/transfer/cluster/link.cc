@@ -1,6 +1,7 @@
 #include "transfer/cluster/link.h"
 
 #include <fmt/format.h>
+#include <poll.h>
 
 #include <algorithm>
 #include <utility>
@@ -90,6 +91,13 @@ absl::StatusOr<const RespValue*> Link::Call(std::initializer_list<std::string_vi
   AppendCommand(command, bytes);
   if (absl::Status sent = Send(bytes); !sent.ok()) return sent;
   return Receive();
+}
+
+absl::Status Link::AwaitInput(Duration patience) {
+  stream_.input().erase(0, std::exchange(consumed_, 0));
+  pollfd waited{.fd = stream_.fd(), .events = POLLIN};
+  const bool has_news = poll(&waited, 1, static_cast<int>(patience / 1ms)) > 0;
+  return !has_news || stream_.ReceiveNow() ? absl::OkStatus() : Broken();
 }
 
 absl::StatusOr<std::vector<Link::Holders>> Link::AskForHolders() {

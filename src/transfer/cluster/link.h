@@ -27,6 +27,13 @@ class Link {
   absl::StatusOr<const RespValue*> Receive();
   absl::StatusOr<const RespValue*> Call(std::initializer_list<std::string_view> command);
 
+  // For input that is not replies. Waiting in vain is no failure.
+  absl::Status AwaitInput(Duration patience);
+  std::string_view unread() { return std::string_view(stream_.input()).substr(consumed_); }
+  void Skip(size_t bytes) { consumed_ += bytes; }
+
+  const Endpoint& to() const { return to_; }
+
   struct Holders {
     SlotRange slots;
     std::vector<Endpoint> nodes;  // The owner, then any replicas.

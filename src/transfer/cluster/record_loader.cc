@@ -59,6 +59,7 @@ class Abandonment final : public Errand {
 RecordLoader::RecordLoader(const Options& options)
     : Errand(Access::kWrites),
       keep_(options.keep),
+      repeats_(options.is_only_writer ? client::Repeats::kHarmlessly : client::Repeats::kByName),
       load_id_(RandomLoadId()),
       courier_(options.cluster) {}
 
@@ -104,7 +105,7 @@ absl::StatusOr<bool> RecordLoader::MakeJob(Slot slot, size_t cost, Job& job) {
     state.sent_bytes = run.size() - rest.size();
     job.cost = state.sent_bytes + ++records * kCostOfARecord;
   } while (!part && job.cost < cost && (record = TakeRecord(rest)) && !GoesAlone(*record));
-  job.repeats = client::Repeats::kByName;
+  job.repeats = repeats_;
   part ? MakeJobOfPart(slot, *part, job)
        : SetLoadWords(ShortKeyOf(slot), keep_, run.substr(0, state.sent_bytes), job);
   return true;

@@ -51,6 +51,7 @@ class RecordLoader final : private Errand {
   void MakeJobOfPart(Slot slot, const Record& part, Job& job);
 
   const Keep keep_;
+  const client::Repeats repeats_;
   // Tells the parts of collections that this sends from those of any other load.
   const uint64_t load_id_;
   Courier courier_;

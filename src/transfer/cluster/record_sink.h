@@ -18,7 +18,9 @@ class RecordSink final : private RecordSource {
   absl::Status Add(const Record& record);
   // What is added to the slot from now on goes in another command.
   void EndRun(Slot slot);
-  // Returns when all that was added is stored, and fails if a recovery may have undone some.
+  // Returns when all that was added is stored.
+  absl::Status Deliver();
+  // The same, but it also fails if a recovery may have undone some.
   absl::Status Flush();
   absl::StatusOr<Epoch> LastRecoveryOf(Slot slot);
 
@@ -26,7 +28,6 @@ class RecordSink final : private RecordSource {
 
  private:
   absl::Status NextRun(Slot slot, std::string& run) override;
-  absl::Status Deliver();
 
   RecordLoader loader_;
   // Only a slot's last run can be empty.

@@ -1,19 +1,16 @@
 #include "transfer/file/import_file.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <atomic>
 
-#include "command/collection/parts.h"
-#include "transfer/cluster/record_loader.h"
 #include "transfer/commands/command_file.h"
 #include "transfer/commands/command_sender.h"
 #include "transfer/file/input.h"
 #include "transfer/file/rows.h"
+#include "transfer/file/store_records.h"
 #include "transfer/redis/rdb_file.h"
 
 namespace gimbal::transfer {
@@ -62,71 +59,6 @@ OpenedReader OpenReader(ImportFormat format, std::string_view bytes, const RowLa
   return format == ImportFormat::kCsv ? OpenCsv(bytes, rows) : OpenJsonLines(bytes, rows);
 }
 
-class RecordsOfAWindow final : public RecordSource {
- public:
-  RecordsOfAWindow(std::span<const Piece> window, double share, Progress& progress)
-      : window_(window), progress_(progress) {
-    double bytes = 0;
-    for (const Piece& piece : window) bytes += static_cast<double>(piece.items.size());
-    share_of_a_byte_ = share / std::max(bytes, 1.0);
-  }
-
-  uint64_t repeated_keys() const { return repeated_keys_; }
-
- private:
-  struct SlotState {
-    SlotItems unread;
-    std::vector<uint64_t> key_digests;
-  };
-
-  absl::Status NextRun(Slot slot, std::string& run) override {
-    SlotState& state = slots_[slot];
-    constexpr size_t kRunBytes = 256 * 1024;
-    while (run.size() < kRunBytes) {
-      const std::string_view records = state.unread.Peek(window_, slot);
-      if (records.empty()) break;
-      run += records;
-      state.unread.Skip(records.size());
-    }
-    for (std::string_view rest = run; const std::optional<Record> record = TakeRecord(rest);) {
-      if (collection::IsLastPartOrWhole(*record))
-        state.key_digests.push_back(DigestOf(record->key.bytes));
-    }
-    if (run.empty()) {
-      const std::vector<uint64_t> digests = std::move(state.key_digests);
-      repeated_keys_ +=
-          digests.size() - absl::flat_hash_set<uint64_t>(digests.begin(), digests.end()).size();
-    }
-    return absl::OkStatus();
-  }
-  void OnStored(const Tally& stored, size_t run_bytes) override {
-    progress_.Add(share_of_a_byte_ * static_cast<double>(run_bytes), stored.records, stored.bytes);
-  }
-
-  const std::span<const Piece> window_;
-  Progress& progress_;
-  double share_of_a_byte_ = 0;
-  std::vector<SlotState> slots_{kSlotCount};
-  std::atomic<uint64_t> repeated_keys_ = 0;
-};
-
-absl::StatusOr<Tally> StoreRecords(const Options& options, Windows& windows, Progress& progress) {
-  RecordLoader loader(options);
-  Tally tally;
-  absl::Status status = windows.StoreEach([&](std::span<Piece> window, double share) {
-    for (const Piece& piece : window) tally.Add(piece.tally);
-    RecordsOfAWindow records(window, share, progress);
-    absl::Status loaded = loader.Load(SlotsIn(window), records);
-    tally.repeated_keys += records.repeated_keys();
-    return loaded;
-  });
-  if (status.ok()) status = loader.courier().CheckNoneWasUndone();
-  if (status.ok()) return tally;
-  if (progress.tally().bytes == 0) return status;
-  return absl::Status(
-      status.code(), fmt::format("{}. The file is partly imported", std::string(status.message())));
-}
-
 }  // namespace
 
 absl::StatusOr<Tally> ImportFile(const Options& options, const FileOrder& order) {
@@ -146,8 +78,11 @@ absl::StatusOr<Tally> ImportFile(const Options& options, const FileOrder& order)
   Progress progress(options);
   Windows windows(**reader, input.bytes().size(), options.cluster.threads, progress);
   if (absl::Status checked = windows.Check(); !checked.ok()) return refusal(checked);
-  return *format == ImportFormat::kCommands ? SendCommands(options.cluster, windows, progress)
-                                            : StoreRecords(options, windows, progress);
+  if (*format == ImportFormat::kCommands) return SendCommands(options.cluster, windows, progress);
+  absl::StatusOr<Tally> stored = StoreRecords(options, windows, progress);
+  if (stored.ok() || progress.tally().bytes == 0) return stored;
+  return absl::Status(stored.status().code(), fmt::format("{}. The file is partly imported",
+                                                          std::string(stored.status().message())));
 }
 
 }  // namespace gimbal::transfer

@@ -25,13 +25,12 @@ bool BeginsAsGzip(int descriptor) {
   return pread(descriptor, magic, 2, 0) == 2 && std::string_view(magic, 2) == "\x1f\x8b";
 }
 
-// Not /tmp, which is often held in memory.
+}  // namespace
+
 const char* TemporaryFolder() {
   const char* named = secure_getenv("TMPDIR");
   return named != nullptr && *named != '\0' ? named : "/var/tmp";
 }
-
-}  // namespace
 
 Input::~Input() {
   if (!mapped_.empty()) munmap(const_cast<char*>(mapped_.data()), mapped_.size());
@@ -70,6 +69,10 @@ absl::Status Input::Drain(int descriptor) {
     return absl::DataLossError(error == Z_BUF_ERROR ? "it is gzip, and is cut short"
                                                     : "it is gzip, and is damaged");
   }
+  return EndKeeping();
+}
+
+absl::Status Input::EndKeeping() {
   bytes_ = short_copy_;
   return long_copy_.valid() ? Map(long_copy_.get(), copied_bytes_) : absl::OkStatus();
 }

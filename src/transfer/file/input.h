@@ -20,12 +20,14 @@ class Input {
   ~Input();
 
   absl::Status Open(const std::filesystem::path& file);
+  // In place of Open(), for bytes that arrive in pieces.
+  absl::Status Keep(std::string_view bytes);
+  absl::Status EndKeeping();
   std::string_view bytes() const { return bytes_; }
 
  private:
   absl::Status Map(int descriptor, size_t size);
   absl::Status Drain(int descriptor);
-  absl::Status Keep(std::string_view bytes);
 
   // What has been drained is in the first while it is short, and then in the second.
   std::string short_copy_;
@@ -34,6 +36,9 @@ class Input {
   std::string_view mapped_;
   std::string_view bytes_;
 };
+
+// Not /tmp, which is often held in memory.
+const char* TemporaryFolder();
 
 // With its end, if it has one.
 inline std::string_view TakeLine(std::string_view& text, char end = '\n') {

@@ -123,7 +123,7 @@ absl::StatusOr<Tally> ExportRdb(const Options& options, const std::filesystem::p
       if (!encoder.Flush()) return FileFailure(file);
       return saved;
     };
-    absl::StatusOr<Tally> tally = ReadSnapshots(options, slots, file, save);
+    absl::StatusOr<Tally> tally = ReadSnapshots(options, SlotsIn(slots), file, save);
     writer.Finish();
     return tally;
   });

@@ -6,10 +6,9 @@
 #include <charconv>
 #include <utility>
 
-#include "command/collection/collection.h"
-#include "command/collection/parts.h"
 #include "command/rdb/foreign.h"
 #include "command/rdb/value.h"
+#include "transfer/redis/rdb_records.h"
 
 namespace gimbal::transfer {
 namespace {
@@ -25,23 +24,15 @@ int RdbVersionOf(std::string_view file) {
   return std::from_chars(file.data() + name, end, version).ptr == end ? version : 0;
 }
 
-// Servers store such a record as it is, which is much cheaper than building it from a part.
-bool EncodeAsPlainHash(const rdb::Value& value, std::string& out) {
-  if (value.kind != collection::Kind::kHash) return false;
-  out.clear();
-  return std::ranges::all_of(value.elements, [&](const collection::Element& field) {
-    collection::AppendPair({field.name, field.value}, out);
-    return field.order == 0 && out.size() <= collection::Collection::kFlatBytesMax;
-  });
-}
-
 // Goes through a file from a place between two keys, whose context is the number of the database.
 // A later version is read too: each has only added types, and an unknown type is an error.
 class RdbKeys {
  public:
   // With no `piece`, it only finds out where the keys end.
-  RdbKeys(std::string_view file, FileReader::Place from, PieceBuilder* piece)
+  RdbKeys(std::string_view file, const std::optional<LiveSource>& source, FileReader::Place from,
+          PieceBuilder* piece)
       : file_(file),
+        source_(source),
         piece_(piece),
         in_(file.substr(from.offset), scratch_,
             piece == nullptr ? rdb::Input::Depth::kSkims : rdb::Input::Depth::kReads),
@@ -55,10 +46,10 @@ class RdbKeys {
   // Returns false if the byte is no opcode, and so the type of a key.
   bool ReadOpcode(uint8_t byte);
   void StoreKey();
-  void StoreCollection();
   void ReadEnd();
 
   const std::string_view file_;
+  const std::optional<LiveSource>& source_;
   const int version_ = RdbVersionOf(file_);
   const rdb::Dialect dialect_ = rdb::DialectOf(version_);
   PieceBuilder* const piece_;
@@ -72,7 +63,7 @@ class RdbKeys {
   bool has_metadata_ = false;
   std::string_view key_;
   rdb::Value value_;
-  std::string plain_hash_;
+  RecordMaker maker_;
 };
 
 absl::Status RdbKeys::ReadUpTo(size_t end) {
@@ -134,7 +125,7 @@ bool RdbKeys::ReadOpcode(uint8_t byte) {
       return true;
     case kFunctions: {
       const std::string_view code = in_.String();
-      if (piece_ == nullptr) return true;
+      if (piece_ == nullptr || source_) return true;
       piece_->tally().LeaveOut(code.substr(0, code.find('\n')),
                                "a library of functions, which Gimbal lacks");
       return true;
@@ -158,28 +149,15 @@ void RdbKeys::StoreKey() {
   if (key_.size() > kKeyBytesMax) value_.obstacle = "a key of over 64 KiB";
   if (database_ != 0) {
     ++piece_->tally().in_other_databases;
+  } else if (source_ && !source_->slots[SlotOfKey(key_)]) {
+    return;
   } else if (!value_.obstacle.empty()) {
     piece_->tally().LeaveOut(key_, value_.obstacle);
-  } else if (!value_.kind) {
-    piece_->Add({.key = {key_}, .value = value_.string, .expires_at = deadline_});
   } else {
-    StoreCollection();
+    const WallMs ahead = source_ ? source_->clock_ahead : 0;
+    maker_.Make(key_, value_, Shifted(deadline_, ahead), ahead,
+                [this](const Record& record) { piece_->Add(record); });
   }
-}
-
-void RdbKeys::StoreCollection() {
-  // Old versions could save empty keys, and Redis drops them.
-  if (value_.elements.empty()) return;
-  if (EncodeAsPlainHash(value_, plain_hash_)) {
-    return piece_->Add(
-        {.key = {key_}, .value = plain_hash_, .type = ValueType::kHash, .expires_at = deadline_});
-  }
-  const auto store = [&](const Record& part) { piece_->Add(part); };
-  collection::PartWriter writer({key_}, *value_.kind, Version{}, deadline_, store);
-  collection::ElementSorter sorter(*value_.kind);
-  for (const collection::Element& element : value_.elements) sorter.Add(element);
-  sorter.MoveTo(writer);
-  writer.Finish();
 }
 
 void RdbKeys::ReadEnd() {
@@ -194,33 +172,35 @@ void RdbKeys::ReadEnd() {
 
 class RdbReader final : public FileReader {
  public:
-  explicit RdbReader(std::string_view file) : file_(file) {}
+  RdbReader(std::string_view file, const std::optional<LiveSource>& source)
+      : file_(file), source_(source) {}
 
   Place Start() const override { return {kRdbHeaderBytes}; }
   Place Skip(Place from, size_t bytes) const override {
-    RdbKeys keys(file_, from, nullptr);
+    RdbKeys keys(file_, source_, from, nullptr);
     return keys.ReadUpTo(from.offset + bytes).ok() ? keys.place() : Place{file_.size()};
   }
   absl::Status Read(Place from, size_t end, PieceBuilder& piece) const override {
-    return RdbKeys(file_, from, &piece).ReadUpTo(end);
+    return RdbKeys(file_, source_, from, &piece).ReadUpTo(end);
   }
 
  private:
   const std::string_view file_;
+  const std::optional<LiveSource> source_;
 };
 
 }  // namespace
 
 bool IsRdb(std::string_view bytes) { return RdbVersionOf(bytes) != 0; }
 
-OpenedReader OpenRdb(std::string_view file) {
+OpenedReader OpenRdb(std::string_view file, const std::optional<LiveSource>& source) {
   const int version = RdbVersionOf(file);
   if (version == 0) return absl::DataLossError("byte 0: it does not begin as an RDB file does");
   if (file.starts_with("VALKEY") != (rdb::DialectOf(version) == rdb::Dialect::kValkey)) {
     return absl::DataLossError(fmt::format("byte 0: RDB version {} is unknown", version));
   }
   if (file.size() == kRdbHeaderBytes) return absl::DataLossError("byte 9: it is cut short");
-  return std::make_unique<RdbReader>(file);
+  return std::make_unique<RdbReader>(file, source);
 }
 
 }  // namespace gimbal::transfer

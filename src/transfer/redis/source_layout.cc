@@ -182,7 +182,8 @@ Effect EffectByName(std::string_view name) {
     return writes ? Effect::kWrite : Effect::kNone;
   }
   // Replicas, sentinels and monitors send these all the time. No subcommand writes what is copied.
-  const bool is_upkeep = name == "replconf" || name == "publish" || Contains(name, "|");
+  const bool is_upkeep =
+      name == "replconf" || name == "psync" || name == "publish" || Contains(name, "|");
   return is_upkeep ? Effect::kNone : Effect::kUnclear;
 }
 
@@ -205,7 +206,7 @@ bool MayBeAnExpiry(std::string_view name) {
   return name == "del" || name == "unlink" || name == "hdel";
 }
 
-enum class Role : uint8_t { kPrimary, kReadOnlyReplica, kWritableReplica };
+using Role = Replication::Role;
 
 absl::Status AddChanges(Link& link, Role role, SourceFacts& facts) {
   auto reply = link.Call({"INFO", "stats"});
@@ -242,8 +243,9 @@ absl::Status AddServerFacts(const Endpoint& at, const SourceNode& node, Link& li
   const auto memory = link.Call({"INFO", "memory"});
   if (!memory.ok()) return memory.status();
   const uint64_t limit = FigureAfter("\nmaxmemory:", (*memory)->text);
+  const uint64_t used = FigureAfter("\nused_memory:", (*memory)->text);
+  facts.used_bytes += used;
   if (limit > 0 && !Contains((*memory)->text, "maxmemory_policy:noeviction")) {
-    const uint64_t used = FigureAfter("\nused_memory:", (*memory)->text);
     facts.spare_bytes = std::min(facts.spare_bytes, limit - std::min(limit, used));
   }
   if (node.id.empty()) return absl::OkStatus();
@@ -262,29 +264,6 @@ absl::Status CheckReplication(const Endpoint& at, Link& link) {
   return absl::FailedPreconditionError(fmt::format(
       "{} is a replica, and its INFO does not show it in touch with its primary: import from that",
       at.ToString()));
-}
-
-// How far a server has come in a history of writes.
-struct Replication {
-  std::optional<Endpoint> primary;
-  std::string history;
-  uint64_t offset = 0;
-  Role role = Role::kPrimary;
-};
-
-absl::StatusOr<Replication> AskForReplication(Link& link) {
-  const auto info = link.Call({"INFO", "replication"});
-  if (!info.ok()) return info.status();
-  const std::string_view text = (*info)->text;
-  const std::string history = LineAfter("master_replid:", text);
-  if (!Contains(text, "role:slave")) {
-    return Replication{std::nullopt, history, FigureAfter("master_repl_offset:", text)};
-  }
-  const Endpoint primary{LineAfter("master_host:", text),
-                         static_cast<uint16_t>(FigureAfter("master_port:", text))};
-  return Replication{
-      primary, history, FigureAfter("slave_repl_offset:", text),
-      Contains(text, "slave_read_only:1") ? Role::kReadOnlyReplica : Role::kWritableReplica};
 }
 
 // A replica's primary may be a replica too.
@@ -343,6 +322,21 @@ absl::Status AwaitAndAddChanges(const Endpoint& at, Link& link, const client::Lo
 
 }  // namespace
 
+absl::StatusOr<Replication> AskForReplication(Link& link) {
+  const auto info = link.Call({"INFO", "replication"});
+  if (!info.ok()) return info.status();
+  const std::string_view text = (*info)->text;
+  const std::string history = LineAfter("master_replid:", text);
+  if (!Contains(text, "role:slave")) {
+    return Replication{std::nullopt, history, FigureAfter("master_repl_offset:", text)};
+  }
+  const Endpoint primary{LineAfter("master_host:", text),
+                         static_cast<uint16_t>(FigureAfter("master_port:", text))};
+  return Replication{
+      primary, history, FigureAfter("slave_repl_offset:", text),
+      Contains(text, "slave_read_only:1") ? Role::kReadOnlyReplica : Role::kWritableReplica};
+}
+
 absl::StatusOr<SourceLayout> AskForLayout(const Endpoint& seed, const client::Login& login) {
   auto link = Link::Open(seed, login);
   absl::StatusOr<SourceLayout> layout = link.ok() ? AskForPrimaries(seed, *link) : link.status();
@@ -399,6 +393,14 @@ absl::StatusOr<Link> OpenSourceNode(const Endpoint& at, const SourceNode& node,
       "{} has other slots than the source's first node said, so keys may be missing. They changed "
       "owner meanwhile, or that node is out of touch: import again, from a primary",
       at.ToString()));
+}
+
+absl::StatusOr<bool> CanAffordAFork(Link& link) {
+  const auto info = link.Call({"INFO"});
+  if (!info.ok()) return info.status();
+  const std::string_view text = (*info)->text;
+  return FigureAfter("\ntotal_forks:", text) > 0 ||
+         2 * FigureAfter("\nused_memory_rss:", text) < FigureAfter("\ntotal_system_memory:", text);
 }
 
 absl::StatusOr<SourceFacts> InspectSource(const SourceLayout& layout, const client::Login& login) {

@@ -6,6 +6,7 @@
 
 #include <bitset>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,7 @@ struct SourceNode {
   std::string id;
   std::bitset<kSlotCount> slots;
 
+  std::bitset<kSlotCount> HeldSlots() const { return id.empty() ? ~slots : slots; }
   bool operator==(const SourceNode&) const = default;
 };
 using SourceLayout = std::map<Endpoint, SourceNode>;
@@ -28,6 +30,21 @@ absl::StatusOr<SourceLayout> AskForLayout(const Endpoint& seed, const client::Lo
 // Fails unless it is that node that answers, it has just those slots, and none is migrating.
 absl::StatusOr<Link> OpenSourceNode(const Endpoint& at, const SourceNode& node,
                                     const client::Login& login);
+
+// How far a server has come in a history of writes.
+struct Replication {
+  enum class Role : uint8_t { kPrimary, kReadOnlyReplica, kWritableReplica };
+
+  std::optional<Endpoint> primary;
+  std::string history;
+  uint64_t offset = 0;
+  Role role = Role::kPrimary;
+};
+absl::StatusOr<Replication> AskForReplication(Link& link);
+
+// While a server sends a snapshot, its writes can double its memory. It can afford that if its
+// machine has as much, or if it forks anyway, for its files or its replicas.
+absl::StatusOr<bool> CanAffordAFork(Link& link);
 
 // What a scan of database 0 does not show.
 struct SourceFacts {
@@ -43,6 +60,8 @@ struct SourceFacts {
   std::map<std::string, uint64_t> unclear_calls;
   // A server that may have keys tells none of those.
   bool hides_changes = false;
+  // Of all its servers.
+  uint64_t used_bytes = 0;
   // The least that one of its servers can take before it evicts, as far as they tell.
   uint64_t spare_bytes = UINT64_MAX;
   // Of a cluster's primaries. One that gains a slot takes a new epoch.

@@ -20,6 +20,10 @@ using collection::Kind;
 constexpr std::string_view kKeysPerScan = "200";
 constexpr size_t kElementsPerRound = 1024;
 constexpr size_t kBytesPerRound = size_t{1} << 20;
+// MEMORY USAGE guesses from that many elements. A collection with more takes over 16 bytes for each
+// of those, so one that seems small has been measured exactly.
+constexpr std::string_view kSamples = "1024";
+constexpr size_t kSmallBytesMax = size_t{16} * 1024;
 // Redis gives a small collection whole, whatever it is asked for.
 constexpr size_t kElementsPerPageMin = 64;
 // Of all the collections that are being read from one server.
@@ -62,10 +66,12 @@ absl::Status UnexpectedReplyTo(std::string_view command, const RespValue& reply)
 
 }  // namespace
 
-absl::StatusOr<int64_t> SourceReader::CountKeys() {
-  const auto reply = link_.Call({"DBSIZE"});
-  if (!reply.ok()) return reply.status();
-  return (*reply)->integer;
+absl::Status SourceReader::Copy(std::vector<std::string> keys) {
+  scan_has_ended_ = true;
+  keys_ = std::move(keys);
+  absl::Status status;
+  while (status.ok() && !finished()) status = CopySome();
+  return status;
 }
 
 absl::Status SourceReader::Send(std::string_view commands) {
@@ -82,12 +88,13 @@ absl::StatusOr<const RespValue*> SourceReader::Receive() {
   return absl::AbortedError(fmt::format("the source says: {}", (*reply)->text));
 }
 
-absl::StatusOr<std::optional<WallMs>> SourceReader::DeadlineOf(int64_t lives_for) {
-  if (lives_for == kTtlOfWhatIsGone) return std::nullopt;
-  if (lives_for < 0) return 0;
-  const absl::StatusOr<WallMs> then = target_time_(asked_at_);
+absl::StatusOr<std::optional<WallMs>> SourceReader::DeadlineOf(int64_t told) {
+  if (told == kTtlOfWhatIsGone) return std::nullopt;
+  if (told < 0) return 0;
+  if (const OwnDeadlines* own = own_deadlines()) return Shifted(told, own->clock_ahead);
+  const absl::StatusOr<WallMs> then = std::get<TargetClock*>(deadlines_)->At(asked_at_);
   if (!then.ok()) return then.status();
-  return *then + std::min(lives_for, INT64_MAX / 2);
+  return *then + std::min(told, INT64_MAX / 2);
 }
 
 absl::Status SourceReader::CopySome() {
@@ -123,39 +130,47 @@ absl::Status SourceReader::SizeKeys() {
   std::ranges::sort(keys);
   keys.erase(std::ranges::unique(keys).begin(), keys.end());
   std::string commands;
-  for (std::string& key : keys)
-    AppendCommand({"STRLEN", sized_.emplace_back(SizedKey{std::move(key)}).key}, commands);
+  for (std::string& key : keys) {
+    if (!lacks_sizes_) AppendCommand({"MEMORY", "USAGE", key, "SAMPLES", kSamples}, commands);
+    sized_.push_back({std::move(key)});
+  }
+  const bool has_asked = !lacks_sizes_;
   if (absl::Status sent = Send(std::exchange(commands, {})); !sent.ok()) return sent;
   for (SizedKey& sized : sized_) {
-    const auto reply = link_.Receive();
-    if (!reply.ok()) return reply.status();
-    sized.bytes = SizeIn(**reply);
-    sized.is_string = sized.bytes.has_value();
-    if (!sized.is_string) AppendCommand({"MEMORY", "USAGE", sized.key}, commands);
+    if (has_asked) {
+      const auto reply = link_.Receive();
+      if (!reply.ok()) return reply.status();
+      const bool is_refused = (*reply)->type == RespValue::Type::kError;
+      lacks_sizes_ |= is_refused;
+      sized.bytes = is_refused ? std::nullopt : std::optional(SizeIn(**reply).value_or(0));
+    }
+    sized.is_small = sized.bytes && *sized.bytes <= kSmallBytesMax;
+    if (!sized.is_small) AppendCommand({"STRLEN", sized.key}, commands);
   }
   if (absl::Status sent = Send(commands); !sent.ok()) return sent;
   for (SizedKey& sized : sized_) {
-    if (sized.is_string) continue;
+    if (sized.is_small) continue;
     const auto reply = link_.Receive();
     if (!reply.ok()) return reply.status();
-    sized.bytes = SizeIn(**reply);
+    sized.is_string = SizeIn(**reply).has_value();
+    if (sized.is_string) sized.bytes = SizeIn(**reply);
   }
   return absl::OkStatus();
 }
 
 absl::Status SourceReader::CopyKeys() {
-  std::vector<std::string> keys;
+  std::vector<SizedKey> keys;
   size_t total = 0;
   for (; !sized_.empty(); sized_.pop_front()) {
     SizedKey& next = sized_.front();
     const size_t bytes = next.bytes.value_or(kBytesPerRound);
     if (next.is_string && bytes > kValueBytesMax) {
-      sink_.tally().LeaveOut(next.key, kStringIsTooLong);
+      tally_.LeaveOut(next.key, kStringIsTooLong);
       continue;
     }
     if (!keys.empty() && total + bytes > kBytesPerRound) break;
     total += bytes;
-    keys.push_back(std::move(next.key));
+    keys.push_back(std::move(next));
   }
   elements_per_page_ = total < kBytesPerRound ? kElementsPerRound : 1;
   absl::StatusOr<std::vector<ReadKey>> read = ReadValues(std::move(keys));
@@ -166,30 +181,46 @@ absl::Status SourceReader::CopyKeys() {
 }
 
 absl::StatusOr<std::vector<SourceReader::ReadKey>> SourceReader::ReadValues(
-    std::vector<std::string> keys) {
+    std::vector<SizedKey> keys) {
   std::string commands;
-  for (const std::string& key : keys) {
-    // Most keys are strings, which then take no second round trip.
-    for (const char* name : {"TYPE", "GET"}) AppendCommand({name, key}, commands);
+  for (SizedKey& sized : keys) {
+    sized.is_small &= !lacks_dumps_;
+    if (sized.is_small) {
+      AppendCommand({"DUMP", sized.key}, commands);
+    } else {
+      // A string then takes no second round trip.
+      for (const char* name : {"TYPE", "GET"}) AppendCommand({name, sized.key}, commands);
+    }
   }
   if (absl::Status sent = Send(commands); !sent.ok()) return sent;
   std::vector<ReadKey> all;
-  for (std::string& key : keys) {
-    auto reply = Receive();
-    if (!reply.ok()) return reply.status();
-    ReadKey read{std::move(key), std::string((*reply)->text)};
-    if (reply = Receive(); !reply.ok()) return reply.status();
-    if ((*reply)->type == RespValue::Type::kString) {
-      read.value = (*reply)->text.substr(0, kValueBytesMax + 1);
+  for (SizedKey& sized : keys) {
+    ReadKey read{.key = std::move(sized.key), .is_dump = sized.is_small};
+    auto reply = read.is_dump ? link_.Receive() : Receive();
+    if (reply.ok() && !read.is_dump) {
+      read.type = (*reply)->text;
+      reply = Receive();
     }
-    if (read.value || (*reply)->type == RespValue::Type::kError) all.push_back(std::move(read));
+    if (!reply.ok()) return reply.status();
+    const std::string_view text = (*reply)->text;
+    const bool is_refused = (*reply)->type == RespValue::Type::kError;
+    if ((*reply)->type == RespValue::Type::kString) {
+      read.value = read.is_dump ? text : text.substr(0, kValueBytesMax + 1);
+    }
+    if (read.is_dump && is_refused) {
+      lacks_dumps_ = true;
+      keys_.push_back(std::move(read.key));
+    } else if (read.value || is_refused) {
+      all.push_back(std::move(read));
+    }
   }
   return all;
 }
 
 absl::Status SourceReader::ReadDeadlines(std::vector<ReadKey>& keys) {
   std::string commands;
-  for (const ReadKey& read : keys) AppendCommand({"PTTL", read.key}, commands);
+  const std::string_view name = own_deadlines() != nullptr ? "PEXPIRETIME" : "PTTL";
+  for (const ReadKey& read : keys) AppendCommand({name, read.key}, commands);
   return AskPromptly(commands.size(), [&]() -> absl::StatusOr<bool> {
     if (absl::Status sent = Send(commands); !sent.ok()) return sent;
     bool any_expires = false;
@@ -198,30 +229,57 @@ absl::Status SourceReader::ReadDeadlines(std::vector<ReadKey>& keys) {
       const auto deadline = reply.ok() ? DeadlineOf((*reply)->integer) : reply.status();
       if (!deadline.ok()) return deadline.status();
       read.deadline = *deadline;
-      any_expires |= deadline->value_or(0) != 0;
+      any_expires |= deadline->value_or(0) != 0 && own_deadlines() == nullptr;
     }
     return any_expires;
   });
 }
 
 absl::Status SourceReader::CopyKey(const ReadKey& read) {
-  const auto& [key, type, value, deadline] = read;
+  const auto& [key, type, value, is_dump, deadline] = read;
   if (!deadline) return absl::OkStatus();
   if (key.size() > kKeyBytesMax) {
-    sink_.tally().LeaveOut(key, "a key of over 64 KiB");
+    tally_.LeaveOut(key, "a key of over 64 KiB");
+  } else if (is_dump) {
+    return CopyDump(read);
   } else if (value && value->size() > kValueBytesMax) {
-    sink_.tally().LeaveOut(key, kStringIsTooLong);
+    tally_.LeaveOut(key, kStringIsTooLong);
   } else if (value) {
-    return sink_.Add({.key = {key}, .value = *value, .expires_at = *deadline});
+    return store_({.key = {key}, .value = *value, .expires_at = *deadline});
   } else if (const std::optional<Kind> kind = KindNamed(type)) {
-    OpenCollection& open = collections_.emplace_back(OpenCollection{key, *kind, *deadline});
-    open.writer.emplace(Key{open.key}, *kind, Version{}, open.deadline, store_part_);
+    BeginPages(read, *kind);
   } else if (type == "string" || type == "none") {
     keys_.push_back(key);
   } else {
-    sink_.tally().LeaveOut(key, fmt::format("of the type {}, which Gimbal lacks", type));
+    tally_.LeaveOut(key, fmt::format("of the type {}, which Gimbal lacks", type));
   }
   return absl::OkStatus();
+}
+
+absl::Status SourceReader::CopyDump(const ReadKey& read) {
+  WorkMeter unlimited;
+  rdb::Scratch scratch(unlimited);
+  const OwnDeadlines* own = own_deadlines();
+  const auto expires = [](const collection::Element& field) { return field.order != 0; };
+  if (!rdb::ReadPayload(*read.value, scratch, dumped_).empty()) {
+    lacks_dumps_ = true;
+    keys_.push_back(read.key);
+  } else if (!dumped_.obstacle.empty()) {
+    tally_.LeaveOut(read.key, dumped_.obstacle);
+  } else if (own == nullptr && dumped_.kind == Kind::kHash &&
+             std::ranges::any_of(dumped_.elements, expires)) {
+    // Those deadlines are by the source's clock.
+    BeginPages(read, Kind::kHash);
+  } else {
+    maker_.Make(read.key, dumped_, *read.deadline, own == nullptr ? 0 : own->clock_ahead,
+                store_part_);
+  }
+  return stored_;
+}
+
+void SourceReader::BeginPages(const ReadKey& read, Kind kind) {
+  OpenCollection& open = collections_.emplace_back(OpenCollection{read.key, kind, *read.deadline});
+  open.writer.emplace(Key{open.key}, kind, Version{}, open.deadline, store_part_);
 }
 
 absl::Status SourceReader::TakePage(const RespValue& reply, size_t asked, OpenCollection& open) {
@@ -287,7 +345,8 @@ absl::Status SourceReader::ReadFieldDeadlines() {
     if (fields == 0 || open.has_ended || lacks_field_expiry_) continue;
     hashes.push_back(&open);
     const std::string count = std::to_string(fields);
-    const std::initializer_list<std::string_view> words = {"HPTTL", open.key, "FIELDS", count};
+    const std::initializer_list<std::string_view> words = {FieldsQuestion(), open.key, "FIELDS",
+                                                           count};
     AppendCommandHeader(words.size() + fields, commands);
     for (const std::string_view word : words) AppendArgument(word, commands);
     for (size_t i = 0; i < fields; ++i) AppendArgument(open.page[2 * i], commands);
@@ -310,14 +369,14 @@ absl::StatusOr<bool> SourceReader::TakeFieldDeadlines(const std::vector<OpenColl
       open->has_ended = true;
     } else if ((*reply)->elements.size() != open->field_deadlines.size()) {
       return absl::FailedPreconditionError(
-          fmt::format("the source must allow HPTTL, which shows when a hash's fields expire: {}",
-                      (*reply)->text));
+          fmt::format("the source must allow {}, which shows when a hash's fields expire: {}",
+                      FieldsQuestion(), (*reply)->text));
     }
     for (size_t i = 0; i < (*reply)->elements.size(); ++i) {
       const auto deadline = DeadlineOf((*reply)->elements[i].integer);
       if (!deadline.ok()) return deadline.status();
       open->field_deadlines[i] = *deadline;
-      any_expires |= deadline->value_or(0) != 0;
+      any_expires |= deadline->value_or(0) != 0 && own_deadlines() == nullptr;
     }
   }
   return any_expires;
@@ -343,9 +402,9 @@ absl::Status SourceReader::StorePage(OpenCollection& open) {
     }
     const bool fits = collection::FitsInAPage(element);
     if (!fits || ++open.elements > collection::kElementsMax) {
-      sink_.tally().LeaveOut(open.key, fits ? "a collection of over 10,000,000 elements"
-                                            : "a collection with a name of over 64 KiB, or an "
-                                              "element of about 1 MiB or more");
+      tally_.LeaveOut(open.key, fits ? "a collection of over 10,000,000 elements"
+                                     : "a collection with a name of over 64 KiB, or an "
+                                       "element of about 1 MiB or more");
       open.has_ended = true;
       return stored_;
     }

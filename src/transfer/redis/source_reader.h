@@ -7,32 +7,48 @@
 #include <list>
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "command/collection/parts.h"
 #include "transfer/cluster/link.h"
-#include "transfer/cluster/record_sink.h"
+#include "transfer/redis/rdb_records.h"
 #include "transfer/redis/source_layout.h"
+#include "transfer/redis/target_clock.h"
+#include "transfer/tally.h"
 
 namespace gimbal::transfer {
 
-// Copies database 0 of one Redis server. No command of it reads more than a page of a collection,
-// so the source is never held up for long. Unsent replies count against its memory and can make it
-// evict keys, so about 1 MiB is asked for at a time.
+// Reads keys of database 0 of one server with ordinary commands. None of those reads more than a
+// page of a collection, so the source is never held up for long. Unsent replies count against its
+// memory and can make it evict keys, so about 1 MiB is asked for at a time.
 class SourceReader {
  public:
-  // What the target's wall clock said at that moment.
-  using TargetTime = std::function<absl::StatusOr<WallMs>(Instant)>;
+  // Takes a string, or a collection as collection::PartWriter gives it.
+  using Store = std::function<absl::Status(const Record&)>;
+  // Either it asks for times to live, which every server tells, and adds them to that clock's time.
+  // Or it asks for the deadlines themselves, which are the same at each reading.
+  struct OwnDeadlines {
+    // See TargetClock::AheadOf().
+    WallMs clock_ahead = 0;
+  };
+  using Deadlines = std::variant<TargetClock*, OwnDeadlines>;
 
   // If the source has fields that expire, this fails unless it tells when.
-  SourceReader(Link link, RecordSink& sink, TargetTime target_time, const SourceFacts& facts)
+  SourceReader(Link link, Store store, Deadlines deadlines, const SourceFacts& facts)
       : link_(std::move(link)),
-        sink_(sink),
-        target_time_(std::move(target_time)),
+        store_(std::move(store)),
+        deadlines_(deadlines),
         needs_field_expiry_(facts.has_expiring_fields),
         spare_bytes_(facts.spare_bytes) {}
 
-  absl::StatusOr<int64_t> CountKeys();
+  Link& link() { return link_; }
+  // Only of the keys that were left out.
+  Tally& tally() { return tally_; }
+
+  // Just these keys, in place of a scan. Those that are gone give nothing.
+  absl::Status Copy(std::vector<std::string> keys);
+
   bool finished() const {
     return scan_has_ended_ && keys_.empty() && sized_.empty() && collections_.empty();
   }
@@ -45,6 +61,8 @@ class SourceReader {
     // Of a string exactly, and of a collection roughly. Nothing if the source will not tell.
     std::optional<size_t> bytes;
     bool is_string = false;
+    // One DUMP may carry it.
+    bool is_small = false;
   };
 
   struct ReadKey {
@@ -52,6 +70,8 @@ class SourceReader {
     std::string type;
     // Nothing if it is no string.
     std::optional<std::string> value;
+    // The value is what DUMP gave, of any type.
+    bool is_dump = false;
     // Nothing if it is gone.
     std::optional<WallMs> deadline;
   };
@@ -75,16 +95,22 @@ class SourceReader {
   absl::Status Send(std::string_view commands);
   // Any error but WRONGTYPE is a failure.
   absl::StatusOr<const RespValue*> Receive();
-  // For a reply to PTTL or HPTTL: 0 for never, and nothing if the key or field is gone.
-  absl::StatusOr<std::optional<WallMs>> DeadlineOf(int64_t lives_for);
+  const OwnDeadlines* own_deadlines() const { return std::get_if<OwnDeadlines>(&deadlines_); }
+  std::string_view FieldsQuestion() const {
+    return own_deadlines() != nullptr ? "HPEXPIRETIME" : "HPTTL";
+  }
+  // For a reply to PTTL, HPTTL or their like: 0 for never, and nothing if the key or field is gone.
+  absl::StatusOr<std::optional<WallMs>> DeadlineOf(int64_t told);
 
   absl::Status ScanKeys();
   absl::Status SizeKeys();
   absl::Status CopyKeys();
   // It leaves out the keys that are gone.
-  absl::StatusOr<std::vector<ReadKey>> ReadValues(std::vector<std::string> keys);
+  absl::StatusOr<std::vector<ReadKey>> ReadValues(std::vector<SizedKey> keys);
   absl::Status ReadDeadlines(std::vector<ReadKey>& keys);
   absl::Status CopyKey(const ReadKey& read);
+  absl::Status CopyDump(const ReadKey& read);
+  void BeginPages(const ReadKey& read, collection::Kind kind);
   absl::Status ReadPages();
   static absl::Status TakePage(const RespValue& reply, size_t asked, OpenCollection& open);
   absl::Status ReadFieldDeadlines();
@@ -93,11 +119,14 @@ class SourceReader {
   absl::Status StorePage(OpenCollection& open);
 
   Link link_;
-  RecordSink& sink_;
-  TargetTime target_time_;
+  const Store store_;
+  const Deadlines deadlines_;
   const bool needs_field_expiry_;
   const uint64_t spare_bytes_;
   bool lacks_field_expiry_ = false;
+  // It has refused MEMORY USAGE or DUMP, or its DUMP could not be read.
+  bool lacks_sizes_ = false;
+  bool lacks_dumps_ = false;
   // When the last commands were sent. Times to live count from then, so that no key lives longer.
   Instant asked_at_;
 
@@ -111,9 +140,12 @@ class SourceReader {
   size_t elements_per_page_ = 1;
   // The writers' output, and its first failure.
   std::function<void(const Record&)> store_part_ = [this](const Record& part) {
-    if (stored_.ok()) stored_ = sink_.Add(part);
+    if (stored_.ok()) stored_ = store_(part);
   };
   absl::Status stored_;
+  Tally tally_;
+  rdb::Value dumped_;
+  RecordMaker maker_;
 };
 
 }  // namespace gimbal::transfer
