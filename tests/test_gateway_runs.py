@@ -1,6 +1,7 @@
 """What a gateway makes of long pipelines, late keys and full servers."""
 
 import itertools
+import random
 import socket
 import struct
 import time
@@ -92,6 +93,34 @@ def test_late_keys_of_an_mget_fail_no_sound_ones(new_cluster, late_keys, value):
     values = proxy.call("MGET", *late, *sound)
     assert len(errors(values[:late_keys])) == late_keys
     assert values[late_keys:] == [value] * len(sound)
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("protocol", [2, 3])
+def test_auctions_among_writes_see_just_what_came_before_them(proxy, protocol):
+    """Few slots, so that most keys wait for something; and some values too large to keep."""
+    draw, values, commands, expected = random.Random(protocol), {}, [], []
+    keys = [f"{{{number % 150}}}{number}" for number in range(200)]
+    proxy.call("HELLO", protocol)
+    for number in range(2000):
+        key, chosen = draw.choice(keys), draw.choices(keys, k=draw.choice([2, 40, 150]))
+        command = draw.choice([("MGET", *chosen), ("GET", key), ("GET", key),
+                               ("SET", key, str(number).ljust(draw.choice([1] * 50 + [9000])))])
+        if command[0] == "SET":
+            values[key] = command[2]
+        commands.append(command)
+        expected.append({"SET": "OK", "GET": values.get(key),
+                         "MGET": [values.get(one) for one in chosen]}[command[0]])
+    for first in range(0, len(commands), 20):
+        assert proxy.pipeline(commands[first:first + 20]) == expected[first:first + 20]
+
+
+@pytest.mark.sanitized
+def test_an_mget_of_more_than_a_connection_may_hold_is_whole(proxy):
+    keys = [f"k{number}" for number in range(40)]
+    assert not errors(proxy.pipeline([("SET", key, key.ljust(2**20)) for key in keys]))
+    values, deleted = proxy.pipeline([("MGET", *keys, "absent"), ("DEL", keys[-1])])
+    assert [value and value.strip() for value in values] == [*keys, None] and deleted == 1
 
 
 def test_a_full_cluster_takes_overwrites(new_cluster):

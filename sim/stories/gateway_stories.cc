@@ -20,8 +20,14 @@ class Pipeliner {
   Host host() const { return host_; }
 
   void Send(const std::vector<std::string_view>& lines) {
+    std::vector<Command> commands;
+    for (const std::string_view line : lines) commands.push_back(Story::Parse(line));
+    SendWords(std::move(commands));
+  }
+
+  void SendWords(std::vector<Command> commands) {
     check::Request request;
-    for (const std::string_view line : lines) request.commands.push_back(Story::Parse(line));
+    request.commands = std::move(commands);
     gateway_->Send(request,
                    [this](const check::Request&, std::string_view all) { replies_ = all; });
   }
@@ -75,10 +81,56 @@ void EachWriteOfARunTakesAVersion(Story& s) {
          "three writes have raised the version by less");
 }
 
+void AWriteWaitsOnlyForItsOwnKeyOfARow(Story& s) {
+  Pipeliner client(s);
+  // Some connections begin with it on.
+  client.SendWords({{"GIMBAL", "OPTIONS", "ordered", "no"}});
+  client.Replies();
+  const std::string other = KeyIn(Story::kSlot + 1, "k");
+  const std::string unread = KeyIn(Story::kSlot + 2, "k");
+  for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server)
+    s.world.network.Slow(server, client.host(), 100ms);
+  client.SendWords({{"MGET", other, KeyIn(Story::kSlot, "k")},
+                    Story::Parse("SET k new"),
+                    {"SET", unread, "new"}});
+  s.RunFor(50ms);
+  s.Saw("gateway.sent_a_row");
+  s.See("EXISTS k", ":0");
+  s.See(s.console.Send({"GET", unread}), "new");
+  const std::string replies = client.Replies();
+  Expect(replies == "*2\r\n$-1\r\n$-1\r\n+OK\r\n+OK\r\n", "the replies are {}", replies);
+}
+
+// Its keys are in every tablet, some twice, and behind a write.
+void AnAuctionOutlastsACrash(Story& s) {
+  constexpr size_t kKeys = 100;
+  Pipeliner client(s);
+  Command read{"MGET"};
+  std::string expected = fmt::format("+OK\r\n*{}\r\n", kKeys);
+  for (size_t i = 0; i < kKeys; ++i) {
+    const size_t number = 10 + i / 2 % 30;
+    read.push_back(KeyIn(number * kSlotCount / 41, "k"));
+    s.See(s.console.Send({"SET", read.back(), std::to_string(number)}), "+OK");
+    expected += fmt::format("$2\r\n{}\r\n", number == 13 ? 99 : number);
+  }
+  const NodeId lost = s.cluster.map().FindTablet(SlotOfKey(read[1]))->Owner();
+  for (ServerNumber server = 0; server < s.cluster.shape().servers; ++server)
+    s.world.network.Slow(server, client.host(), 20ms);
+  client.SendWords({{"SET", read[8], "99"}, read});
+  s.RunFor(100us);
+  s.Crash(lost);
+  const std::string replies = client.Replies();
+  Expect(replies == expected, "the replies are {}", replies);
+  s.Saw("client.escalated_a_read");
+  s.Saw("client.shared_a_read");
+}
+
 }  // namespace
 
 std::vector<Script> GatewayStories() {
   return {{"a-run-keeps-its-order-through-a-crash", ARunKeepsItsOrderThroughACrash},
+          {"a-write-waits-only-for-its-own-key-of-a-row", AWriteWaitsOnlyForItsOwnKeyOfARow},
+          {"an-auction-outlasts-a-crash", AnAuctionOutlastsACrash},
           {"each-write-of-a-run-takes-a-version", EachWriteOfARunTakesAVersion},
           {"no-two-writes-of-a-run-show-one-version", NoTwoWritesOfARunShowOneVersion}};
 }

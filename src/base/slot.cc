@@ -8,10 +8,10 @@ namespace {
 
 constexpr uint16_t kXmodemPolynomial = 0x1021;
 
-// Row n is the CRC of a byte followed by n zero bytes. Four lookups then need not wait for each
+// Row n is the CRC of a byte followed by n zero bytes. Eight lookups then need not wait for each
 // other, as they do when the CRC is taken a byte at a time.
 constexpr auto kCrcTables = [] {
-  std::array<std::array<uint16_t, 256>, 4> tables{};
+  std::array<std::array<uint16_t, 256>, 8> tables{};
   for (unsigned byte = 0; byte < 256; ++byte) {
     unsigned crc = byte << 8;
     for (auto& table : tables) {
@@ -33,16 +33,17 @@ std::string_view HashedPart(std::string_view key) {
 }  // namespace
 
 Slot SlotOfKey(std::string_view key) {
-  std::string_view rest = HashedPart(key);
-  const auto byte = [&](size_t i) { return static_cast<uint8_t>(rest[i]); };
-  uint16_t crc = 0;
-  for (; rest.size() >= 4; rest.remove_prefix(4)) {
-    crc = kCrcTables[3][byte(0) ^ (crc >> 8)] ^ kCrcTables[2][byte(1) ^ (crc & 0xff)] ^
-          kCrcTables[1][byte(2)] ^ kCrcTables[0][byte(3)];
+  const std::string_view hashed = HashedPart(key);
+  const auto* at = reinterpret_cast<const uint8_t*>(hashed.data());
+  const uint8_t* const end = at + hashed.size();
+  const auto& rows = kCrcTables;
+  unsigned crc = 0;
+  for (; end - at >= 8; at += 8) {
+    crc = rows[7][at[0] ^ (crc >> 8)] ^ rows[6][at[1] ^ (crc & 0xff)] ^ rows[5][at[2]] ^
+          rows[4][at[3]] ^ rows[3][at[4]] ^ rows[2][at[5]] ^ rows[1][at[6]] ^ rows[0][at[7]];
   }
-  for (; !rest.empty(); rest.remove_prefix(1)) {
-    crc = static_cast<uint16_t>(crc << 8) ^ kCrcTables[0][byte(0) ^ (crc >> 8)];
-  }
+  for (; end - at >= 2; at += 2) crc = rows[1][at[0] ^ (crc >> 8)] ^ rows[0][at[1] ^ (crc & 0xff)];
+  if (at != end) crc = ((crc << 8) & 0xffff) ^ rows[0][*at ^ (crc >> 8)];
   return crc % kSlotCount;
 }
 

@@ -9,6 +9,7 @@
 #include "client/disk_waits.h"
 #include "client/net/reactor.h"
 #include "client/object_pool.h"
+#include "client/read_batch.h"
 #include "client/routing/router.h"
 #include "client/sweeps.h"
 
@@ -34,6 +35,19 @@ struct Gathering {
     const std::unique_ptr<Gathering, decltype(release)> held(this);
     std::exchange(done, nullptr)(results);
   }
+};
+
+class OneRead final : public ReadBatch {
+ public:
+  OneRead(Router& router, Client::Callback done) : router_(router), done_(std::move(done)) {}
+
+  void OnResult(size_t /*read*/, const Result& result, Instant /*now*/) override {
+    router_.Tell(done_, result);
+  }
+
+ private:
+  Router& router_;
+  const Client::Callback done_;
 };
 
 }  // namespace
@@ -160,12 +174,13 @@ bool Client::Call(Words command, Callback done, Timeout timeout, HasRoom has_roo
 }
 
 bool Client::SharedRead(uint16_t slot, Words command, Callback done, Timeout timeout) {
-  return parts_->router.Submit({.verb = Verb::kRead,
-                                .timeout = timeout,
-                                .words = command,
-                                .may_share = true,
-                                .slot = slot % kSlotCount},
-                               std::move(done));
+  auto read = std::make_shared<OneRead>(parts_->router, std::move(done));
+  read->Add(slot % kSlotCount, command);
+  return ReadTogether(std::move(read), timeout);
+}
+
+bool Client::ReadTogether(std::shared_ptr<ReadBatch> batch, Timeout timeout) {
+  return parts_->router.Submit(std::move(batch), timeout);
 }
 
 bool Client::Flush(TimeLeft time_left, Callback done) {
@@ -243,6 +258,7 @@ uint16_t Client::TabletOf(uint16_t slot) const {
 size_t Client::unfinished() const {
   return parts_->router.unfinished() + parts_->disk_waits.size();
 }
+size_t Client::load() const { return parts_->router.load() + parts_->disk_waits.size(); }
 int64_t Client::ClusterTime() const {
   return parts_->router.time().At(parts_->router.environment().now());
 }

@@ -154,12 +154,7 @@ Result Request::Interpret(const RespValue& reply) const {
   if (reply.type == Type::kError && progress.is_a_writing_script && IsAScriptsOwn(reply.text))
     return {.outcome = Outcome::kScriptError, .error = reply.text, .reply = &reply};
   if (reply.type == Type::kError) return InterpretError(reply);
-  if (verb >= Verb::kRead) {
-    return {.outcome = reply.type == Type::kNil ? Outcome::kNotFound : Outcome::kOk,
-            .value = reply.text,
-            .integer = reply.integer,
-            .reply = &reply};
-  }
+  if (verb >= Verb::kRead) return ResultOfACall(reply);
   if (IsRead() && reply.type == Type::kNil) return {.outcome = Outcome::kNotFound};
   if (verb == Verb::kGet && reply.type == Type::kString) return {Outcome::kOk, reply.text};
   if (verb == Verb::kGetVersioned && reply.elements.size() == 2) {

@@ -47,10 +47,6 @@ struct Operation {
   // If set, it is not sent, and this is its error.
   std::string_view refusal;
   Repeats repeats = Repeats::kByName;
-  // See SharedReads.
-  bool may_share = false;
-  // Instead of `key`.
-  std::optional<Slot> slot;
 };
 
 // Names a write to the servers, so that they apply it once however often it is sent.
@@ -73,6 +69,14 @@ bool IsTooLarge(std::string_view encoded);
 
 // "TRYAGAIN <ms> <why>" from Gimbal; Redis gives no number.
 Duration RetryHintIn(std::string_view error);
+
+// For a reply that is not an error.
+inline Result ResultOfACall(const RespValue& reply) {
+  return {.outcome = reply.type == RespValue::Type::kNil ? Outcome::kNotFound : Outcome::kOk,
+          .value = reply.text,
+          .integer = reply.integer,
+          .reply = &reply};
+}
 
 // An operation on its way, through however many attempts.
 struct Request {
@@ -147,11 +151,6 @@ struct Request {
     // A name of the caller's still lacks its date.
     bool has_bare_name = false;
     bool is_a_writing_script = false;
-    // Some attempt has been given to its stream.
-    bool has_left = false;
-    // Others may join it; these are chained. See SharedReads.
-    bool is_shared = false;
-    Request* next_sharer = nullptr;
     // Environment::forks() at its start.
     uint64_t forks = 0;
     // If it `settles`: no server runs its latest attempt after the first time, or any attempt that

@@ -1,5 +1,6 @@
 #include "client/resp_reader.h"
 
+#include <algorithm>
 #include <charconv>
 
 namespace gimbal {
@@ -76,6 +77,27 @@ Status Read(std::string_view& input, RespValue& value, int depth, bool keep) {
                     : ReadArray(input, length, value, depth, keep);
 }
 
+// Most replies are a whole string, or a number that is not negative. Returns 0 for any other.
+size_t ReadUsual(std::string_view input, RespValue& value) {
+  constexpr size_t kLineBytesMax = 18;
+  if (input.empty() || (input[0] != '$' && input[0] != ':')) return 0;
+  const size_t limit = std::min(input.size(), kLineBytesMax);
+  size_t number = 0;
+  size_t at = 1;
+  for (; at < limit && input[at] >= '0' && input[at] <= '9'; ++at)
+    number = 10 * number + (input[at] - '0');
+  const auto ends_at = [&](size_t end) {
+    return end + 2 <= input.size() && input[end] == '\r' && input[end + 1] == '\n';
+  };
+  const bool is_string = input[0] == '$';
+  if (at == 1 || !ends_at(at) || (is_string && !ends_at(at + 2 + number))) return 0;
+  value.type = is_string ? Type::kString : Type::kInteger;
+  value.text = is_string ? std::string_view(&input[at + 2], number) : std::string_view();
+  value.integer = is_string ? 0 : static_cast<int64_t>(number);
+  value.is_nil_array = false;
+  return is_string ? at + number + 4 : at + 2;
+}
+
 RespRead ReadFirst(std::string_view input, RespValue& value, bool keep) {
   std::string_view rest = input;
   const Status status = Read(rest, value, 0, keep);
@@ -85,6 +107,8 @@ RespRead ReadFirst(std::string_view input, RespValue& value, bool keep) {
 }  // namespace
 
 RespRead ReadResp(std::string_view input, RespValue& value) {
+  if (const size_t size = value.elements.empty() ? ReadUsual(input, value) : 0)
+    return {Status::kComplete, size};
   return ReadFirst(input, value, true);
 }
 

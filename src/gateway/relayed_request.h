@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <string>
 
 #include "base/time.h"
 #include "command/command.h"
+#include "gateway/key_row.h"
 #include "shard/held_args.h"
 #include "shard/pipeline_stops.h"
 
@@ -27,7 +29,7 @@ struct RelayedRequest {
   enum class Form : uint8_t {
     kPlain,
     kMGet,     // An MGET within one slot.
-    kElement,  // One key of an MGET that spans slots, as a GET.
+    kElement,  // One key of an MGET that spans slots, as a GET; or a row of them.
     kPart,     // One slot's keys of any other command that spans slots.
     kLastPart,
     kWhole,  // Not sent, and has no reply. It follows the parts of a read, and has all their keys.
@@ -47,7 +49,7 @@ struct RelayedRequest {
 
   size_t MemoryBytes() const {
     return sizeof(RelayedRequest) + args.MemoryBytes() + reply.capacity() +
-           slots.size() * kBytesPerSlot;
+           slots.size() * kBytesPerSlot + (row == nullptr ? 0 : row->MemoryBytes());
   }
 
   // For its place in KeyOrder's table.
@@ -95,6 +97,10 @@ struct RelayedRequest {
   // The session's excused time when `deadline` was set.
   Duration excused_before{};
   HeldArgs args;
+  // If set, it stands for all these keys and has no `args`. Their replies follow `reply`.
+  std::shared_ptr<KeyRow> row;
+  // Those of them that have been counted by themselves.
+  uint8_t keys_counted = 0;
   std::string reply;
   // What the session has counted for it.
   size_t bytes = 0;

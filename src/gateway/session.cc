@@ -8,6 +8,7 @@
 #include "client/command_kinds.h"
 #include "command/arguments.h"
 #include "command/confinement.h"
+#include "command/data/handlers.h"
 #include "command/multi/multi.h"
 #include "command/script/scripts.h"
 #include "command/table.h"
@@ -22,7 +23,7 @@ namespace {
 using client::Outcome;
 using State = RelayedRequest::State;
 
-// Deep enough for a dozen auctions, or for a pipeline of writes to fill a round trip.
+// Deep enough for a hundred auctions, or for a pipeline of writes to fill a round trip.
 constexpr size_t kRequestsMax = 512;
 // While the library is half full, so that many long pipelines slow down instead of being refused.
 constexpr size_t kRequestsMaxInACrowd = 8;
@@ -37,9 +38,6 @@ constexpr size_t kOrphanedBytesMax = 16 * kMiB;
 constexpr size_t kSharedRequestsMax = 2048;
 // The replies that a connection has asked for may be expected to take this much.
 constexpr size_t kExpectedBytesMax = 4 * kMiB;
-
-// Of replies that wait for an earlier one, before their connection counts them against its memory.
-constexpr size_t kUncountedBytesMax = 32 * kKiB;
 
 // After this much work on one connection, the others have their turn.
 constexpr Duration kTurnWorkMax = 200us;
@@ -69,8 +67,8 @@ Session::~Session() {
 
 bool Session::HasRoom() const {
   const bool is_crowded =
-      terms_.HaveALane() && terms_.lane().cluster.unfinished() >= services_.requests_max / 2;
-  return unanswered_ < (is_crowded ? kRequestsMaxInACrowd : kRequestsMax) &&
+      terms_.HaveALane() && terms_.lane().cluster.load() >= services_.requests_max / 2;
+  return Weigh(unanswered_) < (is_crowded ? kRequestsMaxInACrowd : kRequestsMax) &&
          bytes_ + link_->Unsent() < kBufferedBytesMax;
 }
 
@@ -125,6 +123,7 @@ size_t Session::Receive(std::string_view input) {
     places_.BeginPause(now_);
     catch_up_.NoteAllParsed();
   }
+  SendRow();
   stalled_ = !input.empty() && status == RequestParser::Status::kRequest;
   Settle();
   return offered - input.size();
@@ -176,6 +175,7 @@ Duration Session::Dispatch(Args args) {
 
 void Session::RelayOnKeys(const Route& route, Args args) {
   const Command& command = *route.command;
+  if (command.on_slot == handlers::Get && GetInARow(*route.slot, args[1])) return;
   const bool is_exec = command.in_multi == InMulti::kExecutes;
   const Form form = is_exec ? Form::kExec : IsMGet(args) ? Form::kMGet : Form::kPlain;
   const bool sweeps = route.counted_as->sweeps || route.spans_slots;
@@ -213,6 +213,7 @@ void Session::NoteThatItOnlyReads(RelayedRequest& request) const {
 }
 
 void Session::Answer(std::string_view reply) {
+  SendRow();
   if (!route_.must_be_split) services_.commands.counts().NoteReply(route_.counted_as, reply);
   if (requests_.empty()) {
     link_->Output() += reply;
@@ -225,6 +226,7 @@ void Session::Answer(std::string_view reply) {
 }
 
 RelayedRequest& Session::Enqueue(Form form, Args args, bool is_read) {
+  SendRow();
   RelayedRequest& request = requests_.emplace_back();
   ++unanswered_;
   request.form = form;
@@ -268,8 +270,8 @@ Instant Session::DeadlineFor(const RelayedRequest& request, Instant now) const {
 bool Session::MaySend() const {
   if (in_flight_ == 0) return true;
   if (in_flight_ * expected_reply_bytes_ >= kExpectedBytesMax) return false;
-  return terms_.lane().cluster.unfinished() < kSharedRequestsMax ||
-         in_flight_ < kSharedRequestsMax / terms_.lane().sessions_in_flight;
+  return terms_.lane().cluster.load() < kSharedRequestsMax ||
+         Weigh(in_flight_) < kSharedRequestsMax / terms_.lane().sessions_in_flight;
 }
 
 // For a request that is about to be sent.
@@ -317,15 +319,18 @@ void Session::Send(RelayedRequest& request) {
   } else if (may_go && Submit(request)) {
     request.state = State::kSent;
     request.round = round_;
-    if (in_flight_++ == 0) {
-      ++terms_.lane().sessions_in_flight;
-      waiting_since_ = now_;
-      large_bytes_before_ = services_.large_reply_bytes;
-    }
+    NoteSent(1);
   } else {
     const std::string_view why = now_ < request.deadline ? "too many requests are waiting" : "";
     Finish(request, request.round, {.outcome = Outcome::kTimedOut, .error = why});
   }
+}
+
+void Session::NoteSent(size_t requests) {
+  if (std::exchange(in_flight_, in_flight_ + requests) > 0) return;
+  ++terms_.lane().sessions_in_flight;
+  waiting_since_ = now_;
+  large_bytes_before_ = services_.large_reply_bytes;
 }
 
 bool Session::Submit(RelayedRequest& request) {
@@ -363,22 +368,23 @@ void Session::OnResult(RelayedRequest& request, const client::Result& result) {
   if (link_ == nullptr) return;
   reserved_replies_ -= std::exchange(request.has_reserved_reply, false);
   writes_.Add(result);
-  last_reply_bytes_ = reply_bytes / request.run_size;
-  expected_reply_bytes_ = std::max(last_reply_bytes_, expected_reply_bytes_ / 2);
-  if (now_ >= request.deadline && result.reply == nullptr && !request.is_sweep) {
-    catch_up_.NoteTimeOut(Waiting(request), stalled_ || IsSpreading() || !unblocked_.empty(), now_);
-  }
+  NoteReplySize(reply_bytes / request.run_size);
+  if (now_ >= request.deadline && result.reply == nullptr && !request.is_sweep)
+    NoteTimeOut(request);
   if (request.run_size > 1) {
     FinishRun(request, result);
   } else {
     run_size_max_ = std::min(run_size_max_ + 1, Run::kSizeMax);
     FinishWithTwins(&request, request.round, result);
   }
-  // Most keys of an MGET change nothing that the connection could act on.
-  const bool is_in_the_middle = requests_.front().state == State::kSent && unblocked_.empty() &&
-                                !stalled_ && !IsSpreading() &&
-                                bytes_ < bytes_at_wake_ + kUncountedBytesMax;
-  if (is_in_the_middle) return;
+  if (requests_.front().state != State::kSent || HasOtherNews()) SettleAndWake();
+}
+
+void Session::NoteTimeOut(const RelayedRequest& request) {
+  catch_up_.NoteTimeOut(Waiting(request), stalled_ || IsSpreading() || !unblocked_.empty(), now_);
+}
+
+void Session::SettleAndWake() {
   Settle();
   bytes_at_wake_ = bytes_;
   link_->Wake();
@@ -432,7 +438,9 @@ void Session::Settle() {
       Send(request);
     }
     bool passed_any = false;
-    for (; !requests_.empty() && requests_.front().state == State::kAnswered; passed_any = true) {
+    for (; !requests_.empty(); passed_any = true) {
+      if (requests_.front().row != nullptr) AdvanceRow(requests_.front());
+      if (requests_.front().state != State::kAnswered) break;
       PassOn(requests_.front());
       bytes_ -= requests_.front().bytes;
       requests_.pop_front();

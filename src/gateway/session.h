@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -71,6 +72,7 @@ struct SessionServices {
 // - Requests on the same slot take effect in their order. A request that has no one slot, such
 //   as SCAN, runs alone: after all earlier requests, and before any later one is read.
 // - Once a request gets TRYAGAIN, so do those behind it that depend on it: see PipelineStops.
+// - The keys of an MGET, or of a pipeline of GETs, go as a KeyRow.
 // - A command that spans slots is split, if it can be. All that is read from the connection
 //   together reaches the library before its next Poll(), and so is one batch.
 // - The requests and the replies that it holds are bounded, whatever the client sends or reads.
@@ -166,10 +168,14 @@ class Session {
   void ReleaseSpareMemory();
 
  private:
+  friend KeyRow;
   using Form = RelayedRequest::Form;
 
   // Of a request, or a reply.
   static constexpr size_t kSmallBytesMax = 4096;
+  // Of replies that wait for an earlier one, before their connection counts them against its
+  // memory.
+  static constexpr size_t kUncountedBytesMax = size_t{32} * 1024;
 
   // When some input was read, and `excused_` then. It may be parsed much later.
   struct Arrival {
@@ -178,13 +184,18 @@ class Session {
     Duration excused_before{};
   };
 
+  // As the library does, for a count that includes `keys_in_rows_`.
+  size_t Weigh(size_t requests) const {
+    return requests - keys_in_rows_ + keys_in_rows_ / KeyRow::kReadsPerRequest;
+  }
   bool HasRoom() const;
   bool IsSpreading() const {
     return split_.HasMore() || (!split_multis_.empty() && split_multis_.back().HasMore());
   }
-  bool MaySpread() const {
-    return IsSpreading() && HasRoom() && (!spread_waits_ || requests_.empty());
+  bool IsSpreadingKeys() const {
+    return split_.HasMore() && split_.command().split == Split::kOneForEachKey;
   }
+  bool MaySpread() const;
   bool MustAwaitEarlierOnes(const Route& route) {
     return terms_.is_ordered() && across_slots_.MustAwaitEarlierOnes(route) && !requests_.empty();
   }
@@ -213,6 +224,28 @@ class Session {
   void JoinLastElements();
   void Answer(std::string_view reply);
 
+  bool MayUseRows() const;
+  // These three return false if they have not taken the key.
+  bool OpenRow(Form form, Slot slot, std::string_view first_key, size_t keys);
+  bool AddToRow(Slot slot, std::string_view key, bool is_one_command);
+  bool GetInARow(Slot slot, std::string_view key);
+  // The next row of an MGET, or else its next key.
+  void SpreadKeys();
+  // Ends the open row, if there is one.
+  void SendRow();
+  void TakeUntoldKeys(KeyRow& row, size_t also);
+  void OnResultInRow(KeyRow& row, size_t key, const client::Result& result, Instant now);
+  void OnLateRow(KeyRow& row);
+  template <typename Write>
+  void AnswerKey(RelayedRequest& place, size_t key, Write write);
+  void FailKey(RelayedRequest& place, size_t key, const client::Result& result);
+  // Makes `single` the request that the key would have had by itself.
+  void StandIn(RelayedRequest& single, RelayedRequest& place, size_t key);
+  // These two are for a row that is first in line.
+  void PassOnKeys(RelayedRequest& first);
+  void AdvanceRow(RelayedRequest& first);
+  void CountRow(const RelayedRequest& place, size_t last_key);
+
   RelayedRequest& Enqueue(Form form, Args args, bool is_read);
   void Admit(RelayedRequest& request);
   Instant DeadlineFor(const RelayedRequest& request, Instant now) const;
@@ -220,6 +253,7 @@ class Session {
   void ReviewDeadline(RelayedRequest& request);
   CatchUp::Request Waiting(const RelayedRequest& request) const;
   void Send(RelayedRequest& request);
+  void NoteSent(size_t requests);
   Run GatherRun(RelayedRequest& first);
   void FinishRun(RelayedRequest& first, const client::Result& result);
   // If so, it has been answered.
@@ -232,8 +266,19 @@ class Session {
   Duration TimeLeftForFlush(Instant too_old_at) const;
   Duration TimeLeftForDisks(Instant began) const;
   void OnResult(RelayedRequest& request, const client::Result& result);
+  void NoteReplySize(size_t bytes) {
+    last_reply_bytes_ = bytes;
+    expected_reply_bytes_ = std::max(bytes, expected_reply_bytes_ / 2);
+  }
+  void NoteTimeOut(const RelayedRequest& request);
+  // Whether a result has changed something that the connection could act on, besides its replies.
+  bool HasOtherNews() const {
+    return !unblocked_.empty() || stalled_ || IsSpreading() ||
+           bytes_ >= bytes_at_wake_ + kUncountedBytesMax;
+  }
+  void SettleAndWake();
   void AccountForWait(size_t reply_bytes, bool is_sweep);
-  bool HasRoomForLargeReply(const RelayedRequest& request) const;
+  bool HasRoomForLargeReply(bool is_next) const;
   bool ReserveReply(RelayedRequest& request);
   bool HasRoomForReply(const RelayedRequest& request, const client::Result& result) const;
   // Returns the next request that may have the same result, if there is one.
@@ -243,6 +288,7 @@ class Session {
                        const client::Result& result);
   void Settle();
   void Count(const RelayedRequest& request, const client::Result& result, std::string_view reply);
+  void LogAsSlow(const RelayedRequest& request, std::string_view key);
   void PassOn(const RelayedRequest& request);
   void Recount(RelayedRequest& request);
 
@@ -274,6 +320,8 @@ class Session {
   Instant input_ended_at_;
 
   std::deque<RelayedRequest> requests_;
+  // The last of those, while it is a row that takes more keys. Only within one Receive().
+  KeyRow* open_row_ = nullptr;
   KeyOrder order_;
   OrderAcrossSlots across_slots_;
   InputPlaces places_;
@@ -286,8 +334,11 @@ class Session {
   std::deque<RelayedRequest*> unblocked_;
   // The last of `requests_` must run alone.
   bool last_runs_alone_ = false;
+  // Each key of a row counts as a request in these two.
   size_t unanswered_ = 0;
   size_t in_flight_ = 0;
+  // Of those in flight.
+  size_t keys_in_rows_ = 0;
   // Each wait for the cluster is divided by bytes between the reply that ends it and the large ones
   // that others got meanwhile. This adds up the others' parts, as far as `waiting_since_`.
   Duration lost_to_others_{};
@@ -303,6 +354,8 @@ class Session {
   size_t reserved_replies_ = 0;
 
   SplitRequest split_;
+  // Of an MGET's reply, until it has a place. Sent ahead, it would take a packet of its own.
+  std::string array_header_;
   // Of the parts that have left the front of `requests_`, until the last has.
   PartReplies part_replies_;
   // The last may have parts left to send, and the first is gathering its replies.

@@ -13,10 +13,22 @@ void Session::Count(const RelayedRequest& request, const client::Result& result,
   traffic.uncertain += result.outcome == client::Outcome::kUncertain;
   (request.is_read ? traffic.reads : traffic.writes).Record(waited);
   services_.commands.counts().NoteReply(request.counted_as, reply);
-  if (waited < SlowLog::kThreshold || request.key_at == 0) return;
-  const std::string_view key = request.args.args()[request.key_at];
+  if (waited >= SlowLog::kThreshold && request.key_at != 0)
+    LogAsSlow(request, request.args.args()[request.key_at]);
+}
+
+// Its keys count as having taken as long as the last, and only that is logged.
+void Session::CountRow(const RelayedRequest& place, size_t last_key) {
+  const size_t keys = place.row->size() - place.keys_counted;
+  const Duration waited = now_ - place.arrived;
+  services_.traffic.reads.Record(waited, keys);
+  if (waited >= SlowLog::kThreshold && place.keys_counted == 0)
+    LogAsSlow(place, place.row->NameOf(last_key));
+}
+
+void Session::LogAsSlow(const RelayedRequest& request, std::string_view key) {
   SlowLog::Entry entry{.answered_at = services_.clock.WallNow(),
-                       .waited = waited,
+                       .waited = now_ - request.arrived,
                        .command = request.counted_as->name,
                        .slot = SlotOfKey(key),
                        .client = {client_.address, client_.name}};

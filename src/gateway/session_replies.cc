@@ -21,6 +21,7 @@ constexpr size_t kLargeReplyBytes = 1 * kMiB;
 void Session::AccountForWait(size_t reply_bytes, bool is_sweep) {
   const bool is_large = reply_bytes > kSmallBytesMax;
   const Duration waited = now_ - std::exchange(waiting_since_, now_);
+  if (!is_large && !is_sweep && large_bytes_before_ == services_.large_reply_bytes) return;
   const auto others = static_cast<double>(services_.large_reply_bytes - large_bytes_before_);
   if (is_large) services_.large_reply_bytes += reply_bytes;
   large_bytes_before_ = services_.large_reply_bytes;
@@ -34,15 +35,14 @@ void Session::AccountForWait(size_t reply_bytes, bool is_sweep) {
   }
 }
 
-bool Session::HasRoomForLargeReply(const RelayedRequest& request) const {
-  const size_t ahead =
-      &request == &requests_.front() ? 0 : bytes_ + reserved_replies_ * kLargeReplyBytes;
+bool Session::HasRoomForLargeReply(bool is_next) const {
+  const size_t ahead = is_next ? 0 : bytes_ + reserved_replies_ * kLargeReplyBytes;
   return ahead + link_->Unsent() < kRepliesBytesMax;
 }
 
 bool Session::ReserveReply(RelayedRequest& request) {
   if (request.is_read || request.has_reserved_reply) return true;
-  request.has_reserved_reply = HasRoomForLargeReply(request);
+  request.has_reserved_reply = HasRoomForLargeReply(&request == &requests_.front());
   reserved_replies_ += request.has_reserved_reply;
   return request.has_reserved_reply;
 }
@@ -50,7 +50,7 @@ bool Session::ReserveReply(RelayedRequest& request) {
 bool Session::HasRoomForReply(const RelayedRequest& request, const client::Result& result) const {
   if (result.outcome == client::Outcome::kRefused && result.error == client::Client::kNoRoom)
     return false;
-  return !request.is_read || HasRoomForLargeReply(request) ||
+  return !request.is_read || HasRoomForLargeReply(&request == &requests_.front()) ||
          ReplyBytesOf(result) <= kSmallBytesMax;
 }
 

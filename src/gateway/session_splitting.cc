@@ -8,11 +8,13 @@
 namespace gimbal::gateway {
 
 void Session::BeginSpreading(const Command& command, Args args) {
+  SendRow();
   spread_waits_ = MustAwaitEarlierOnes(route_);
   spread_arrival_ = input_arrival_;
   Reply reply(local_reply_, client_.protocol);
   if (command.in_multi != InMulti::kExecutes) {
-    if (command.split == Split::kOneForEachKey) reply.Array(args.size() - 1);
+    if (command.split == Split::kOneForEachKey)
+      Reply(array_header_, client_.protocol).Array(args.size() - 1);
     split_.Begin(command, args);
   } else if (auto cut = SplitTransaction::Cut(args, terms_.is_ordered())) {
     split_multis_.push_back(*std::move(cut));
@@ -26,17 +28,25 @@ void Session::BeginSpreading(const Command& command, Args args) {
 void Session::Spread() {
   while (MaySpread()) {
     spread_waits_ = false;
-    split_.HasMore() ? SpreadCommand() : SpreadTransaction();
+    if (IsSpreadingKeys()) {
+      SpreadKeys();
+    } else {
+      split_.HasMore() ? SpreadCommand() : SpreadTransaction();
+    }
   }
   if (!split_.HasMore()) split_.Clear();
+}
+
+// A crowd's keys wait here, since in rows they cost far less than as requests that wait.
+bool Session::MaySpread() const {
+  if (!IsSpreading() || !HasRoom() || (spread_waits_ && !requests_.empty())) return false;
+  return !IsSpreadingKeys() || MaySend() || !MayUseRows();
 }
 
 void Session::SpreadCommand() {
   const Command& command = split_.command();
   const Args part = split_.TakePart();
-  const Form form = command.split == Split::kOneForEachKey ? Form::kElement
-                    : split_.HasMore()                     ? Form::kPart
-                                                           : Form::kLastPart;
+  const Form form = split_.HasMore() ? Form::kPart : Form::kLastPart;
   RelayedRequest& request = Enqueue(form, part, command.access == Access::kRead);
   request.may_join_a_run = true;
   order_.Add(request, SlotOfKey(part[1]));
@@ -86,7 +96,8 @@ void Session::FinishWhole(RelayedRequest& whole) {
 // Behind a late key, the places of the others would take far more room than their values.
 void Session::JoinLastElements() {
   const auto may_join = [](const RelayedRequest& request) {
-    return request.form == Form::kElement && request.state == RelayedRequest::State::kAnswered;
+    return request.form == Form::kElement && request.row == nullptr &&
+           request.state == RelayedRequest::State::kAnswered;
   };
   const auto first = std::find_if_not(requests_.rbegin(), requests_.rend(), may_join).base();
   if (requests_.end() - first < 2) return;

@@ -17,6 +17,9 @@ class SplitRequest {
  public:
   void Begin(const Command& command, Args args);
   bool HasMore() const { return next_ < words_.args().size(); }
+  // For an MGET whose keys go in rows, in place of TakePart().
+  Args keys_left() const { return words_.args().subspan(next_); }
+  void SkipKeys(size_t count) { next_ += count; }
   // The view lasts until the next call of any method.
   Args TakePart();
   void Clear();

@@ -1,7 +1,6 @@
 #include "client/link/pipeline.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "base/error_codes.h"
@@ -77,10 +76,10 @@ void Pipeline::Abandon() {
 }
 
 bool Pipeline::IsClogged() const {
-  const size_t unsent = gathered_.size() + stream_->unsent();
-  if (unsent < kCloggedBytes || awaited_.empty()) return false;
+  if (awaited_.empty() || awaited_.front().read != nullptr) return false;
   const Request* oldest = awaited_.front().request;
-  return oldest == nullptr || oldest->progress.finished;
+  return (oldest == nullptr || oldest->progress.finished) &&
+         gathered_.size() + stream_->unsent() >= kCloggedBytes;
 }
 
 void Pipeline::Send(Request& request, Instant now) {
@@ -97,6 +96,22 @@ void Pipeline::Send(Request& request, Instant now) {
   if (clock_.IsFresh(now)) return QueueWrite(request, now);
   if (!clock_asked_ || now - *clock_asked_ > kDeadlineStep) AskForClock(now);
   held_.push_back({&request, *clock_asked_});
+}
+
+void Pipeline::Send(FirstAttempt& read, Instant now) {
+  if (!opened_) Open();
+  if (now >= next_clock_question_at_ && settings_.sets_deadlines) AskForClock(now);
+  remote_.speed().NoteReadSent(now);
+  read.pipeline = this;
+  read.place = awaited_.end_place();
+  Queue(nullptr, Kind::kRead, read.encoded, now);
+  awaited_[read.place].read = &read;
+}
+
+Request* Pipeline::RequestOf(Attempt& attempt) {
+  if (FirstAttempt* read = std::exchange(attempt.read, nullptr))
+    attempt.request = &read->owner->Escalate(*read, remote_);
+  return attempt.request;
 }
 
 void Pipeline::AskForClock(Instant now) {
@@ -164,13 +179,13 @@ void Pipeline::SendAside(std::string_view encoded, Instant now) {
 void Pipeline::SendPing(Instant now) { Queue(nullptr, Kind::kPing, kPing, now); }
 
 void Pipeline::Queue(Request* request, Kind kind, std::string_view encoded, Instant now) {
-  Open();
+  if (!opened_) Open();
   gathered_ += encoded;
   ++gathered_count_;
   ++unanswered_;
   reads_queued_ += kind == Kind::kRead;
   holds_a_read_ |= kind != Kind::kWrite && kind != Kind::kClock;
-  awaited_.push_back({request, kind, now, reads_queued_});
+  awaited_.Add({request, nullptr, now, reads_queued_, Instant::max(), kind});
   FlushSoon();
 }
 
@@ -200,9 +215,8 @@ bool Pipeline::Release() {
   window_opens_.Cancel();
   window_.NoteSent(now);
   Attempt* timed = nullptr;
-  for (Attempt& attempt : std::ranges::subrange(
-           awaited_.end() - static_cast<ptrdiff_t>(gathered_count_), awaited_.end())) {
-    if (attempt.request != nullptr) attempt.request->progress.has_left = true;
+  for (uint64_t place = FirstGathered(); place < awaited_.end_place(); ++place) {
+    Attempt& attempt = awaited_[place];
     writes_released_ += attempt.kind == Kind::kWrite;
     if (attempt.kind == Kind::kRead || attempt.kind == Kind::kClock) timed = &attempt;
   }
@@ -224,7 +238,7 @@ bool Pipeline::OnBytes(std::string_view input, Duration age) {
   }
   partial_reply_ += input;
   input = partial_reply_;
-  if (!scanner_.HasWhole(first_number_ ? 2 : 1, input)) return true;
+  if (!scanner_.HasWhole(numbered_from_ ? 2 : 1, input)) return true;
   scanner_ = {};
   if (!Deliver(input, age)) return false;
   partial_reply_.erase(0, partial_reply_.size() - input.size());
@@ -238,24 +252,22 @@ bool Pipeline::Deliver(std::string_view& input, Duration age) {
   // Reads that left together and return together are one measurement.
   std::optional<Instant> timed_sent;
   while (!input.empty()) {
-    size_t index = 0;
-    const size_t unread = input.size();
-    const RespRead::Status status = ReadReply(input, index);
+    uint64_t place = awaited_.begin_place();
+    const RespRead::Status status = ReadReply(input, place);
     if (status == RespRead::Status::kMalformed) return false;
     if (status == RespRead::Status::kIncomplete) break;
-    const Attempt& attempt = awaited_[index];
-    if (!MayBeBelieved(attempt.kind) || !IsWorthKeeping(attempt, unread - input.size(), now)) {
-      return false;
-    }
+    const Attempt& attempt = awaited_[place];
+    if ((attempt.kind != Kind::kRead || is_unproven_) && !MayBeBelieved(attempt.kind)) return false;
+    if (!IsWorthKeeping(attempt, encoded_reply_.size(), now)) return false;
     if (reply_.type == RespValue::Type::kError) {
       if (attempt.kind == Kind::kLogin) login_error_ = reply_.text;
       if (!settings_.login.empty() && HasCode(reply_.text, "NOAUTH")) {
-        if (login_error_.empty()) return NoteEndOfLogin(awaited_[index]);
+        if (login_error_.empty()) return NoteEndOfLogin(awaited_[place]);
         reply_.text = login_error_;
       }
     }
-    if (index >= overtaken_ && attempt.IsTimed() && !timed_sent) timed_sent = attempt.sent;
-    OnAnswered(index, now);
+    if (place >= overtaken_ && attempt.IsTimed() && !timed_sent) timed_sent = attempt.sent;
+    OnAnswered(place, now);
   }
   if (timed_sent) remote_.speed().NoteRoundTrip(std::max(now - age - *timed_sent, 0ns), now);
   if (takes_ != Takes::kLarge) remote_.speed().NoteWaitingSince(WaitingSince());
@@ -279,8 +291,11 @@ bool Pipeline::IsWorthKeeping(const Attempt& answered, size_t reply_bytes, Insta
            one.request->progress.finished && now >= one.request->deadline;
   };
   unwanted_bytes_ = is_given_up(answered) ? unwanted_bytes_ + reply_bytes : 0;
-  if (unwanted_bytes_ < kCloggedBytes || std::ranges::count_if(awaited_, is_given_up) < 2)
-    return true;
+  if (unwanted_bytes_ < kCloggedBytes) return true;
+  size_t given_up = 0;
+  for (uint64_t place = awaited_.begin_place(); place < awaited_.end_place(); ++place)
+    given_up += is_given_up(awaited_[place]);
+  if (given_up < 2) return true;
   refusal_ = "its connection was full of replies that came too late";
   return false;
 }
@@ -305,42 +320,48 @@ bool Pipeline::MayBeBelieved(Kind kind) {
   return false;
 }
 
-RespRead::Status Pipeline::ReadReply(std::string_view& input, size_t& index) {
-  size_t number_bytes = 0;
-  if (first_number_) {
-    const RespRead read = ReadResp(input, reply_);
+RespRead::Status Pipeline::ReadReply(std::string_view& input, uint64_t& place) {
+  std::string_view rest = input;
+  if (numbered_from_) {
+    const RespRead read = ReadResp(rest, reply_);
     if (read.status != RespRead::Status::kComplete) return read.status;
     if (reply_.type != RespValue::Type::kInteger) return RespRead::Status::kMalformed;
-    index = static_cast<uint64_t>(reply_.integer) - *first_number_;
-    number_bytes = read.size;
+    place = *numbered_from_ + static_cast<uint64_t>(reply_.integer);
+    rest.remove_prefix(read.size);
   }
-  const RespRead read = ReadResp(input.substr(number_bytes), reply_);
+  const RespRead read = ReadResp(rest, reply_);
   if (read.status != RespRead::Status::kComplete) return read.status;
-  if (index >= awaited_.size() - gathered_count_ || awaited_[index].kind == Kind::kAnswered) {
+  if (place < awaited_.begin_place() || place >= FirstGathered() ||
+      awaited_[place].kind == Kind::kAnswered) {
     return RespRead::Status::kMalformed;
   }
-  input.remove_prefix(number_bytes + read.size);
+  encoded_reply_ = {rest.data(), read.size};
+  rest.remove_prefix(read.size);
+  input = rest;
   return RespRead::Status::kComplete;
 }
 
-void Pipeline::OnAnswered(size_t index, Instant now) {
-  const Attempt attempt = awaited_[index];
-  awaited_[index].kind = Kind::kAnswered;
+void Pipeline::OnAnswered(uint64_t place, Instant now) {
+  if (reply_.type == RespValue::Type::kError) RequestOf(awaited_[place]);
+  const Attempt attempt = awaited_[place];
+  awaited_[place].kind = Kind::kAnswered;
   --unanswered_;
-  if (index >= overtaken_) {
-    overtaken_ = index + 1;
+  if (place >= overtaken_) {
+    overtaken_ = place + 1;
     reads_passed_ = attempt.reads;
-    if (attempt.left) remote_.all().queueing().Note(window_.NoteAnswered(now - *attempt.left));
+    if (attempt.left != Instant::max())
+      remote_.all().queueing().Note(window_.NoteAnswered(now - attempt.left));
   }
-  for (; !awaited_.empty() && awaited_.front().kind == Kind::kAnswered; --overtaken_) {
-    awaited_.pop_front();
-    if (first_number_) ++*first_number_;
+  while (!awaited_.empty() && awaited_.front().kind == Kind::kAnswered) awaited_.DropFront();
+  if (attempt.kind == Kind::kRead) remote_.speed().NoteReadEnded();
+  if (attempt.read != nullptr) {
+    return attempt.read->owner->OnReply(*attempt.read, remote_, reply_, encoded_reply_,
+                                        now - attempt.sent, now);
   }
   writes_released_ -= attempt.kind == Kind::kWrite;
   if (attempt.kind == Kind::kPing) remote_.speed().NoteProbeAnswered();
-  if (attempt.kind == Kind::kRead) remote_.speed().NoteReadEnded();
   if (attempt.kind == Kind::kMultiplex && reply_.type == RespValue::Type::kStatus)
-    first_number_ = 0;
+    numbered_from_ = place + 1;
   if (attempt.kind == Kind::kFormat)
     remote_.NoteWhetherItKnowsTracks(reply_.integer >= once::kFirstFormatWithTracks);
   if (attempt.kind == Kind::kClock) OnClock(attempt.sent, now);
@@ -351,9 +372,10 @@ void Pipeline::OnAnswered(size_t index, Instant now) {
 
 // Writes wait for their backups, so only reads and pings are expected back at once.
 Instant Pipeline::WaitingSince() const {
-  const auto first = std::find_if(awaited_.begin() + static_cast<ptrdiff_t>(overtaken_),
-                                  awaited_.end(), [](const Attempt& one) { return one.IsTimed(); });
-  return first == awaited_.end() ? Instant::max() : first->sent;
+  for (uint64_t place = overtaken_; place < awaited_.end_place(); ++place) {
+    if (awaited_[place].IsTimed()) return awaited_[place].sent;
+  }
+  return Instant::max();
 }
 
 void Pipeline::Reset() {
@@ -368,8 +390,8 @@ void Pipeline::Reset() {
   partial_reply_.clear();
   scanner_ = {};
   reply_ = {};
-  first_number_.reset();
-  gathered_count_ = unanswered_ = overtaken_ = unwanted_bytes_ = 0;
+  numbered_from_.reset();
+  gathered_count_ = unanswered_ = unwanted_bytes_ = 0;
   reads_queued_ = reads_released_ = reads_passed_ = writes_released_ = 0;
   holds_a_read_ = false;
 }
@@ -383,9 +405,11 @@ void Pipeline::Fail() {
   for (const HeldWrite& held : std::exchange(held_, {})) {
     held.request->owner.OnBroken(*held.request, remote_, /*sent=*/false);
   }
-  for (const Attempt& attempt : std::exchange(awaited_, {})) {
+  overtaken_ = 0;
+  for (Ring<Attempt> lost = std::exchange(awaited_, {}); !lost.empty(); lost.DropFront()) {
+    Attempt& attempt = lost[lost.begin_place()];
     if (attempt.kind == Kind::kRead) remote_.speed().NoteReadEnded();
-    if (attempt.request != nullptr && attempt.kind != Kind::kAnswered) {
+    if (attempt.kind != Kind::kAnswered && RequestOf(attempt) != nullptr) {
       attempt.request->owner.OnBroken(*attempt.request, remote_, sent && !attempt.was_refused);
     }
   }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -9,6 +8,8 @@
 #include <vector>
 
 #include "client/environment.h"
+#include "client/link/first_attempt.h"
+#include "client/link/ring.h"
 #include "client/link/send_window.h"
 #include "client/link/server_clock.h"
 #include "client/request.h"
@@ -45,6 +46,10 @@ class Pipeline final : Stream::Listener, Environment::Flushable {
   // As if it had broken, if it is open.
   void Abandon();
   void Send(Request& request, Instant now);
+  void Send(FirstAttempt& read, Instant now);
+  // These two are for a read that it has, and has not answered.
+  bool HasSent(const FirstAttempt& read) const { return read.place < FirstGathered(); }
+  Request& Escalate(FirstAttempt& read) { return *RequestOf(awaited_[read.place]); }
   // A command whose reply is of no interest.
   void SendAside(std::string_view encoded, Instant now);
   void SendPing(Instant now);
@@ -72,14 +77,16 @@ class Pipeline final : Stream::Listener, Environment::Flushable {
   };
 
   struct Attempt {
-    Request* request;  // Null for an aside.
-    Kind kind;
+    // At most one of these two is set, and neither for an aside.
+    Request* request = nullptr;
+    FirstAttempt* read = nullptr;
     Instant sent;
     // How many reads the connection had been given, including this one.
-    uint64_t reads;
-    // When it went to the socket; only for the last read or clock question of those that went
-    // together.
-    std::optional<Instant> left;
+    uint64_t reads = 0;
+    // When it went to the socket, for the last read or clock question of those that went together.
+    // Otherwise the end of time.
+    Instant left;
+    Kind kind = Kind::kOther;
     // It is known not to have run, though its connection is given up.
     bool was_refused = false;
 
@@ -97,7 +104,10 @@ class Pipeline final : Stream::Listener, Environment::Flushable {
   void Flush() override;
   void FlushSoon();
 
+  uint64_t FirstGathered() const { return awaited_.end_place() - gathered_count_; }
   void Queue(Request* request, Kind kind, std::string_view encoded, Instant now);
+  // Null for an aside. A FirstAttempt escalates.
+  Request* RequestOf(Attempt& attempt);
   void AskForClock(Instant now);
   void OnClock(Instant asked, Instant now);
   void QueueWrite(Request& request, Instant now);
@@ -109,8 +119,8 @@ class Pipeline final : Stream::Listener, Environment::Flushable {
   bool NoteEndOfLogin(Attempt& refused);
   bool IsWorthKeeping(const Attempt& answered, size_t reply_bytes, Instant now);
   // Takes the next reply off the input into `reply_`, with its request's place in `awaited_`.
-  RespRead::Status ReadReply(std::string_view& input, size_t& index);
-  void OnAnswered(size_t index, Instant now);
+  RespRead::Status ReadReply(std::string_view& input, uint64_t& place);
+  void OnAnswered(uint64_t place, Instant now);
   Instant WaitingSince() const;
   void Reset();
   void Fail();
@@ -147,13 +157,15 @@ class Pipeline final : Stream::Listener, Environment::Flushable {
   std::string login_error_;
   RespScanner scanner_;
   RespValue reply_;
+  // Its bytes.
+  std::string_view encoded_reply_;
   // From the oldest that is unanswered, in the order sent.
-  std::deque<Attempt> awaited_;
+  Ring<Attempt> awaited_;
   size_t unanswered_ = 0;
-  // The number of the first of them, once replies are numbered.
-  std::optional<uint64_t> first_number_;
-  // How many of them were sent no later than the latest one that has been answered.
-  size_t overtaken_ = 0;
+  // The place of the request whose number is 0, once replies are numbered.
+  std::optional<uint64_t> numbered_from_;
+  // Those before this place were sent no later than the latest one that has been answered.
+  uint64_t overtaken_ = 0;
   // Of the latest large replies, as far back as they all came after their deadlines.
   size_t unwanted_bytes_ = 0;
   // Running counts of reads: queued, given to the socket, and answered or overtaken.

@@ -82,6 +82,15 @@ bool Remote::Send(Request& request, bool asking, Instant now) {
   return true;
 }
 
+bool Remote::Send(FirstAttempt& read, uint64_t batch, Instant now) {
+  if (now < down_until_) return false;
+  if (pipelines_.empty()) Open();
+  Pipeline& pipeline = PipelineFor(batch);
+  if (pipeline.depth() >= kPipelineDepthMax || pipeline.IsClogged()) return false;
+  pipeline.Send(read, now);
+  return true;
+}
+
 Pipeline& Remote::PipelineFor(const Request& request) {
   using enum Pipeline::Takes;
   const auto extra = [&](std::unique_ptr<Pipeline>& pipeline, Pipeline::Takes takes) -> Pipeline& {
@@ -91,8 +100,11 @@ Pipeline& Remote::PipelineFor(const Request& request) {
   if (request.verb == Verb::kAskServer && MainConnectionsTake() != kAllInOrder)
     return extra(keyless_, kAllInOrder);
   if (request.is_large && MainConnectionsTake() == kSmall) return extra(large_, kLarge);
-  const bool same_batch = std::exchange(batch_, request.batch) == request.batch;
-  return same_batch ? *pipelines_[current_] : PickLeastStuck();
+  return PipelineFor(request.batch);
+}
+
+Pipeline& Remote::PipelineFor(uint64_t batch) {
+  return std::exchange(batch_, batch) == batch ? *pipelines_[current_] : PickLeastStuck();
 }
 
 void Remote::Probe(Instant now) {

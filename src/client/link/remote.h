@@ -95,6 +95,7 @@ class Remote {
   // Requests of one batch share a connection; others take an idle one if there is any. Returns
   // false if the remote has just failed or is far behind.
   bool Send(Request& request, bool asking, Instant now);
+  bool Send(FirstAttempt& read, uint64_t batch, Instant now);
   void Probe(Instant now);
 
   // Whether a script's own error is an outcome of ONCE there, even with no write. Not in 0.2.0.
@@ -123,6 +124,7 @@ class Remote {
  private:
   Pipeline::Takes MainConnectionsTake() const;
   Pipeline& PipelineFor(const Request& request);
+  Pipeline& PipelineFor(uint64_t batch);
   Pipeline& PickLeastStuck();
   void OpenNext();
   void ForEachPipeline(void (Pipeline::*action)());

@@ -98,14 +98,27 @@ class GimbalPolicy final : public NamingPolicy {
 
   bool chooses_together() const override { return true; }
 
-  std::span<Remote* const> ChooseTogether(std::span<Request* const> reads, SlotRoutes& routes,
-                                          Instant now) override {
-    for (const Request* read : reads) AddRead(*read, routes.Of(read->slot), now);
-    const std::span<const uint32_t> servers = chooser_.Choose();
-    chosen_.clear();
+  std::span<Remote* const> ChooseTogether(std::span<const Slot> reads, Instant began,
+                                          SlotRoutes& routes, Instant now) override {
+    ++choices_;
+    chosen_.resize(reads.size());
+    // In a pass of its own, so that the cache misses overlap.
+    std::ranges::transform(reads, chosen_.begin(),
+                           [&](Slot slot) { return routes.NearestOf(slot); });
+    // So the far servers are looked at now and then, and are known when a read needs them.
+    chosen_.front() = nullptr;
     for (size_t i = 0; i < reads.size(); ++i) {
-      const RouteMember* member = MemberAt(servers[i], routes.Of(reads[i]->slot));
-      chosen_.push_back(member == nullptr ? nullptr : member->remote);
+      if (chosen_[i] != nullptr && !Judgement(*chosen_[i], began, now).is_slow) continue;
+      chosen_[i] = nullptr;
+      copies_.clear();
+      const std::span<const RouteMember> route = routes.Of(reads[i]);
+      for (const RouteMember& member : route) AddCopy(member, route, began, now);
+      chooser_.AddRead(copies_);
+    }
+    auto open = chosen_.begin();
+    for (const uint32_t server : chooser_.Choose()) {
+      open = std::find(open, chosen_.end(), nullptr);
+      *open++ = server == CopyChooser::kNone ? nullptr : judged_[server].remote;
     }
     return chosen_;
   }
@@ -240,11 +253,11 @@ class GimbalPolicy final : public NamingPolicy {
   // A ping shows whether a server is still slow without making any read wait, but costs it as much
   // as the reads would. Without one, the server gets the benefit of the doubt: gradually, and only
   // rarely if it is avoided. Otherwise all clients could leave it idle and overload the rest.
-  void Reconsider(Remote& remote, const Request& read, Instant now) {
+  void Reconsider(Remote& remote, Instant since, Instant now) {
     Speed& speed = remote.speed();
     const bool is_silent = speed.Silence(environment().polled_at()) > Usual();
     const bool is_avoided = is_silent || IsSlow(remote);
-    if (is_avoided && !budget_.IsSpent() && !AreManyServersLate(remote.all(), read.began) &&
+    if (is_avoided && !budget_.IsSpent() && !AreManyServersLate(remote.all(), since) &&
         budget_.TakeForPing()) {
       remote.Probe(now);
       probe_interval_ = Jittered(kProbeInterval);
@@ -253,26 +266,35 @@ class GimbalPolicy final : public NamingPolicy {
     }
   }
 
-  // Gives the chooser the members that the read may go to, and pings those that are in doubt.
-  void AddRead(const Request& read, std::span<const RouteMember> route, Instant now) {
+  // For a member that a read which `began` then may go to.
+  void AddCopy(const RouteMember& member, std::span<const RouteMember> route, Instant began,
+               Instant now) {
+    CopyChooser::Copy& copy = copies_.emplace_back(Judgement(*member.remote, began, now));
+    copy.is_complete = member.IsComplete();
+    copy.is_owner = &member == route.data();
+  }
+
+  const CopyChooser::Copy& Judgement(Remote& remote, Instant began, Instant now) {
+    if (remote.id() >= judged_.size() || judged_[remote.id()].choice != choices_)
+      Judge(remote, began, now);
+    return judged_[remote.id()].copy;
+  }
+
+  // It is pinged if it is in doubt.
+  void Judge(Remote& remote, Instant began, Instant now) {
     const Duration usual = Usual();
-    copies_.clear();
-    for (const RouteMember& member : route) {
-      Remote& remote = *member.remote;
-      if (read.Awaits(&remote)) continue;
-      if (remote.speed().IsInDoubt(environment().polled_at(), usual, probe_interval_))
-        Reconsider(remote, read, now);
-      const Duration expected = Expected(remote);
-      copies_.push_back(
-          {.server = remote.id(),
-           .cost = CopyChooser::CostOf(expected, remote.speed().reads_in_flight(), usual),
-           .is_slow = CopyChooser::IsSlow(expected, usual) || &remote == read.progress.failed_at,
-           .is_complete = member.IsComplete(),
-           .is_owner = &member == route.data(),
-           .is_near = remote.is_near(),
-           .is_home = remote.is_home()});
-    }
-    chooser_.AddRead(copies_);
+    if (remote.speed().IsInDoubt(environment().polled_at(), usual, probe_interval_))
+      Reconsider(remote, began, now);
+    const Duration expected = Expected(remote);
+    if (remote.id() >= judged_.size()) judged_.resize(remote.id() + 1);
+    judged_[remote.id()] = {
+        choices_,
+        &remote,
+        {.server = remote.id(),
+         .cost = CopyChooser::CostOf(expected, remote.speed().reads_in_flight(), usual),
+         .is_slow = CopyChooser::IsSlow(expected, usual),
+         .is_near = remote.is_near(),
+         .is_home = remote.is_home()}};
   }
 
   static const RouteMember* MemberAt(uint32_t server, std::span<const RouteMember> route) {
@@ -283,7 +305,14 @@ class GimbalPolicy final : public NamingPolicy {
 
   const RouteMember* BestReader(const Request& read, std::span<const RouteMember> route,
                                 Instant now) {
-    AddRead(read, route, now);
+    ++choices_;
+    copies_.clear();
+    for (const RouteMember& member : route) {
+      if (read.Awaits(member.remote)) continue;
+      AddCopy(member, route, read.began, now);
+      copies_.back().is_slow |= member.remote == read.progress.failed_at;
+    }
+    chooser_.AddRead(copies_);
     return MemberAt(chooser_.Choose().front(), route);
   }
 
@@ -292,6 +321,13 @@ class GimbalPolicy final : public NamingPolicy {
     return duration + duration * static_cast<int>(random_() % 512) / 1024;
   }
 
+  // What one choice makes of a server.
+  struct Judged {
+    uint64_t choice = 0;
+    Remote* remote = nullptr;
+    CopyChooser::Copy copy;
+  };
+
   bool gather_;
   bool large_apart_;
   Hedging hedging_;
@@ -299,6 +335,9 @@ class GimbalPolicy final : public NamingPolicy {
   RepeatBudget budget_;
   CopyChooser chooser_;
   Duration probe_interval_{};
+  uint64_t choices_ = 0;
+  // By Remote::id().
+  std::vector<Judged> judged_;
   std::vector<CopyChooser::Copy> copies_;
   std::vector<Remote*> chosen_;
   std::minstd_rand random_;

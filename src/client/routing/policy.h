@@ -51,10 +51,11 @@ class RoutingPolicy {
   }
   // If true, new reads wait until the next flush, and then go to ChooseTogether() instead.
   virtual bool chooses_together() const { return false; }
-  // For at most CopyChooser::kReadsMax reads that await nobody. The result lasts until the next
-  // call.
-  virtual std::span<Remote* const> ChooseTogether(std::span<Request* const> /*reads*/,
-                                                  SlotRoutes& /*routes*/, Instant /*now*/) {
+  // For the first attempts of at most CopyChooser::kReadsMax reads, of which the oldest `began`
+  // then. The result lasts until the next call.
+  virtual std::span<Remote* const> ChooseTogether(std::span<const Slot> /*reads*/,
+                                                  Instant /*began*/, SlotRoutes& /*routes*/,
+                                                  Instant /*now*/) {
     return {};
   }
   // Whom to ask after `from` answered that the slot belongs to `owner`.

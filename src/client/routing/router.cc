@@ -3,6 +3,7 @@
 #include <cxxabi.h>
 
 #include <algorithm>
+#include <array>
 #include <span>
 #include <stdexcept>
 #include <utility>
@@ -90,13 +91,9 @@ bool Router::Submit(const Operation& operation, Client::Callback done, Client::H
   request.has_room = std::move(has_room);
   request.progress.refusal = operation.refusal;
   if (IsRefused(request, now)) return true;
-  if (operation.may_share) {
-    if (shared_reads_.Join(request)) return true;
-    request.progress.is_shared = true;
-  }
   if (policy_->chooses_together() && ready()) {
     // Also for a write, so that the reads are placed before its connection is flushed.
-    if (!std::exchange(flush_due_, true)) environment_.FlushSoon(*this);
+    FlushSoon();
     if (request.IsRead()) {
       new_reads_.push_back(&request);
       return true;
@@ -106,22 +103,39 @@ bool Router::Submit(const Operation& operation, Client::Callback done, Client::H
   return true;
 }
 
+bool Router::Submit(std::shared_ptr<ReadBatch> batch, std::optional<Duration> timeout) {
+  if (room() <= batch->size() / ReadBatch::kReadsPerRequest) return false;
+  const Instant now = environment_.now();
+  batches_.Submit(std::move(batch), now,
+                  now + std::min(timeout.value_or(options_.timeout), once::kTimeoutMax));
+  FlushSoon();
+  return true;
+}
+
+void Router::FlushSoon() {
+  if (!std::exchange(flush_due_, true)) environment_.FlushSoon(*this);
+}
+
 void Router::Flush() {
   flush_due_ = false;
   const Instant now = environment_.now();
   for (std::span<Request* const> left = new_reads_; !left.empty();) {
     const auto reads = left.first(std::min(left.size(), CopyChooser::kReadsMax));
-    const auto remotes = policy_->ChooseTogether(reads, routes_, now);
+    std::array<Slot, CopyChooser::kReadsMax> slots;
+    std::ranges::transform(reads, slots.begin(), &Request::slot);
+    const auto remotes = policy_->ChooseTogether(std::span(slots).first(reads.size()),
+                                                 reads.front()->began, routes_, now);
     for (size_t i = 0; i < reads.size(); ++i) SendTo(*reads[i], remotes[i], false, now);
     left = left.subspan(reads.size());
   }
   new_reads_.clear();
+  batches_.SendNewReads(now);
 }
 
 Request& Router::Start(const Operation& operation, Instant now) {
   Request& request = requests_.Acquire(environment_, static_cast<Request::Owner&>(*this));
   request.verb = operation.verb;
-  request.slot = operation.slot ? *operation.slot : SlotOfKey(operation.key);
+  request.slot = SlotOfKey(operation.key);
   const bool may_be_a_repeat = request.IsWrite() && CarriesABareName(operation.words);
   request.began = now;
   request.deadline =
@@ -135,6 +149,22 @@ Request& Router::Start(const Operation& operation, Instant now) {
                       .forks = environment_.forks()};
   request.encoded.clear();
   policy_->Prepare(operation, routes_, time().At(now), request);
+  request.is_large = options_.large_apart && request.encoded.size() > kSmallRequestBytesMax;
+  return request;
+}
+
+Request& Router::Continue(const FirstAttempt& read, Instant began, Instant deadline) {
+  ++unfinished_;
+  Request& request = requests_.Acquire(environment_, static_cast<Request::Owner&>(*this));
+  request.verb = Verb::kRead;
+  request.slot = read.slot;
+  request.began = began;
+  request.deadline = deadline;
+  request.batch = batch_;
+  request.progress = {.forks = environment_.forks()};
+  request.has_room = nullptr;
+  request.settles = false;
+  request.encoded = read.encoded;
   request.is_large = options_.large_apart && request.encoded.size() > kSmallRequestBytesMax;
   return request;
 }
@@ -368,18 +398,8 @@ void Router::Finish(Request& request, Result result) {
     policy_->OnWriteEnded(request);
   }
   --unfinished_;
-  if (request.progress.is_shared) shared_reads_.Close(request);
   finishing_ = &request;
   Tell(std::exchange(request.done, nullptr), result);
-  while (Request* sharer = SharedReads::TakeNext(request)) {
-    if (result.outcome == Outcome::kTimedOut) {
-      // It may have time left.
-      sharer->progress.trouble = result.error;
-      sharer->alarm.Set(environment_.now());
-    } else {
-      Finish(*sharer, result);
-    }
-  }
   if (request.encoded.capacity() > kKeptBytesMax) std::string().swap(request.encoded);
   if (request.awaited.empty()) requests_.Release(request);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <exception>
 #include <memory>
 #include <string>
@@ -9,9 +10,9 @@
 #include "client/link/remote.h"
 #include "client/object_pool.h"
 #include "client/request.h"
+#include "client/routing/batch_reader.h"
 #include "client/routing/map_loader.h"
 #include "client/routing/policy.h"
-#include "client/routing/shared_reads.h"
 #include "client/routing/slot_routes.h"
 
 namespace gimbal::client {
@@ -26,6 +27,7 @@ class Router final : Request::Owner, Environment::Flushable {
 
   // False if there is no room; `done` is then never called.
   bool Submit(const Operation& operation, Client::Callback done, Client::HasRoom has_room = {});
+  bool Submit(std::shared_ptr<ReadBatch> batch, std::optional<Duration> timeout);
   // What is submitted from now on need not share connections with what came before.
   void StartBatch() { ++batch_; }
   void AfterFork() {
@@ -40,8 +42,9 @@ class Router final : Request::Owner, Environment::Flushable {
   void RethrowAny();
 
   bool ready() const { return routes_.loaded(); }
-  size_t unfinished() const { return unfinished_; }
-  size_t room() const { return options_.requests_max - unfinished_; }
+  size_t unfinished() const { return unfinished_ + batches_.unfinished(); }
+  size_t load() const { return unfinished_ + batches_.unfinished() / ReadBatch::kReadsPerRequest; }
+  size_t room() const { return options_.requests_max - std::min(load(), options_.requests_max); }
   const Counters& counters() const { return troubles_.counters; }
   // Of every request that has finished.
   Writes& writes() { return writes_; }
@@ -54,6 +57,8 @@ class Router final : Request::Owner, Environment::Flushable {
   Environment& environment() const { return environment_; }
 
  private:
+  friend BatchReader;
+
   void OnAlarm(Request& request) override;
   void OnReply(Request& request, Remote& from, const RespValue& reply,
                Duration round_trip) override;
@@ -62,6 +67,9 @@ class Router final : Request::Owner, Environment::Flushable {
   void Flush() override;
 
   Request& Start(const Operation& operation, Instant now);
+  // For a read that escalates.
+  Request& Continue(const FirstAttempt& read, Instant began, Instant deadline);
+  void FlushSoon();
   void Dispatch(Request& request, Instant now);
   Remote* Choose(const Request& request, Instant now);
   void SendTo(Request& request, Remote* remote, bool asking, Instant now);
@@ -88,7 +96,7 @@ class Router final : Request::Owner, Environment::Flushable {
   const Request* finishing_ = nullptr;
   // Submitted since the last flush, for the policy to place together.
   std::vector<Request*> new_reads_;
-  SharedReads shared_reads_;
+  BatchReader batches_{environment_, *this};
   bool flush_due_ = false;
   size_t unfinished_ = 0;
   uint64_t batch_ = 1;

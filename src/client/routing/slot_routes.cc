@@ -55,7 +55,11 @@ bool SlotRoutes::LoadGimbalMap(const RespValue& reply, bool may_start_afresh) {
   ForgetDoubts();
   if (is_whole) Clear();
   for (Route& route : routes) Put(std::move(route));
-  if (!servers->empty()) remotes_.SetCurrent(*std::move(servers));
+  if (!servers->empty()) {
+    remotes_.SetCurrent(*std::move(servers));
+    // A server may have changed its zone.
+    for (size_t route = 0; route < routes_.size(); ++route) FindNearest(route);
+  }
   version_ = parts[0].integer;
   return true;
 }
@@ -120,7 +124,21 @@ void SlotRoutes::Put(Route route) {
   filling_ += route.is_filling;
   changing_ += route.is_changing;
   routes_[free_routes_.back()] = std::move(route);
+  FindNearest(free_routes_.back());
   free_routes_.pop_back();
+}
+
+void SlotRoutes::FindNearest(size_t route) {
+  Remote* nearest = nullptr;
+  int best = 0;
+  for (const RouteMember& member : routes_[route].members) {
+    const Remote& remote = *member.remote;
+    const int nearness = member.IsComplete() ? 2 * remote.is_home() + remote.is_near() : 0;
+    if (nearness >= best) nearest = nearness > best ? member.remote : nullptr;
+    best = std::max(best, nearness);
+  }
+  nearest_.resize(routes_.size());
+  nearest_[route] = nearest;
 }
 
 WritePlace SlotRoutes::PlaceOf(Slot slot) const {
@@ -133,6 +151,7 @@ void SlotRoutes::Doubt(Slot slot, const Remote& remote) {
   for (RouteMember& member : routes_[route_of_slot_[slot]].members) {
     if (member.remote == &remote && !std::exchange(member.is_doubted, true)) {
       doubted_routes_.push_back(route_of_slot_[slot]);
+      FindNearest(route_of_slot_[slot]);
     }
   }
 }
@@ -140,6 +159,7 @@ void SlotRoutes::Doubt(Slot slot, const Remote& remote) {
 void SlotRoutes::ForgetDoubts() {
   for (const uint16_t index : std::exchange(doubted_routes_, {})) {
     for (RouteMember& member : routes_[index].members) member.is_doubted = false;
+    FindNearest(index);
   }
 }
 

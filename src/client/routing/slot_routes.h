@@ -38,6 +38,8 @@ class SlotRoutes {
 
   // Empty if nobody is known to hold the slot.
   std::span<const RouteMember> Of(Slot slot) const { return routes_[route_of_slot_[slot]].members; }
+  // The slot's one complete member that is nearer than its others, or null.
+  Remote* NearestOf(Slot slot) const { return nearest_[route_of_slot_[slot]]; }
   WritePlace PlaceOf(Slot slot) const;
   // For a remote that has redirected a request. Until the next map, reads prefer the others.
   void Doubt(Slot slot, const Remote& remote);
@@ -70,10 +72,13 @@ class SlotRoutes {
   void Clear();
   void Put(Route route);
   void ForgetDoubts();
+  void FindNearest(size_t route);
 
   Remotes& remotes_;
   const std::string zone_;
   std::vector<Route> routes_{1};  // The first is empty.
+  // For each of those. It is apart, so that most reads need few cache lines.
+  std::vector<Remote*> nearest_{nullptr};
   std::vector<uint16_t> free_routes_;
   std::vector<uint16_t> doubted_routes_;
   std::array<uint16_t, kSlotCount> route_of_slot_{};

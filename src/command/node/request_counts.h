@@ -38,6 +38,9 @@ class RequestCounts {
     ++Of(command).calls;
   }
 
+  // For so many replies that are not errors.
+  void NoteCalls(const Command* command, uint64_t calls) { Of(command).calls += calls; }
+
   ByCommand Commands() const;
   const Errors& errors() const { return errors_; }
 

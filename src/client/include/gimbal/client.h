@@ -193,6 +193,8 @@ struct Counters {
   uint64_t cluster_changes = 0;
 };
 
+class ReadBatch;
+
 // An asynchronous, pipelined client for one thread. Calls only queue requests; Poll() sends them
 // and runs their callbacks, each exactly once. A callback may queue more, but must not call Poll()
 // or destroy the client. Requests in flight together may take effect in any order.
@@ -261,6 +263,8 @@ class Client {
   // Call() for a command that only reads keys of that slot, and picks nothing at random. Equal ones
   // that wait for the same packet are fetched once, which is as linearizable, and spares a hot key.
   [[nodiscard]] bool SharedRead(uint16_t slot, Words command, Callback done, Timeout timeout = {});
+  // The same for many at once, at a tenth of the cost for each. It is for Gimbal's gateway.
+  [[nodiscard]] bool ReadTogether(std::shared_ptr<ReadBatch> batch, Timeout timeout = {});
   // FLUSHALL with an end. It asks for the time left before each step, which gets no more than that.
   // When none is left it stops, as kUncertain.
   using TimeLeft = std::function<std::chrono::nanoseconds()>;
@@ -299,6 +303,8 @@ class Client {
   // A number that the slots of one tablet share, as far as the client knows.
   uint16_t TabletOf(uint16_t slot) const;
   size_t unfinished() const;
+  // What counts against Options::requests_max. Shared reads count for less while all goes well.
+  size_t load() const;
   const Counters& counters() const;
   // The servers' Unix time in milliseconds, within about a second, for dating a ONCE of one's own.
   // It is this machine's until the client is ready.
