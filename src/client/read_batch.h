@@ -68,8 +68,11 @@ class ReadBatch {
   }
   size_t MemoryBytes() const { return encoded_.capacity() + places_.capacity() * sizeof(Place); }
 
- private:
+ protected:
+  // Up to the length of its key.
   static constexpr std::string_view kGet = "*2\r\n$3\r\nGET\r\n$";
+
+ private:
   static constexpr size_t kDigitsMax = 10;
   static constexpr size_t kFramingBytesMax = kGet.size() + kDigitsMax + 4;
 

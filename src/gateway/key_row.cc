@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "client/names.h"
 #include "gateway/session.h"
 
 namespace gimbal::gateway {
@@ -15,7 +14,11 @@ void KeyRow::Seal(Protocol protocol, size_t expected_reply_bytes) {
   replies_.reserve(std::min(size() * expected_reply_bytes, kHeldBytesMax));
 }
 
-std::string_view KeyRow::NameOf(size_t key) const { return client::WordsOf(Encoded(key))[1]; }
+std::string_view KeyRow::NameOf(size_t key) const {
+  const std::string_view get = Encoded(key);
+  const size_t begin = get.find('\n', kGet.size()) + 1;
+  return get.substr(begin, get.size() - begin - 2);
+}
 
 uint32_t KeyRow::AddFollower(Slot slot, RelayedRequest& request) {
   CHECK(keys_.size() == size());

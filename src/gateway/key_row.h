@@ -18,7 +18,7 @@ class Session;
 
 // Keys that one connection reads in a row, with an MGET that spans slots or with a GET each, and
 // that need not wait for anything. They have one place in its order of replies and are one batch in
-// the library, so a key takes a few words. See journal/an-auction-is-one-object.md.
+// the library, so a key takes a few words. See journal/gathering-at-gateways.md.
 //
 // Only the place is shared. Each key has its own result, and holds up only what is on its slot.
 class KeyRow final : public client::ReadBatch {

@@ -99,8 +99,6 @@ struct RelayedRequest {
   HeldArgs args;
   // If set, it stands for all these keys and has no `args`. Their replies follow `reply`.
   std::shared_ptr<KeyRow> row;
-  // Those of them that have been counted by themselves.
-  uint8_t keys_counted = 0;
   std::string reply;
   // What the session has counted for it.
   size_t bytes = 0;

@@ -244,7 +244,8 @@ class Session {
   // These two are for a row that is first in line.
   void PassOnKeys(RelayedRequest& first);
   void AdvanceRow(RelayedRequest& first);
-  void CountRow(const RelayedRequest& place, size_t last_key);
+  // For keys that have been read.
+  void CountKeys(const RelayedRequest& place, size_t keys);
 
   RelayedRequest& Enqueue(Form form, Args args, bool is_read);
   void Admit(RelayedRequest& request);

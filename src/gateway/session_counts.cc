@@ -17,13 +17,10 @@ void Session::Count(const RelayedRequest& request, const client::Result& result,
     LogAsSlow(request, request.args.args()[request.key_at]);
 }
 
-// Its keys count as having taken as long as the last, and only that is logged.
-void Session::CountRow(const RelayedRequest& place, size_t last_key) {
-  const size_t keys = place.row->size() - place.keys_counted;
-  const Duration waited = now_ - place.arrived;
-  services_.traffic.reads.Record(waited, keys);
-  if (waited >= SlowLog::kThreshold && place.keys_counted == 0)
-    LogAsSlow(place, place.row->NameOf(last_key));
+void Session::CountKeys(const RelayedRequest& place, size_t keys) {
+  work_done_ += keys;
+  services_.traffic.reads.Record(now_ - place.arrived, keys);
+  services_.commands.counts().NoteCalls(place.counted_as, keys);
 }
 
 void Session::LogAsSlow(const RelayedRequest& request, std::string_view key) {

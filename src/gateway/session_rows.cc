@@ -106,8 +106,7 @@ void Session::TakeUntoldKeys(KeyRow& row, size_t also) {
   terms_.lane().sessions_in_flight -= in_flight_ == 0;
   if (link_ == nullptr || keys == 0) return;
   unanswered_ -= keys;
-  work_done_ += keys;
-  services_.commands.counts().NoteCalls(row.place().counted_as, keys);
+  CountKeys(row.place(), keys);
   // As if each had halved it.
   expected_reply_bytes_ >>= std::min<size_t>(keys, 32);
   NoteReplySize(longest_bytes);
@@ -116,8 +115,8 @@ void Session::TakeUntoldKeys(KeyRow& row, size_t also) {
 
 // The library holds the row until its last result has been given.
 void Session::OnResultInRow(KeyRow& row, size_t key, const client::Result& result, Instant now) {
-  TakeUntoldKeys(row, /*also=*/1);
   now_ = std::max(now_, now);
+  TakeUntoldKeys(row, /*also=*/1);
   const size_t reply_bytes = result.value.size() + sizeof(int64_t);
   AccountForWait(reply_bytes, /*is_sweep=*/false);
   if (link_ == nullptr) return;
@@ -131,8 +130,8 @@ void Session::OnResultInRow(KeyRow& row, size_t key, const client::Result& resul
   } else if (is_large && !HasRoomForLargeReply(/*is_next=*/is_first && key == row.next())) {
     row.Postpone(key);
   } else {
-    services_.commands.counts().NoteCalls(place.counted_as, 1);
-    work_done_ += 1 + reply_bytes / kSmallBytesMax;
+    CountKeys(place, 1);
+    if (now_ - place.arrived >= SlowLog::kThreshold) LogAsSlow(place, row.NameOf(key));
     AnswerKey(place, key, [&](Reply& reply) {
       result.outcome == Outcome::kOk ? reply.Bulk(result.value) : reply.Nil();
     });
@@ -141,10 +140,9 @@ void Session::OnResultInRow(KeyRow& row, size_t key, const client::Result& resul
 }
 
 void Session::OnLateRow(KeyRow& row) {
-  TakeUntoldKeys(row, /*also=*/0);
-  if (link_ == nullptr) return;
   now_ = services_.clock.Now();
-  SettleAndWake();
+  TakeUntoldKeys(row, /*also=*/0);
+  if (link_ != nullptr) SettleAndWake();
 }
 
 template <typename Write>
@@ -155,7 +153,6 @@ void Session::AnswerKey(RelayedRequest& place, size_t key, Write write) {
   row.Answer(key, write);
   --unanswered_;
   if (row.IsAnswered()) {
-    CountRow(place, key);
     order_.RemoveRow(row);
     place.state = State::kAnswered;
     // Behind a late key it takes no more room than its replies.
@@ -177,7 +174,6 @@ void Session::FailKey(RelayedRequest& place, size_t key, const client::Result& r
 // It is not in KeyOrder: what is behind it waits for the key in its row.
 void Session::StandIn(RelayedRequest& single, RelayedRequest& place, size_t key) {
   ++unanswered_;
-  ++place.keys_counted;
   single.form = place.form;
   single.protocol = place.protocol;
   single.counted_as = place.counted_as;

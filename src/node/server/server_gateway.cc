@@ -9,8 +9,9 @@
 namespace gimbal {
 namespace {
 
-// Each thread has its own connection to every server, so fewer make fuller packets.
-constexpr size_t kShardsPerThread = 4;
+// Each thread has its own connection to every server, so fewer make fuller packets. But the gateway
+// takes about half as much CPU time as the shards do.
+constexpr size_t kShardsPerThread = 2;
 
 gateway::Worker::Setup SetupFor(const GatewayFlags& flags, const ServerInfo& server,
                                 const Credentials& credentials, const SharedNodeState& node,

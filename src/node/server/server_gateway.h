@@ -16,7 +16,7 @@ struct GatewayFlags {
   uint16_t port = 0;
   // What clients are told, if not that port on the host that the server announces.
   std::optional<Endpoint> announced;
-  // Zero for one to every four shards.
+  // Zero for one to every two shards.
   uint16_t threads = 0;
 
   ClientAddress AddressForClients(const ServerInfo& server) const;
