@@ -13,10 +13,19 @@ void Session::Count(const RelayedRequest& request, const client::Result& result,
   traffic.uncertain += result.outcome == client::Outcome::kUncertain;
   (request.is_read ? traffic.reads : traffic.writes).Record(waited);
   services_.commands.counts().NoteReply(request.counted_as, reply);
-  if (waited < SlowLog::kThreshold || request.key_at == 0) return;
-  const std::string_view key = request.args.args()[request.key_at];
+  if (waited >= SlowLog::kThreshold && request.key_at != 0)
+    LogAsSlow(request, request.args.args()[request.key_at]);
+}
+
+void Session::CountKeys(const RelayedRequest& place, size_t keys) {
+  work_done_ += keys;
+  services_.traffic.reads.Record(now_ - place.arrived, keys);
+  services_.commands.counts().NoteCalls(place.counted_as, keys);
+}
+
+void Session::LogAsSlow(const RelayedRequest& request, std::string_view key) {
   SlowLog::Entry entry{.answered_at = services_.clock.WallNow(),
-                       .waited = waited,
+                       .waited = now_ - request.arrived,
                        .command = request.counted_as->name,
                        .slot = SlotOfKey(key),
                        .client = {client_.address, client_.name}};
