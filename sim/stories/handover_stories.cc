@@ -28,6 +28,71 @@ void WriteCaughtByAHandoverIsAnswered(Story& s) {
   s.Saw("request.answered_after_handover");
 }
 
+void HandoverSendsOnlyWhatAMemberLacks(Story& s) {
+  const Tablet before = s.tablet();
+  const auto acks = s.Lose<Ack>(From(before.members[2]));
+  const std::string value(2000, 'v');
+  const Awaited shared = s.Begin("SET k " + value);
+  s.SeeWaiting(shared);
+  auto appends = s.Lose<Append>(To(before.members[1]));
+  const Awaited unshared = s.Begin("SET l " + value);
+  s.SeeWaiting(unshared);
+
+  std::map<NodeId, size_t> copies_sent;
+  const auto count = [&](const Envelope& envelope, const auto& message) {
+    size_t copies = 0;
+    for (const LogTail& tail : message.tails) {
+      for (const Entry& entry : tail.pending) copies += entry.records.size() / value.size();
+    }
+    copies_sent[envelope.to] = std::max(copies_sent[envelope.to], copies);
+  };
+  const auto answers = s.Watch<Sealed>(count);
+  const auto installs = s.Watch<Install>(count);
+  s.Crash(before.members[2]);
+  s.AwaitEpochAfter(before.epoch);
+  appends.Lift();
+  s.See(shared, "+OK");
+  s.See(unshared, "+OK");
+  Expect(copies_sent[before.Owner()] == 0, "the owner was sent its own entries");
+  Expect(copies_sent[before.members[1]] == 1, "the backup was not sent just what it lacked");
+  s.RunFor(200ms);
+  s.See(s.BeginAt(before.members[1], "GET k"), value);
+  s.See(s.BeginAt(before.members[1], "GET l"), value);
+}
+
+// The backup's messages claim an entry that it lacks, so its peers leave that out.
+template <typename Claim>
+void MoveWhileABackupOverstatesItsLog(Story& s, size_t new_owner, std::string_view mark) {
+  s.See("SET k old", "+OK");
+  const Nodes members = s.tablet().members;
+  auto appends = s.Lose<Append>(To(members[1]));
+  const Awaited write = s.Begin("SET k new");
+  s.SeeWaiting(write);
+  const auto overstated = s.Lose<Claim>([&](const Envelope& envelope) {
+    Claim claim = *envelope.As<Claim>();
+    if (envelope.from != members[1] || claim.has.empty()) return false;
+    const Version end = EndOf(EpochOf(claim.has.front().through));
+    if (claim.has.front().through == end) return false;
+    for (HeldEntries& held : claim.has) held.through = end;
+    s.Forge(envelope, std::move(claim));
+    return true;
+  });
+  s.MoveTo(NumberOf(members[new_owner]));
+  appends.Lift();
+  s.See(write, "+OK");
+  s.RunFor(200ms);
+  s.See(s.BeginAt(members[1], "GET k"), "new");
+  s.Saw(mark);
+}
+
+void ABackupAsksForEntriesThatWereLeftOut(Story& s) {
+  MoveWhileABackupOverstatesItsLog<Sealed>(s, 2, "backup.lacked_omitted_entries");
+}
+
+void AnOwnerAsksForEntriesThatWereLeftOut(Story& s) {
+  MoveWhileABackupOverstatesItsLog<Seal>(s, 1, "handover.asked_for_whole_logs");
+}
+
 void UnreplicatedWriteIsNeverShown(Story& s) {
   s.See("SET k old", "+OK");
   const Tablet before = s.tablet();
@@ -468,6 +533,9 @@ std::vector<Script> HandoverStories() {
       {"backup-waits-for-a-pending-entry", BackupWaitsForAPendingEntry},
       {"a-read-of-an-inherited-entry-outlives-the-next-move",
        AReadOfAnInheritedEntryOutlivesTheNextMove},
+      {"a-handover-sends-only-what-a-member-lacks", HandoverSendsOnlyWhatAMemberLacks},
+      {"a-backup-asks-for-entries-that-were-left-out", ABackupAsksForEntriesThatWereLeftOut},
+      {"an-owner-asks-for-entries-that-were-left-out", AnOwnerAsksForEntriesThatWereLeftOut},
       {"paused-owner-wakes-to-nothing", PausedOwnerWakesToNothing},
       {"deaf-owner-is-waited-out", DeafOwnerIsWaitedOut},
       {"promises-count-from-the-asking", PromisesCountFromTheAsking},

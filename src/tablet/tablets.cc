@@ -5,6 +5,7 @@
 
 #include "base/marks.h"
 #include "tablet/handover/spans.h"
+#include "wire/abridged_log.h"
 #include "wire/timing.h"
 
 namespace gimbal {
@@ -34,7 +35,10 @@ void PassOn(Context& context, NodeId to, const Message& message) {
 
 Sealed AnswerTo(const Seal& seal, const SlotTable& table) {
   const SlotRange slots = seal.proposal.slots;
-  return {seal.proposal, table.Tails(slots), table.LastWritesOf(slots), seal.detour};
+  Sealed sealed{seal.proposal, table.Tails(slots), table.LastWritesOf(slots), seal.detour};
+  sealed.has = HoldingsOf(sealed.tails);
+  AbridgeAnswer(sealed.tails, seal.has);
+  return sealed;
 }
 
 }  // namespace
@@ -62,7 +66,7 @@ void Tablets::OnMapChanged(std::span<const Tablet> changed) {
     slots_.ScheduleFreeing(tablet.slots);
     if (tablet.Owner() == context_.self && !tablet.started && !tablet.frozen &&
         replicas_.MayInstall(ref)) {
-      handovers_.try_emplace(ref, context_, peers_, tablet);
+      handovers_.try_emplace(ref, context_, peers_, replicas_, tablet);
     }
   }
   if (slots_.loaded_count() > 0) slots_.ScheduleFreeing(kAllSlots);
@@ -146,7 +150,7 @@ void Tablets::On(NodeId from, const Sealed& sealed) {
   handover->second.OnSealed(sealed.detour ? sealed.detour->member : from, sealed);
 }
 
-void Tablets::On(NodeId from, const Install& install) {
+void Tablets::On(NodeId from, Install install) {
   // A copy needs the cluster's secret, which comes with the map. The owner will send this again.
   if (context_.map.version() == 0 && !Planted("install.needs_no_map")) {
     Mark("backup.awaited_its_first_map");
@@ -160,8 +164,14 @@ void Tablets::On(NodeId from, const Install& install) {
     backup->OnRepeatedInstall();
     replicas_.Touch(*backup);
   } else if (replicas_.MayInstall(install.tablet)) {
+    SealBefore(install.tablet);
+    if (!AreWhole(install.tails)) Restore(install.tails, slots_.Tails(install.tablet.slots));
+    if (!AreWhole(install.tails)) {
+      Mark("backup.lacked_omitted_entries");
+      return context_.outbox.Send(from, Ack{.tablet = install.tablet, .gap = true});
+    }
     Mark("backup.installed");
-    OnInstalled(replicas_.Install<Backup>(install));
+    OnInstalled(replicas_.Install<Backup>(std::move(install)));
   }
 }
 
@@ -195,8 +205,7 @@ void Tablets::AdvanceHandovers(Instant now) {
       continue;
     }
     if (replicas_.MayInstall(install->tablet)) {
-      Owner& owner = replicas_.Install<Owner>(std::move(*install), handover.earlier_members(),
-                                              handover.sealing_began());
+      Owner& owner = replicas_.Install<Owner>(std::move(*install), handover.past());
       if (!Planted("owner.takes_unknown_room_for_plenty")) peers_.TellRoom(owner);
       starting_.push_back(owner.ref());
       OnInstalled(owner);

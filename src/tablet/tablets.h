@@ -47,7 +47,7 @@ class Tablets {
   }
   void On(NodeId from, const Seal& seal);
   void On(NodeId from, const Sealed& sealed);
-  void On(NodeId from, const Install& install);
+  void On(NodeId from, Install install);
   void On(NodeId from, const KeyPull& pull) { donor_.OnKeyPull(from, pull); }
   void On(NodeId from, const KeyReply& reply) { key_puller_.OnReply(from, reply); }
   void On(NodeId from, const Probe& probe) { probes_.OnProbe(from, probe); }

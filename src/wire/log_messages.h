@@ -43,8 +43,8 @@ using EntryView = BasicEntry<std::string_view>;
 // Of one entry's records. The largest request makes a little over half of this.
 inline constexpr size_t kEntryBytesMax = size_t{16} << 20;
 // An owner orders another entry only while less than this is pending. It is enough to keep a 1 GB/s
-// link with a 2 ms round trip full, and little enough that a handover, which carries it all, stays
-// short.
+// link with a 2 ms round trip full, and little enough that a handover to a new member, which
+// carries it all, stays short.
 inline constexpr size_t kPendingBytesMax = size_t{2} << 20;
 // The handover of a merged tablet carries the logs of all its parts.
 inline constexpr size_t kTabletsPerMergeMax = 16;
@@ -93,7 +93,8 @@ struct Ack {
   RoomClaim granted;
   // A read is waiting, so the commit point should not be left for the next Append to carry.
   bool wants_commit = false;
-  // An Append did not follow on from `through`: send from there again.
+  // An Append did not follow on from `through`: send from there again. With no `through`, it is
+  // not installed, and lacks entries that the Install left out.
   bool gap = false;
   // As every Append said that it answers.
   bool can_wait = false;
@@ -183,11 +184,32 @@ struct Detour {
   GIMBAL_FIELDS(owner, member)
 };
 
+// A member has its log's entries from its commit point `after`, up to `through`.
+struct HeldEntries {
+  SlotRange slots;
+  Version after{};
+  Version through{};
+  GIMBAL_FIELDS(slots, after, through)
+};
+// In the order of their slots. Whoever tells none, as format 7 does, is sent whole logs.
+using Holdings = std::vector<HeldEntries>;
+
+// Entries that the receiver has already; see wire/abridged_log.h.
+struct Omission {
+  Version after{};
+  Version through{};
+  uint64_t digest = 0;
+  GIMBAL_FIELDS(after, through, digest)
+
+  bool Covers(Version version) const { return version > after && version <= through; }
+};
+
 // Owner of a proposal to the earlier members: serve no epoch before this one in these slots.
 struct Seal {
   TabletRef proposal;
   std::optional<Detour> detour;
-  GIMBAL_FIELDS(proposal, detour)
+  Holdings has;
+  GIMBAL_FIELDS(proposal, detour, has)
 };
 
 // A time for which a former member may still be answering reads.
@@ -212,7 +234,8 @@ struct LogTail {
   std::vector<Entry> pending;
   // Promises that it gave in that epoch, and those that the epoch was itself still waiting out.
   std::vector<OpenPromise> promises;
-  GIMBAL_FIELDS(slots, installed, commit, pending, promises)
+  std::optional<Omission> omitted;
+  GIMBAL_FIELDS(slots, installed, commit, pending, promises, omitted)
 
   bool Valid() const {
     return std::ranges::all_of(pending, [&](const Entry& e) { return slots.Contains(e.slot); });
@@ -244,7 +267,8 @@ struct Sealed {
   std::vector<LogTail> tails;
   LastWrites last_writes;
   std::optional<Detour> detour;
-  GIMBAL_FIELDS(proposal, tails, last_writes, detour)
+  Holdings has;
+  GIMBAL_FIELDS(proposal, tails, last_writes, detour, has)
 
   bool Valid() const { return Cover(tails, proposal.slots) && Fit(last_writes, proposal.slots); }
 };

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/marks.h"
+#include "wire/abridged_log.h"
 #include "wire/timing.h"
 
 namespace gimbal {
@@ -21,35 +22,40 @@ constexpr Duration kWarmingMax = 40ms;
 
 }  // namespace
 
-Handover::Handover(Context& context, Peers& peers, Tablet proposal)
+Handover::Handover(Context& context, Peers& peers, const Replicas& replicas, Tablet proposal)
     : context_(context),
       peers_(peers),
+      replicas_(replicas),
       proposal_(std::move(proposal)),
       began_(context.clock.Now()) {
   Mark("handover.began");
   for (const Membership& membership : proposal_.history) {
     for (const NodeId member : membership.members) {
-      if (!Includes(earlier_, member)) earlier_.push_back(member);
+      if (!Includes(past_.members, member)) past_.members.push_back(member);
     }
   }
   // They have no log to choose, but know the last writes, which spare most members a pull.
   if (proposal_.recovery == RecoveryStage::kAtCut) {
     for (const NodeId donor : proposal_.donors) {
-      if (!Includes(earlier_, donor)) earlier_.push_back(donor);
+      if (!Includes(past_.members, donor)) past_.members.push_back(donor);
     }
   }
   // This also opens the connections, outside the pause.
   peers_.PingSoon(proposal_.members);
-  peers_.PingSoon(earlier_);
+  peers_.PingSoon(past_.members);
 }
 
-void Handover::OnSealed(NodeId from, const Sealed& sealed) {
-  if (!Includes(earlier_, from)) return;
+void Handover::OnSealed(NodeId from, Sealed sealed) {
+  if (!Includes(past_.members, from) || answers_.contains(from)) return;
   CountDownPromises(context_.clock.Now());
-  const bool is_first = answers_.emplace(from, sealed.tails).second;
-  if (answers_.size() == earlier_.size()) awaits_detours_until_ = {};
-  if (is_first && !sealed.last_writes.empty() && !proposal_.filling.empty()) {
-    last_writes_.emplace(from, sealed.last_writes);
+  answers_[from] = std::move(sealed.tails);
+  if (const auto own = answers_.find(context_.self); own != answers_.end()) {
+    for (auto& [member, tails] : answers_) Restore(tails, own->second);
+  }
+  past_.holdings[from] = std::move(sealed.has);
+  if (answers_.size() == past_.members.size()) awaits_detours_until_ = {};
+  if (!sealed.last_writes.empty() && !proposal_.filling.empty()) {
+    last_writes_[from] = std::move(sealed.last_writes);
   }
 }
 
@@ -79,20 +85,29 @@ bool Handover::NeedsWarming(Instant now) const {
 bool Handover::MaySeal() const {
   const auto answered = [&](NodeId member) { return peers_.HasAnswered(member, began_); };
   return std::ranges::all_of(proposal_.members, answered) &&
-         (proposal_.history.empty() || std::ranges::any_of(earlier_, answered) ||
+         (proposal_.history.empty() || std::ranges::any_of(past_.members, answered) ||
           (proposal_.IsRecovering() && Planted("loss.covers_later_epochs")));
 }
 
 // An answer can be megabytes. It is lost, and not just slow, if a later ping's has got through.
 void Handover::SendSeals(Instant now) {
-  for (const NodeId member : earlier_) {
+  for (const NodeId member : past_.members) {
     if (answers_.contains(member)) continue;
     const auto [sent, first] = seals_sent_at_.emplace(member, now);
     const Instant overdue = sent->second + kSealPatience;
     if (!first && (now < overdue || !peers_.HasAnswered(member, overdue))) continue;
     sent->second = now;
-    context_.outbox.Send(member, Seal{ref()});
+    context_.outbox.Send(member, Seal{ref(), {}, member == context_.self ? Holdings() : has_});
   }
+}
+
+void Handover::AskForWholeLogs(Instant now) {
+  Mark("handover.asked_for_whole_logs");
+  has_.clear();
+  std::erase_if(answers_, [](const auto& answer) { return !AreWhole(answer.second); });
+  std::erase_if(last_writes_, [&](const auto& told) { return !answers_.contains(told.first); });
+  seals_sent_at_.clear();
+  SendSeals(now);
 }
 
 // One answer from each epoch is safe, but every member that answers is one whose promises need
@@ -112,7 +127,8 @@ bool Handover::TryDetours(const std::vector<LogTail>& chosen, Instant now) {
   std::set<NodeId> holders;
   for (const LogTail& tail : chosen) {
     for (const OpenPromise& promise : tail.promises) {
-      if (promise.remaining > kPromise + kPromiseMargin && Includes(earlier_, promise.holder)) {
+      if (promise.remaining > kPromise + kPromiseMargin &&
+          Includes(past_.members, promise.holder)) {
         holders.insert(promise.holder);
       }
     }
@@ -131,23 +147,25 @@ bool Handover::TryDetours(const std::vector<LogTail>& chosen, Instant now) {
 }
 
 std::optional<Install> Handover::Advance(Instant now) {
-  if (!sealing_began_) {
+  if (!past_.sealing_began) {
     warming_ = NeedsWarming(now);
     if (warming_ || !MaySeal()) return std::nullopt;
     Mark("handover.sealing");
-    sealing_began_ = now;
+    past_.sealing_began = now;
     const std::optional<ClusterClock::Time> time = context_.time.Now();
     sealed_at_ = time ? time->earliest : context_.clock.WallNow();
+    if (Includes(past_.members, context_.self)) has_ = replicas_.HeldIn(proposal_.slots);
   }
   SendSeals(now);
   const auto is_awaited = [&](NodeId member) { return WorthWaitingFor(member); };
-  if (detour_attempts_ == 0 ? std::ranges::any_of(earlier_, is_awaited)
+  if (detour_attempts_ == 0 ? std::ranges::any_of(past_.members, is_awaited)
                             : now < awaits_detours_until_) {
     return std::nullopt;
   }
   CountDownPromises(now);
   auto tails = ChooseLog(proposal_, answers_);
-  if (!tails || TryDetours(*tails, now)) return std::nullopt;
+  if (tails && !AreWhole(*tails)) AskForWholeLogs(now);
+  if (!tails || !AreWhole(*tails) || TryDetours(*tails, now)) return std::nullopt;
   Mark("handover.chose_a_log");
   LastWrites last_writes = ChooseLastWrites(*tails, answers_, last_writes_);
   return Install{ref(),           proposal_.members, std::move(*tails), std::move(last_writes),

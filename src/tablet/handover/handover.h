@@ -15,13 +15,12 @@ namespace gimbal {
 // log is chosen once for the epoch.
 class Handover {
  public:
-  Handover(Context& context, Peers& peers, Tablet proposal);
+  Handover(Context& context, Peers& peers, const Replicas& replicas, Tablet proposal);
 
   TabletRef ref() const { return {proposal_.slots, proposal_.epoch}; }
-  const Nodes& earlier_members() const { return earlier_; }
-  Instant sealing_began() const { return *sealing_began_; }
+  const Owner::Past& past() const { return past_; }
 
-  void OnSealed(NodeId from, const Sealed& sealed);
+  void OnSealed(NodeId from, Sealed sealed);
 
   // The last Advance() waited for memory, of which no message will tell.
   bool WasWarming() const { return warming_; }
@@ -34,20 +33,23 @@ class Handover {
   bool MaySeal() const;
   void CountDownPromises(Instant now);
   void SendSeals(Instant now);
+  void AskForWholeLogs(Instant now);
   bool TryDetours(const std::vector<LogTail>& chosen, Instant now);
   bool WorthWaitingFor(NodeId earlier) const;
 
   Context& context_;
   Peers& peers_;
+  const Replicas& replicas_;
   Tablet proposal_;
-  Nodes earlier_;
+  Owner::Past past_;
   Instant began_;
   bool warming_ = false;
-  std::optional<Instant> sealing_began_;
   WallMs sealed_at_ = 0;
   std::map<NodeId, Instant> seals_sent_at_;
   int detour_attempts_ = 0;
   Instant awaits_detours_until_;
+  // What its seals say that it has.
+  Holdings has_;
   SealAnswers answers_;
   // Of the answers that have any, and only if some member is new.
   std::map<NodeId, LastWrites> last_writes_;

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/marks.h"
+#include "wire/abridged_log.h"
 #include "wire/timing.h"
 
 namespace gimbal {
@@ -40,11 +41,7 @@ const LogTail& TailAt(const std::vector<LogTail>& tails, Slot slot) {
 }
 
 // Any of an epoch's logs is safe; the longest abandons no write that a client is waiting for.
-auto Length(const LogTail& tail) {
-  Version last = tail.commit;
-  for (const Entry& entry : tail.pending) last = std::max(last, entry.version);
-  return std::tuple(tail.installed, last, tail.commit);
-}
+auto Length(const LogTail& tail) { return std::tuple(tail.installed, LastOf(tail), tail.commit); }
 
 // For how long a second member of the chosen log's epoch has fresh promises out to those that were
 // not sealed. Nothing if no second member was sealed.
@@ -68,6 +65,7 @@ std::optional<Duration> FreshAtASecond(const Membership& epoch, const LogTail& c
 LogTail Narrow(const LogTail& tail, SlotRange piece, const SealAnswers& answers,
                std::optional<Duration> fresh_at_a_second) {
   LogTail narrow{.slots = piece, .installed = tail.installed, .commit = tail.commit};
+  narrow.omitted = tail.omitted;
   for (const Entry& entry : tail.pending) {
     if (piece.Contains(entry.slot) && !Planted("handover.drops_pending_entries")) {
       narrow.pending.push_back(entry);

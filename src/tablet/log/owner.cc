@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/marks.h"
+#include "wire/abridged_log.h"
 
 namespace gimbal {
 namespace {
@@ -23,20 +24,24 @@ size_t OverdraftMax(const MemoryPool& pool, SlotRange slots) {
 
 }  // namespace
 
-Owner::Owner(Context& context, SlotTable& slots, Install install, Nodes earlier,
-             Instant sealing_began)
+Owner::Owner(Context& context, SlotTable& slots, Install install, Past past)
     : Replica(context, slots, install),
       admission_(install.members.size(), OverdraftMax(context.pool, install.tablet.slots)),
       install_(std::move(install)),
-      earlier_(std::move(earlier)),
-      sealing_began_(sealing_began) {
+      past_(std::move(past)) {
   const Instant now = context.clock.Now();
   for (const NodeId member : members()) {
-    if (!Includes(earlier_, member)) earlier_.push_back(member);
+    if (!Includes(past_.members, member)) past_.members.push_back(member);
     if (member == context.self) continue;
     followers_.push_back({.node = member, .sent = last(), .hurried = last(), .waiting_since = now});
-    context.outbox.Send(member, *install_);
+    SendInstall(member);
   }
+}
+
+void Owner::SendInstall(NodeId to) {
+  Message install = *install_;
+  Abridge(std::get<Install>(install).tails, past_.holdings[to]);
+  context_.outbox.Send(to, install);
 }
 
 bool Owner::CanOrder() const {
@@ -126,6 +131,7 @@ void Owner::OnPong(NodeId from, Instant ping_sent_at) {
 
 void Owner::OnAck(NodeId from, const Ack& ack) {
   Follower* follower = Find(from);
+  if (ack.gap && ack.through == Version{}) past_.holdings.erase(from);
   if (follower == nullptr || ack.through > last() || EpochOf(ack.through) != ref().epoch) return;
   const Instant now = context_.clock.Now();
   admission_.OnRoom(NumberOf(*follower), ack.room);
@@ -207,12 +213,12 @@ void Owner::Commit() {
 
 void Owner::AnnounceStart() {
   Mark("owner.started");
-  handover_time_ = context_.clock.Now() - sealing_began_;
+  handover_time_ = context_.clock.Now() - *past_.sealing_began;
   for (const LogTail& tail : install_->tails) {
     if (tail.installed == Epoch{}) continue;  // No log, so nothing is known.
     Outcome outcome{.tablet = {tail.slots, ref().epoch}, .commit = tail.commit};
     for (const Entry& entry : tail.pending) outcome.inherited.push_back(entry.version);
-    for (const NodeId node : earlier_) context_.outbox.Send(node, outcome);
+    for (const NodeId node : past_.members) context_.outbox.Send(node, outcome);
   }
   install_.reset();
   context_.events.OnNews();
@@ -269,13 +275,8 @@ void Owner::Tick(Instant now) {
     const bool installed = follower.acked != Version{};
     if (!installed && follower.answered_ping_at < follower.waiting_since) continue;
     follower.waiting_since = now;
-    if (!installed) {
-      context_.outbox.Send(follower.node, *install_);
-    } else {
-      // Only what is new, so that a slow link is not sent everything twice. The answer tells of any
-      // gap.
-      SendEntries(follower);
-    }
+    // Only new entries, so that a slow link is not sent all twice. The answer tells of any gap.
+    installed ? SendEntries(follower) : SendInstall(follower.node);
   }
 }
 

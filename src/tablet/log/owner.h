@@ -6,6 +6,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -17,9 +18,13 @@ namespace gimbal {
 // The member that orders writes, and commits each when every backup has it.
 class Owner final : public Replica {
  public:
-  // `earlier` are the members of the epochs that this one succeeds, whose seals were sent at
-  // `sealing_began`.
-  Owner(Context& context, SlotTable& slots, Install install, Nodes earlier, Instant sealing_began);
+  // The members of the epochs that this one succeeds, and what those that were sealed have.
+  struct Past {
+    Nodes members;
+    std::map<NodeId, Holdings> holdings;
+    std::optional<Instant> sealing_began;
+  };
+  Owner(Context& context, SlotTable& slots, Install install, Past past);
 
   // False from when too much is uncommitted until half of that has committed, so that the writes
   // which wait are not all woken by every commit. Also false once the epoch's versions are used up.
@@ -83,6 +88,7 @@ class Owner final : public Replica {
   bool IsUpToDate(const Follower& follower) const;
   bool MustHurry(const Follower& follower) const;
   void OnGranted(size_t member, const RoomClaim& granted);
+  void SendInstall(NodeId to);
   void SendEntries(Follower& follower);
   bool BackupsHaveReaders() const;
   Version AckedByAll() const;
@@ -105,8 +111,7 @@ class Owner final : public Replica {
   bool draining_ = false;
   // Kept until the epoch starts, to be repeated.
   std::optional<Install> install_;
-  Nodes earlier_;
-  Instant sealing_began_;
+  Past past_;
   Duration handover_time_{};
 };
 

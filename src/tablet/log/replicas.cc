@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/marks.h"
+#include "wire/abridged_log.h"
 
 namespace gimbal {
 namespace {
@@ -48,6 +49,15 @@ const std::vector<TabletRef>& Replicas::SharedWith(NodeId node) const {
   static const std::vector<TabletRef> kNone;
   const auto found = Shared().find(node);
   return found == shared_.end() ? kNone : found->second;
+}
+
+Holdings Replicas::HeldIn(SlotRange slots) const {
+  Holdings held;
+  for (const Replica& one : Overlapping(slots)) {
+    const Version last = one.log().empty() ? one.commit() : one.log().entries().back().version;
+    held.push_back({one.ref().slots, one.commit(), last});
+  }
+  return held.empty() ? HoldingsOf(slots_.Tails(slots)) : held;
 }
 
 bool Replicas::SealBefore(const TabletRef& successor) {

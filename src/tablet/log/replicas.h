@@ -42,6 +42,9 @@ class Replicas {
   // The members of all of them, the shard itself too.
   auto Members() const { return std::views::keys(Shared()); }
 
+  // The entries that it has of these slots, sealed or not.
+  Holdings HeldIn(SlotRange slots) const;
+
   // Seals every replica of an earlier epoch that shares a slot with `successor`, and refuses such
   // epochs from now on. Returns whether there was any.
   bool SealBefore(const TabletRef& successor);
