@@ -18,7 +18,11 @@ class Bursts {
   }
 
   void BeginRead(Duration waited, Instant now) {
-    if (has_more_) return NoteWait(waited, now);
+    if (has_more_) {
+      NoteWait(waited, now);
+      if (!IsDeep()) allowance_ = 1 + put_off_ / kAllowanceTime;
+      return;
+    }
     last_was_deep_ = IsDeepSoFar();
     requests_ = bytes_ = 0;
     put_off_ = waited;

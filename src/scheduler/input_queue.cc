@@ -100,8 +100,8 @@ void InputQueue::Serve(Instant turn_began) {
     expects_short_until_ = now + kShortRequestsMemory;
   }
   if (has_read_at_once) Charge(kRanked, now - turn_began, 1);
-  const std::optional<Line> line = NextLine(has_read_at_once);
-  if (!line || WaitingIn(*line).in_order.empty()) return;
+  const std::optional<Line> line = NextLine(has_read_at_once, now);
+  if (!line || now < ReadyAt(*line)) return;
   turn_ = {*line, now, WeightOf(*line, now)};
   Read(*line, now);
 }
@@ -124,29 +124,39 @@ void InputQueue::Rest(Duration worked, double weight, Instant now) {
 
 Instant InputQueue::ReadyAt() const {
   if (size_ == 0) return Instant::max();
-  const size_t batches = waiting_[static_cast<size_t>(WorkClass::kBatch)].in_order.size();
-  return size_ == batches ? rest_ends_at_ : Instant{};
+  const Instant first =
+      std::min({ReadyAt(kRanked), ReadyAt(kShed), ReadyAt(kPipelines), ReadyAt(kBatches)});
+  return link_.IsLimited() && first <= clock_.Now() ? Instant{} : first;
 }
 
-InputQueue::Waiting& InputQueue::WaitingIn(Line line) {
+Instant InputQueue::ReadyAt(Line line) const {
+  const Waiting& waiting = waiting_[ClassOf(line)];
+  if (waiting.by_age.empty()) return Instant::max();
+  const Instant rested = line == kBatches ? rest_ends_at_ : Instant{};
+  if (!link_.IsLimited()) return rested;
+  if (line != kShed) return std::max(rested, link_.ServesAt());
+  return std::max(waiting.by_age.begin()->first + kRefusedAfter, link_.RefusesAt());
+}
+
+size_t InputQueue::ClassOf(Line line) {
   constexpr std::array kClasses{WorkClass::kShort, WorkClass::kShort, WorkClass::kPipelined,
                                 WorkClass::kBatch};
-  return waiting_[static_cast<size_t>(kClasses[line])];
+  return static_cast<size_t>(kClasses[line]);
 }
 
 double InputQueue::WeightOf(Line line, Instant now) {
   const Duration overdue = now - WaitingIn(line).by_age.begin()->first - kPatience;
   const auto [least, most] = kWeights[line];
+  // Reading a large write takes as much of the link as serving it, so refusals only get the rest.
+  if (line == kShed && link_.IsLimited()) return least;
   return std::clamp(least * std::exp2(Seconds(overdue) / Seconds(kDoublingTime)), least, most);
 }
 
-std::optional<InputQueue::Line> InputQueue::NextLine(bool has_read_at_once) {
+std::optional<InputQueue::Line> InputQueue::NextLine(bool has_read_at_once, Instant now) {
   std::optional<Line> next;
   for (const Line line : {kRanked, kShed, kPipelines, kBatches}) {
     virtual_times_[line] = std::max(virtual_times_[line], virtual_now_);
-    if (line == kBatches && rest_ends_at_ != Instant{}) continue;
-    const bool has_input =
-        !WaitingIn(line).in_order.empty() || (line == kRanked && has_read_at_once);
+    const bool has_input = now >= ReadyAt(line) || (line == kRanked && has_read_at_once);
     if (has_input && (!next || virtual_times_[line] < virtual_times_[*next])) next = line;
   }
   return next;
@@ -166,10 +176,14 @@ void InputQueue::Read(Line line, Instant now) {
     const auto next = waiting.in_order.lower_bound(top);
     Reader* reader = (next == waiting.in_order.end() ? waiting.in_order.begin() : next)->second;
     if (line == kShed) reader = waiting.by_age.begin()->second;
+    reader->is_refused_ = link_.IsLimited() && reader->class_ == WorkClass::kShort &&
+                          now >= reader->by_age_->first + kRefusedAfter;
+    if (reader->is_refused_) refuses_until_ = now + 2 * kRefusedAfter;
     Remove(*reader);
     reader->ReadInTurn(now - reader->queued_at_, now);
+    reader->is_refused_ = false;
     now = clock_.Now();
-  } while (line != kBatches && now < until && !waiting.in_order.empty());
+  } while (line != kBatches && now < until && now >= ReadyAt(line));
 }
 
 void InputQueue::CountRequests(WorkClass work, uint64_t count, Duration put_off) {

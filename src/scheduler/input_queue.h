@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "scheduler/link_budget.h"
 
 namespace gimbal {
 
@@ -27,6 +28,9 @@ inline constexpr std::array kWorkClassNames{"short", "pipelined", "batch"};
 //   then reads them by their clients' rank, which is the same at every server, so that some clients
 //   get all their answers in time. The others share a little of the time, the oldest input first.
 // - Each of those shares grows steeply when input has waited long, so that it is answered in 2 s.
+// - While the link is full, bytes are what is scarce. All input then waits for the LinkBudget, in
+// the
+//   same order, and short requests that it has not let in after kRefusedAfter are refused.
 class InputQueue {
  public:
   // Hosts take turns at the top, by the wall clock. Among one host's connections the oldest is
@@ -47,9 +51,12 @@ class InputQueue {
 
    protected:
     ~Reader() = default;
+    // During ReadInTurn(): what it reads must be refused.
+    bool IsRefused() const { return is_refused_; }
 
    private:
     friend class InputQueue;
+    bool is_refused_ = false;
     std::optional<WorkClass> class_;
     Instant queued_at_;
     std::map<Rank, Reader*>::iterator in_order_;
@@ -66,11 +73,14 @@ class InputQueue {
   // An auction's whole budget.
   static constexpr Duration kShedAfter = 10ms;
 
+  // Stock clients repeat what is refused, so a refusal comes as late as the bound of 2 s allows.
+  static constexpr Duration kRefusedAfter = 1200ms;
+
   explicit InputQueue(const Clock& clock) : clock_(clock) {}
 
   // If not, the caller reads at once and calls NoteReadAtOnce().
   bool MustQueue(WorkClass work, Instant now) const {
-    return overloaded_ || work == WorkClass::kBatch ||
+    return overloaded_ || link_.IsLimited() || work == WorkClass::kBatch ||
            (work == WorkClass::kPipelined && now < expects_short_until_);
   }
   void NoteReadAtOnce(WorkClass work, Instant arrived, Instant now);
@@ -89,6 +99,10 @@ class InputQueue {
   void CountRequests(WorkClass work, uint64_t count, Duration put_off);
   const Counts& counts() const { return counts_; }
   bool overloaded() const { return overloaded_; }
+  LinkBudget& link() { return link_; }
+  const LinkBudget& link() const { return link_; }
+  // Short requests have lately been refused, so a pipeline must not count on its share either.
+  bool IsRefusing(Instant now) const { return link_.IsLimited() && now < refuses_until_; }
   // When the oldest input that waits arrived, or Instant::max().
   Instant OldestInput() const;
 
@@ -101,14 +115,20 @@ class InputQueue {
   // What a turn can be given to. The first two are both of short requests.
   enum Line : uint8_t { kRanked, kShed, kPipelines, kBatches, kLines };
 
-  Waiting& WaitingIn(Line line);
+  static size_t ClassOf(Line line);
+  Waiting& WaitingIn(Line line) { return waiting_[ClassOf(line)]; }
+  // From when the line may be read: Instant{} if it need not wait, or Instant::max() if it is
+  // empty.
+  Instant ReadyAt(Line line) const;
   double WeightOf(Line line, Instant now);
-  std::optional<Line> NextLine(bool has_read_at_once);
+  std::optional<Line> NextLine(bool has_read_at_once, Instant now);
   void Rest(Duration worked, double weight, Instant now);
   void Charge(Line line, Duration took, double weight);
   void Read(Line line, Instant now);
 
   const Clock& clock_;
+  LinkBudget link_{clock_};
+  Instant refuses_until_;
   std::array<Waiting, kWorkClassNames.size()> waiting_;
   size_t size_ = 0;
   uint64_t added_ = 0;

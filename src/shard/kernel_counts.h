@@ -16,6 +16,10 @@ class KernelCounts {
   virtual uint16_t CountCoordinators() = 0;
   // Adds what its connections to other servers have carried and lost since the last call.
   virtual void TakeLinkCounts(LinkCountsByServer& counts) = 0;
+  // When a handover's log last got further on its way to a peer.
+  virtual Instant LogMovedAt() = 0;
+  // It is holding clients back, for its machine's link.
+  virtual bool IsLinkFull() = 0;
 };
 
 }  // namespace gimbal

@@ -152,7 +152,10 @@ void Reporter::SendReport(Instant now) {
   report.has_stopped = has_stopped_;
   report.pulled_in_vain_for = tablets_.PulledInVainFor();
   report.clock_ahead = context_.time.OwnError();
-  if (kernel_ != nullptr) report.coordinators_reached = kernel_->CountCoordinators();
+  if (kernel_ != nullptr) {
+    report.coordinators_reached = kernel_->CountCoordinators();
+    report.carries_a_handover = kernel_->LogMovedAt() > now - 1s;
+  }
   for (const Sweep sweep : kSweeps) {
     if (swept_at_[sweep] != Instant::min()) report.swept_ago[sweep] = now - swept_at_[sweep];
   }

@@ -280,11 +280,12 @@ uint16_t Session::ShardOf(Slot slot) const {
 }
 
 bool Session::IsRefusedForLateness(const Call& call, std::string& out) {
-  if (!deadlines_.HavePassed(services_.clock)) return false;
-  Mark("request.refused_behind_a_time_out");
+  if (!refuses_ && !deadlines_.HavePassed(services_.clock)) return false;
+  if (!refuses_) Mark("request.refused_behind_a_time_out");
   services_.run_queue.Charge({});
   Reply reply(out, call.protocol);
-  ReplyTryAgain(reply, kEarlierTimedOut);
+  // It is short, since it shares a full link with the answers.
+  ReplyTryAgain(reply, refuses_ ? "overloaded" : kEarlierTimedOut);
   return true;
 }
 

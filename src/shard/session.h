@@ -67,6 +67,8 @@ class Session final : private Requester, private RunQueue::Task {
 
   // Before Receive(): the transport has left that input unread for this long, to serve others.
   void NotePutOff(Duration time) { deadlines_.NotePutOff(time); }
+  // Until it is called again, requests on keys get TRYAGAIN and are not run.
+  void SetRefusing(bool refuses) { refuses_ = refuses; }
   // Not if its input is overdue already. Nor in the midst of a client's greeting, or its several
   // round trips would each wait a second.
   bool MayBePutOff() const;
@@ -74,6 +76,9 @@ class Session final : private Requester, private RunQueue::Task {
   bool IsMultiplexed() const { return client_.multiplexed; }
   uint64_t requests() const { return client_.requests; }
   uint64_t writes() const { return writes_; }
+  size_t RequestsUnanswered() const { return in_flight_.size(); }
+  // Of replies that wait for earlier ones.
+  size_t BytesQueued() const { return replies_.bytes(); }
 
   bool HasNamedAKey() const { return has_named_a_key_; }
   // Another thread can take a connection over in two cases, in which no order of its requests
@@ -196,6 +201,7 @@ class Session final : private Requester, private RunQueue::Task {
   WritePace pace_;
   uint64_t writes_ = 0;
   bool has_named_a_key_ = false;
+  bool refuses_ = false;
   // That of the last request, if it was a write that can wait, and later replies would wait for it.
   std::optional<Slot> unhurried_slot_;
   // Null until a request has had to wait, or was refused.

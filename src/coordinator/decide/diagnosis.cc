@@ -15,6 +15,8 @@ namespace {
 // since epochs are finite and each lengthens the history.
 constexpr Duration kStallTimeout = 3s;
 constexpr size_t kDoublingsMax = 8;
+// It has not stalled while logs are on their way, unless those are only being repeated.
+constexpr Duration kTransferTimeMax = 60s;
 
 // A member has stopped, and none of those that should be running has been heard since. If they have
 // crashed, an epoch without it would have nobody left to say that it never started.
@@ -91,8 +93,17 @@ bool IsOverdue(const Context& context, const Tablet& tablet) {
   const auto can_be_seated = [&](const auto& entry) {
     return entry.second.state == ServerState::kUp && context.reports.Hears(entry.first);
   };
-  return context.draft.Age(tablet) > kStallTimeout * (1 << doublings) &&
-         !context.IsStranded(tablet) &&
+  const auto any_sends = [&](const Nodes& nodes) {
+    return std::ranges::any_of(nodes, [&](NodeId node) {
+      const Report* report = context.reports.Latest(node);
+      return report != nullptr && report->carries_a_handover && context.reports.Hears(node.server);
+    });
+  };
+  const Duration age = context.draft.Age(tablet);
+  if (age <= kStallTimeout * (1 << doublings)) return false;
+  const bool is_moving = any_sends({tablet.Owner()}) ||
+                         std::ranges::any_of(tablet.history, any_sends, &Membership::members);
+  return (!is_moving || age > kTransferTimeMax) && !context.IsStranded(tablet) &&
          std::cmp_greater_equal(std::ranges::count_if(context.map().servers(), can_be_seated),
                                 kCopies);
 }

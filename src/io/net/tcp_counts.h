@@ -13,6 +13,13 @@ struct TcpCounts {
   // Segments of data sent, and those that had to be sent again. Both wrap around.
   uint32_t segments = 0;
   uint32_t segments_lost = 0;
+  uint64_t bytes_delivered = 0;
+  // For so long it had output, and the other end no room for it.
+  uint64_t reader_full_us = 0;
+  // At this moment.
+  uint32_t bytes_unsent = 0;
+  bool is_repeating = false;
+  Duration unheard_for{};
 };
 
 TcpCounts TcpCountsOf(const Socket& socket);

@@ -76,6 +76,20 @@ void Mesh::TakeLinkCounts(LinkCountsByServer& counts) {
   }
 }
 
+Instant Mesh::LogMovedAt() const {
+  Instant latest = Instant::min();
+  for (const auto& link : links_) latest = std::max(latest, link->log_moved_at());
+  return latest;
+}
+
+LinkBudget::Outputs Mesh::LookAtOutputs(uint64_t look) {
+  LinkBudget::Outputs outputs;
+  for (const auto& [peer, route] : routes_) {
+    if (route.in_use != nullptr && !peer.IsCoordinator()) route.in_use->LookAtOutput(look, outputs);
+  }
+  return outputs;
+}
+
 uint16_t Mesh::CountCoordinators() const {
   return std::ranges::count_if(routes_, [](const auto& entry) {
     const auto& [peer, route] = entry;

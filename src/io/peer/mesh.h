@@ -67,6 +67,10 @@ class Mesh final : public Outbox, private PeerLink::Owner {
 
   // Adds what the connections to servers have carried and lost since the last call.
   void TakeLinkCounts(LinkCountsByServer& counts);
+  // The latest of its connections'.
+  Instant LogMovedAt() const;
+  // See OutputWatch.
+  LinkBudget::Outputs LookAtOutputs(uint64_t look);
 
   // Those that have answered on a connection that is still open.
   uint16_t CountCoordinators() const;

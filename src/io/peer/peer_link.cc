@@ -124,6 +124,7 @@ void PeerLink::Flush() {
   if (closed_ || !stream_.Flush()) return Close();
   if (stream_.HasSent()) connecting_ = false;
   while (!queue_.empty() && handshake_.done() && stream_.Unsent() == 0) {
+    if (queue_.HoldsALog()) log_moved_at_ = flushed_at_;
     queue_.PopFrames(stream_.Output());
     if (!stream_.Flush()) return Close();
   }

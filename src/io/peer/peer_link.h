@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "io/net/output_watch.h"
 #include "io/net/stream.h"
 #include "io/net/tcp_counts.h"
 #include "io/peer/frame.h"
@@ -62,6 +63,8 @@ class PeerLink final : private Watcher {
   // Of what it has to send.
   Urgency urgency() const { return urgency_; }
   Instant flushed_at() const { return flushed_at_; }
+  // When a handover's log last got further in its queue.
+  Instant log_moved_at() const { return log_moved_at_; }
   // Closes it if it has taken too long to connect, or to shake hands.
   void CheckProgress(Instant now);
   bool IsOverdue(Instant now) const;
@@ -80,6 +83,9 @@ class PeerLink final : private Watcher {
   bool HasPeerClosed() { return stream_.socket().HasPeerClosed(); }
   // What it has carried and lost since the last call.
   LinkCounts TakeCounts();
+  void LookAtOutput(uint64_t look, LinkBudget::Outputs& outputs) {
+    output_watch_.Look(look, stream_, stream_.BytesSent() + stream_.Unsent() + queue_.bytes(), outputs);
+  }
 
  private:
   void OnReady(Readiness ready) override;
@@ -103,9 +109,11 @@ class PeerLink final : private Watcher {
   // The pieces that have come of a long message.
   std::string joined_;
   TcpCounts counted_;
+  OutputWatch output_watch_;
   Instant connect_by_;
   Instant open_by_;
   Instant flushed_at_;
+  Instant log_moved_at_ = Instant::min();
   NodeId peer_;
   Lane lane_ = Lane::kUrgent;
   Urgency urgency_ = Urgency::kCanWait;

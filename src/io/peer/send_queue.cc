@@ -29,7 +29,10 @@ std::optional<SendQueue::Subject> SendQueue::SubjectOf(const Message& message) {
 void SendQueue::Push(const Message& message) {
   const std::optional<Subject> subject = SubjectOf(message);
   if (bytes_ > kBytesMax || (subject && !subjects_.insert(*subject).second)) return;
-  std::string& encoded = waiting_.emplace_back(Waiting{.subject = subject}).encoded;
+  const bool is_log =
+      std::holds_alternative<Install>(message) || std::holds_alternative<Sealed>(message);
+  logs_ += is_log;
+  std::string& encoded = waiting_.emplace_back(Waiting{{}, subject, is_log}).encoded;
   encoded.reserve(EncodedBytes(message));
   EncodeMessage(message, encoded);
   bytes_ += encoded.size();
@@ -49,6 +52,7 @@ void SendQueue::PopFrames(std::string& out) {
     }
     if (first.subject) subjects_.erase(*first.subject);
     bytes_ -= first.encoded.size();
+    logs_ -= first.is_log;
     bytes_popped_ = 0;
     waiting_.pop_front();
   }

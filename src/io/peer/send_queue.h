@@ -26,6 +26,9 @@ class SendQueue {
 
   void Push(const Message& message);
   bool empty() const { return waiting_.empty(); }
+  // An Install or a Sealed.
+  bool HoldsALog() const { return logs_ > 0; }
+  size_t bytes() const { return bytes_ - bytes_popped_; }
 
   // Appends about one piece's worth of frames.
   void PopFrames(std::string& out);
@@ -37,6 +40,7 @@ class SendQueue {
   struct Waiting {
     std::string encoded;
     std::optional<Subject> subject;
+    bool is_log = false;
   };
 
   static std::optional<Subject> SubjectOf(const Message& message);
@@ -44,6 +48,7 @@ class SendQueue {
   std::deque<Waiting> waiting_;
   std::set<Subject> subjects_;
   size_t bytes_ = 0;
+  size_t logs_ = 0;
   // Of the first message.
   size_t bytes_popped_ = 0;
 };

@@ -6,6 +6,7 @@
 
 #include <tuple>
 
+#include "io/net/output_watch.h"
 #include "io/net/read_ahead.h"
 #include "node/server/callers.h"
 #include "node/server/client_port.h"
@@ -62,6 +63,10 @@ class ClientPort::Connection final : private Watcher,
   bool IsMultiplexed() const { return session_->IsMultiplexed(); }
   void WishToMove(uint16_t thread) { placement_->Wish(thread); }
 
+  void LookAtOutput(uint64_t look, LinkBudget::Outputs& outputs) {
+    output_watch_.Look(look, stream_, std::max(output_charged_, stream_.BytesSent()), outputs);
+  }
+
   bool resumed() const { return resumed_; }
 
   // Nothing if its replies must leave now. See Flush() of the port.
@@ -86,6 +91,7 @@ class ClientPort::Connection final : private Watcher,
       placement_->PassOn(*session_, stream_);
       return false;
     }
+    ChargeOutput();
     held_.NoteFlush(stream_.Unsent() > 0, now);
     const bool writable = std::exchange(writable_, false) || !stream_.Blocked();
     if (broken_ || (writable && !stream_.Flush()) || !MayStay(now)) return false;
@@ -158,7 +164,44 @@ class ClientPort::Connection final : private Watcher,
 
   WorkClass ClassOfWork() const {
     if (session_->IsBatch()) return WorkClass::kBatch;
-    return bursts_.IsDeep() ? WorkClass::kPipelined : WorkClass::kShort;
+    if (!bursts_.IsDeep()) return WorkClass::kShort;
+    // A pipeline that is read slowly only takes longer. Many callers' requests would all be late.
+    const InputQueue& unread = port_.unread_;
+    const bool may_be_refused = (unread.link().IsLimited() && session_->IsMultiplexed()) ||
+                                unread.IsRefusing(port_.TurnBegan());
+    return may_be_refused ? WorkClass::kShort : WorkClass::kPipelined;
+  }
+
+  // Input that may not be put off must not pass the link's budget by either.
+  bool MustRefuse() const {
+    return IsRefused() || (port_.unread_.IsRefusing(port_.TurnBegan()) &&
+                           session_->HasNamedAKey() && !MustQueue());
+  }
+
+  uint64_t BytesReplied() const {
+    return stream_.BytesSent() + stream_.Unsent() + session_->BytesQueued();
+  }
+
+  void ChargeOutput() {
+    LinkBudget& link = port_.link_budget();
+    const uint64_t due = BytesReplied() + session_->RequestsUnanswered() * link.UsualReplyBytes();
+    if (due > output_charged_) link.NoteReplies(due - std::exchange(output_charged_, due));
+  }
+
+  size_t RunOnAFullLink(std::string_view input) {
+    const bool refuses = MustRefuse();
+    const auto answers = [&] { return session_->requests() - session_->RequestsUnanswered(); };
+    const uint64_t answers_before = answers();
+    const uint64_t bytes_before = BytesReplied();
+    session_->SetRefusing(refuses);
+    const size_t taken = session_->Receive(input);
+    session_->SetRefusing(false);
+    const size_t replied = std::max(BytesReplied(), bytes_before) - bytes_before;
+    LinkBudget& link = port_.link_budget();
+    refuses ? link.NoteRefusals(taken, replied)
+            : link.NoteAnswers(answers() - answers_before, replied);
+    ChargeOutput();
+    return taken;
   }
 
   // A stranger may be a peer, and has little time to log in. Clients that have given up would use
@@ -235,7 +278,9 @@ class ClientPort::Connection final : private Watcher,
   }
 
   void Read(Stream::Consumer consume, Duration waited, Instant now) {
-    const size_t usual_max = session_->IsBatch() ? kBatchReadBytesMax : kReadBytesMax;
+    LinkBudget& link = port_.link_budget();
+    size_t usual_max = session_->IsBatch() ? kBatchReadBytesMax : kReadBytesMax;
+    if (link.IsLimited() && !MustRefuse()) usual_max = std::min(usual_max, link.ReadBytesMax());
     const uint64_t before = stream_.BytesMoved();
     bursts_.BeginRead(waited, now);
     const auto consume_unless_deep = [&](std::string_view input) -> size_t {
@@ -247,6 +292,7 @@ class ClientPort::Connection final : private Watcher,
     input_.ended =
         !stream_.Read(consume_unless_deep, std::max(usual_max, stream_.Unconsumed().size()));
     const size_t bytes = stream_.BytesMoved() - before;
+    link.NoteRequests(bytes);
     bursts_.EndRead(bytes, /*has_more=*/bytes >= usual_max && !input_.ended, LastArrival(), now);
   }
 
@@ -281,7 +327,8 @@ class ClientPort::Connection final : private Watcher,
     meters.BeginInput(std::min(LastArrival(), port_.TurnBegan() - put_off));
     session_->NotePutOff(put_off);
     const size_t unsent = stream_.Unsent();
-    const size_t taken = session_->Receive(input);
+    const size_t taken =
+        port_.link_budget().IsLimited() ? RunOnAFullLink(input) : session_->Receive(input);
     if (stream_.Unsent() > unsent) held_.NotePromptReply();
     meters.EndInput();
     const uint64_t requests = session_->requests() - before;
@@ -374,6 +421,8 @@ class ClientPort::Connection final : private Watcher,
   Bursts bursts_;
   const InputQueue::Rank rank_{HashOfHost(stream_.socket().PeerAddress()), ++port_.accepted_};
   ReadAhead read_ahead_;
+  OutputWatch output_watch_;
+  uint64_t output_charged_ = 0;
   // It is among the port's `woken_` or `gathering_`.
   bool woken_ = false;
   // The poller has said so since the last flush.

@@ -9,6 +9,8 @@ namespace gimbal {
 namespace {
 
 constexpr Duration kWarningInterval = 10s;
+// A system call for each, in one turn.
+constexpr size_t kOutputsSampledMax = 128;
 
 }  // namespace
 
@@ -75,6 +77,18 @@ void ClientPort::SpreadLoad(Instant now) {
   spread_->loads().Report(thread, total, memory.HasRoomForMoreConnections());
   spread_->loads().PlaceAll(thread, std::move(movable),
                             [](Connection& one, size_t to) { one.WishToMove(to); });
+}
+
+LinkBudget::Outputs ClientPort::LookAtOutputs(uint64_t look) {
+  LinkBudget::Outputs outputs;
+  // The set keeps its order, which has nothing to do with the clients' ranks.
+  size_t seen = 0;
+  for (const auto& connection : connections_) {
+    connection->LookAtOutput(look, outputs);
+    if (++seen == kOutputsSampledMax) break;
+  }
+  outputs.backlog_growth *= static_cast<double>(connections_.size()) / std::max(1.0, 1.0 * seen);
+  return outputs;
 }
 
 void ClientPort::Warn(std::string_view text) {

@@ -55,6 +55,9 @@ class ClientPort {
   void Flush(bool gathers, Duration tick);
 
   const InputQueue& input_queue() const { return unread_; }
+  LinkBudget& link_budget() { return unread_.link(); }
+  // See OutputWatch. Of many connections it takes a sample.
+  LinkBudget::Outputs LookAtOutputs(uint64_t look);
 
  private:
   class Connection;

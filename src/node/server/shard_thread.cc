@@ -186,8 +186,16 @@ void ShardThread::Turn() {
   clients_.Resume();
   shard_.FinishTurn(idle ? std::nullopt : std::optional(loop_.woke_at()), [this] { SendAll(); });
   mesh_.Tidy();
+  if (clients_.link_budget().IsDue(loop_.woke_at())) ReviewLink();
   if (shard_.map().version() != map_version_) FollowMap();
   if (map_version_ == 0) map_log_.NoteNoMap(loop_.Now());
+}
+
+void ShardThread::ReviewLink() {
+  const uint64_t look = ++link_reviews_;
+  clients_.link_budget().Review(shard_.tablets().peers().SharedQueueing(loop_.Now()), [&] {
+    return LinkBudget::Look{clients_.LookAtOutputs(look), mesh_.LookAtOutputs(look)};
+  });
 }
 
 void ShardThread::NoteCpuWait(Duration total) {
@@ -210,6 +218,11 @@ void ShardThread::OnMessage(NodeId from, const Message& message) {
 }
 
 void ShardThread::Send(NodeId to, const Message& message) {
+  if (const auto* append = std::get_if<Append>(&message)) {
+    for (const EntryView& entry : append->entries) {
+      clients_.link_budget().NoteEntries(entry.records.size());
+    }
+  }
   if (LaneOf(message) == Lane::kUrgent) return mesh_.Send(to, message);
   if (const ServerInfo* server = shard_.map().FindDialable(to.server)) {
     bulk_.Send(to, {server->host, server->BulkPort()}, message);

@@ -69,6 +69,7 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
  private:
   void Run(uint16_t index, const std::shared_ptr<Witness>& witness);
   void Turn();
+  void ReviewLink();
   void NoteCpuWait(Duration total);
   void FollowDeparture();
   void CloseDisk();
@@ -84,6 +85,8 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
   Duration CpuTime() override;
   uint16_t CountCoordinators() override { return mesh_.CountCoordinators(); }
   void TakeLinkCounts(LinkCountsByServer& counts) override { mesh_.TakeLinkCounts(counts); }
+  Instant LogMovedAt() override { return mesh_.LogMovedAt(); }
+  bool IsLinkFull() override { return clients_.link_budget().IsLimited(); }
 
   CoordinatorDirectory coordinators_;
   Resolver& resolver_;
@@ -99,6 +102,7 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
   ClientPort clients_;
   MapLog map_log_;
   const std::function<void(const ClusterMap&)> on_map_;
+  uint64_t link_reviews_ = 0;
   MapVersion map_version_ = 0;
   std::optional<Departure::Stage> stage_logged_;
   bool warned_of_contention_ = false;

@@ -36,6 +36,14 @@ Duration Peers::CongestionTick() const {
                     kCongestionTickMax);
 }
 
+Duration Peers::SharedQueueing(Instant now) const {
+  Duration least = peers_.empty() ? Duration{} : kSuspicion;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.answered_ping_at > now - kSuspicion) least = std::min(least, peer.queueing);
+  }
+  return least;
+}
+
 void Peers::Need(const Nodes& nodes) {
   for (const NodeId node : nodes) {
     if (node != context_.self) peers_[node].needed = true;
@@ -158,7 +166,8 @@ void Peers::OnPong(NodeId from, const Pong& pong) {
   peer.room = pong.room;
   peer.round_trip = std::max(round_trip, peer.round_trip * 7 / 8);
   peer.least_round_trip = std::min(round_trip, peer.least_round_trip + kLeastRisesByPing);
-  queueing_.Note(round_trip - peer.least_round_trip);
+  peer.queueing = round_trip - peer.least_round_trip;
+  queueing_.Note(peer.queueing);
   if (peer.list_withheld && peer.answered_ping_at >= peer.long_list_sent_at) {
     peer.ping_soon = any_ping_soon_ = true;
   }

@@ -46,6 +46,9 @@ class Peers {
   std::vector<ServersApart> PeersApart() const;
   // How far apart the packets on each link should be, by the time that pings spend in queues.
   Duration CongestionTick() const;
+  // The least time that the latest ping to any peer spent in queues, which is the part that they
+  // share. Peers that have stopped answering do not count.
+  Duration SharedQueueing(Instant now) const;
   // Adds the pings that have been answered since the last call.
   void TakeLinkCounts(LinkCountsByServer& counts);
 
@@ -58,6 +61,8 @@ class Peers {
     Duration round_trip{};
     // It rises slowly, in case the link itself has become longer.
     Duration least_round_trip = 1h;
+    // Of its latest answer, beyond that.
+    Duration queueing{};
     // When it was last sent a ping that listed many tablets.
     Instant long_list_sent_at = Instant::min();
     // The last ping listed none, because that one was still unanswered.
