@@ -15,7 +15,7 @@ from pathlib import Path
 from . import (auctions, broken_move, bulk, comeback, connections, disk, failover, handover, hostile, hot_key,
                libraries, loader, memory, move, overload, priority_pulls, saturation, share, silence, steady,
                tls, transfer, writes, zone_loss)
-from . import changes, commands, gateways, reconnect
+from . import changes, commands, gateways, reconnect, surge
 from .bad_day import days, one_machine as bad_day
 from .fleet import one_machine as fleet
 from .rig import table
@@ -34,6 +34,7 @@ BENCHMARKS = {
     "saturation": saturation,
     "connections": connections,
     "overload": overload,
+    "surge": surge,
     "loader": loader,
     "hostile": hostile,
     "hot-key": hot_key,

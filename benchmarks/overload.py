@@ -59,18 +59,19 @@ def define(parser: argparse.ArgumentParser) -> None:
 
 @contextlib.contextmanager
 def with_costly_packets(args: argparse.Namespace, cores: Cores, folder: Path,
-                        microseconds: int) -> Iterator[Cluster]:
+                        microseconds: int, kind: type[Cluster] = Cluster,
+                        gateways: bool = False) -> Iterator[Cluster]:
     library = (folder / f"packet_cost_{microseconds}.so").resolve()
     subprocess.run(["gcc", "-O2", "-shared", "-fPIC",
                     f"-DPACKET_NS={microseconds * 1000}", "-o", library,
                     Path(__file__).parent / "rig/packet_cost.c"], check=True)
 
-    def kind(*shape: Any) -> Cluster:
-        cluster = Cluster(*shape)
+    def costly(*shape: Any) -> Cluster:
+        cluster = kind(*shape)
         cluster.environment["LD_PRELOAD"] = str(library)
         return cluster
 
-    with gimbal_cluster(args, cores, folder, "1G", kind=kind) as cluster:
+    with gimbal_cluster(args, cores, folder, "1G", kind=costly, gateways=gateways) as cluster:
         yield cluster
 
 

@@ -29,6 +29,8 @@ void WriteCaughtByAHandoverIsAnswered(Story& s) {
 }
 
 void HandoverSendsOnlyWhatAMemberLacks(Story& s) {
+  s.See("SET k old", "+OK");
+  s.RunFor(200ms);
   const Tablet before = s.tablet();
   const auto acks = s.Lose<Ack>(From(before.members[2]));
   const std::string value(2000, 'v');
@@ -40,6 +42,7 @@ void HandoverSendsOnlyWhatAMemberLacks(Story& s) {
 
   std::map<NodeId, size_t> copies_sent;
   const auto count = [&](const Envelope& envelope, const auto& message) {
+    if (envelope.to == envelope.from) return;
     size_t copies = 0;
     for (const LogTail& tail : message.tails) {
       for (const Entry& entry : tail.pending) copies += entry.records.size() / value.size();

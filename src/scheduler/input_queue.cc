@@ -178,7 +178,6 @@ void InputQueue::Read(Line line, Instant now) {
     if (line == kShed) reader = waiting.by_age.begin()->second;
     reader->is_refused_ = link_.IsLimited() && reader->class_ == WorkClass::kShort &&
                           now >= reader->by_age_->first + kRefusedAfter;
-    if (reader->is_refused_) refuses_until_ = now + 2 * kRefusedAfter;
     Remove(*reader);
     reader->ReadInTurn(now - reader->queued_at_, now);
     reader->is_refused_ = false;

@@ -101,8 +101,6 @@ class InputQueue {
   bool overloaded() const { return overloaded_; }
   LinkBudget& link() { return link_; }
   const LinkBudget& link() const { return link_; }
-  // Short requests have lately been refused, so a pipeline must not count on its share either.
-  bool IsRefusing(Instant now) const { return link_.IsLimited() && now < refuses_until_; }
   // When the oldest input that waits arrived, or Instant::max().
   Instant OldestInput() const;
 
@@ -128,7 +126,6 @@ class InputQueue {
 
   const Clock& clock_;
   LinkBudget link_{clock_};
-  Instant refuses_until_;
   std::array<Waiting, kWorkClassNames.size()> waiting_;
   size_t size_ = 0;
   uint64_t added_ = 0;

@@ -15,12 +15,19 @@ constexpr Duration kQueueingMax = 8ms;
 constexpr int kStrainedClientsMin = 3;
 constexpr int kStrainedPeersMin = 2;
 
-// One is a burst.
-constexpr int kTimesFullToLimit = 2;
+// Lost packets strain connections too, but leave no growing backlog.
+constexpr Duration kBacklogToLimit = 30ms;
+constexpr double kKeptUpWithin = 0.2;
+
+// If deep cuts drain nothing for longer than TCP's first timeout, the trouble is not the shard's.
+constexpr double kShareOfDeepCuts = 0.4;
+constexpr int kCutsInVainMax = 16;
+constexpr Duration kRestAfterCutsInVain = 2s;
+
+constexpr Duration kRefusingTime = 2s;
 
 // Of the capacity. While the link stays full it is still delivering, so a deep cut costs nothing,
 // and drains what a surge has left in the sockets.
-constexpr double kShareAfterACut = 0.9;
 constexpr double kShareMin = 0.2;
 constexpr double kCut = 0.9;
 // For each review. The capacity may have been misjudged, or have grown.
@@ -34,7 +41,7 @@ constexpr double kWeight = 0.25;
 constexpr double kCapacityMin = 50e3;
 
 // At most, of each direction. A refused write is as long as one that is served, and comes again.
-constexpr double kRefusedInputShare = 0.4;
+constexpr double kRefusedInputShare = 0.5;
 constexpr double kRefusalsShare = 0.2;
 constexpr double kAnswersRemembered = 64;
 
@@ -62,6 +69,7 @@ void LinkBudget::Charge(Account& account, double bytes) {
 }
 
 void LinkBudget::NoteRefusals(size_t read, size_t replied) {
+  refuses_until_ = clock_.Now() + kRefusingTime;
   Charge(refusals_, std::max(static_cast<double>(read) / kRefusedInputShare,
                              static_cast<double>(replied) / kRefusalsShare));
 }
@@ -84,24 +92,50 @@ void LinkBudget::Review(Duration queueing, absl::FunctionRef<Look()> look) {
   const double written = std::exchange(out_.bytes, 0);
   const bool queues = queueing > kQueueingMax;
   const Look seen = queues || IsLimited() ? look() : Look{};
-  const double delivered = written - seen.clients.backlog_growth - seen.peers.backlog_growth;
-  Adjust(queues && IsBackedUp(seen), std::max({delivered, read, kCapacityMin * seconds}) / seconds);
+  const double growth = seen.clients.backlog_growth + seen.peers.backlog_growth;
+  const double delivered = written - growth;
+  backlog_ = queues ? std::max(backlog_ + growth, 0.0) : 0;
+  const double carried = std::max({delivered / seconds, read / seconds, kCapacityMin});
+  if (!queues || !IsBackedUp(seen)) {
+    if (IsLimited()) Raise(queues);
+  } else if (IsLimited()) {
+    Cut(carried, /*kept_up=*/std::abs(growth) <= kKeptUpWithin * written);
+  } else if (backlog_ >= carried * Seconds(kBacklogToLimit) && now >= unlimited_until_) {
+    capacity_ = carried;
+    rate_ = capacity_ * kCut;
+  }
   static const bool debug = getenv("OVDEBUG");  // DEBUG
   if (debug && (queues || IsLimited())) fprintf(stderr, "L %.3f q%5.1f cl %d/%d pe %d/%d rd %.2f wr %.2f dl %.2f cap %.2f rate %.2f\n", Seconds(now.time_since_epoch()), Seconds(queueing)*1e3, seen.clients.strained, seen.clients.active, seen.peers.strained, seen.peers.active, read/seconds/1e6, written/seconds/1e6, delivered/seconds/1e6, capacity_/1e6, rate_/1e6);  // DEBUG
 }
 
-void LinkBudget::Adjust(bool is_full, double delivered_rate) {
-  times_full_ = is_full ? times_full_ + 1 : 0;
-  if (is_full) {
-    if (!IsLimited() && times_full_ < kTimesFullToLimit) return;
-    capacity_ = IsLimited() ? std::lerp(capacity_, delivered_rate, kWeight) : delivered_rate;
-    rate_ = capacity_ * std::max(std::pow(kCut, times_full_), kShareMin);
-  } else if (rate_ > capacity_ * kShareWithoutLimit) {
-    capacity_ = rate_ = usual_reply_bytes_ = 0;
+// A link that has carried just what it was given may well carry more.
+void LinkBudget::Cut(double carried, bool kept_up) {
+  const double share = rate_ / capacity_;
+  if (!kept_up || carried > capacity_) capacity_ = std::lerp(capacity_, carried, kWeight);
+  rate_ = capacity_ * std::clamp(share * kCut, kShareMin, kCut);
+  cuts_in_vain_ = share < kShareOfDeepCuts && carried < 2 * rate_ ? cuts_in_vain_ + 1 : 0;
+  if (cuts_in_vain_ < kCutsInVainMax) return;
+  unlimited_until_ = reviewed_at_ + kRestAfterCutsInVain;
+  Lift();
+}
+
+void LinkBudget::Raise(bool queues) {
+  cuts_in_vain_ = 0;
+  const double share = rate_ / capacity_;
+  if (share < kCut) {
+    rate_ = queues ? rate_ * kQuickGrowth : capacity_ * kCut * kGrowth;
   } else {
-    const double growth = rate_ > capacity_ * kShareOfQuickGrowth ? kQuickGrowth : kGrowth;
-    rate_ = std::max(rate_ * growth, capacity_ * kShareAfterACut);
+    rate_ *= share > kShareOfQuickGrowth ? kQuickGrowth : kGrowth;
   }
+  if (share < kShareWithoutLimit) return;
+  // While some are refused, stale requests would be served, and fill it again.
+  if (!IsRefusing(reviewed_at_)) Lift();
+}
+
+void LinkBudget::Lift() {
+  capacity_ = rate_ = backlog_ = usual_reply_bytes_ = 0;
+  cuts_in_vain_ = 0;
+  refuses_until_ = {};
 }
 
 }  // namespace gimbal

@@ -59,6 +59,8 @@ class LinkBudget {
   void Review(Duration queueing, absl::FunctionRef<Look()> look);
 
   bool IsLimited() const { return rate_ > 0; }
+  // It is limited, and requests have lately been refused.
+  bool IsRefusing(Instant now) const { return now < refuses_until_; }
   // While it is limited: from when another read may be served, or refused, and how long it may be.
   Instant ServesAt() const { return std::max(in_.paid_at, out_.paid_at); }
   Instant RefusesAt() const { return std::max(in_.paid_at, refusals_.paid_at); }
@@ -76,15 +78,20 @@ class LinkBudget {
     if (IsLimited() && bytes > 0) Charge(account, static_cast<double>(bytes));
   }
   void Charge(Account& account, double bytes);
-  void Adjust(bool is_full, double delivered_rate);
+  void Cut(double carried, bool kept_up);
+  void Raise(bool queues);
+  void Lift();
 
   const Clock& clock_;
   Account in_;
   Account out_;
   Account refusals_;
   Instant reviewed_at_;
-  // How many reviews in a row have found it full.
-  int times_full_ = 0;
+  Instant refuses_until_;
+  Instant unlimited_until_;
+  // What has built up in the sockets since the pings began to queue.
+  double backlog_ = 0;
+  int cuts_in_vain_ = 0;
   // In bytes a second. Both are 0 while there is no limit.
   double capacity_ = 0;
   double rate_ = 0;

@@ -128,6 +128,12 @@ class Network:
         self.router.run("tc", "qdisc", "replace", "dev", f"to-{name}", "root", "tbf",
                         "rate", f"{megabits}mbit", "burst", "64k", "latency", "100ms")
 
+    def cap(self, name, megabits):
+        """Limits the host's link both ways, behind queues of about 30 ms."""
+        for host, device in (self.router, f"to-{name}"), (self.hosts[name], "eth0"):
+            host.run("tc", "qdisc", "replace", "dev", device, "root", "tbf",
+                     "rate", f"{megabits}mbit", "burst", "64k", "latency", "20ms")
+
     def lose(self, name, percent):
         """Drops that share of the packets that the host sends, at random."""
         self.router.run("nft", "-f", "-", input=f"add rule ip faults forward ip saddr "

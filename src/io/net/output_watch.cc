@@ -10,7 +10,8 @@ constexpr Duration kUnheardMax = 400ms;
 
 }  // namespace
 
-void OutputWatch::Look(uint64_t look, Stream& stream, uint64_t written, LinkBudget::Outputs& outputs) {
+void OutputWatch::Look(uint64_t look, Stream& stream, uint64_t written,
+                       LinkBudget::Outputs& outputs) {
   const TcpCounts now = TcpCountsOf(stream.socket());
   const TcpCounts before = std::exchange(counts_, now);
   const uint64_t written_before = std::exchange(written_, written);

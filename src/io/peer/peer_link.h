@@ -84,7 +84,8 @@ class PeerLink final : private Watcher {
   // What it has carried and lost since the last call.
   LinkCounts TakeCounts();
   void LookAtOutput(uint64_t look, LinkBudget::Outputs& outputs) {
-    output_watch_.Look(look, stream_, stream_.BytesSent() + stream_.Unsent() + queue_.bytes(), outputs);
+    output_watch_.Look(look, stream_, stream_.BytesSent() + stream_.Unsent() + queue_.bytes(),
+                       outputs);
   }
 
  private:

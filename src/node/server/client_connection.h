@@ -129,6 +129,8 @@ class ClientPort::Connection final : private Watcher,
   // request leaves so much behind.
   static constexpr size_t kIdleBytesMax = size_t{64} * 1024;
 
+  static constexpr Duration kRefusingTimeMax = 2s;
+
   struct Input {
     // Whole requests may be waiting in the stream.
     bool stalled = false;
@@ -165,17 +167,26 @@ class ClientPort::Connection final : private Watcher,
   WorkClass ClassOfWork() const {
     if (session_->IsBatch()) return WorkClass::kBatch;
     if (!bursts_.IsDeep()) return WorkClass::kShort;
-    // A pipeline that is read slowly only takes longer. Many callers' requests would all be late.
-    const InputQueue& unread = port_.unread_;
-    const bool may_be_refused = (unread.link().IsLimited() && session_->IsMultiplexed()) ||
-                                unread.IsRefusing(port_.TurnBegan());
+    // A pipeline that is read slowly only takes longer, so it is refused only once others are. Many
+    // callers' requests would all be late.
+    const LinkBudget& link = port_.link_budget();
+    const bool may_be_refused =
+        link.IsLimited() && (session_->IsMultiplexed() || link.IsRefusing(port_.TurnBegan()));
     return may_be_refused ? WorkClass::kShort : WorkClass::kPipelined;
   }
 
   // Input that may not be put off must not pass the link's budget by either.
   bool MustRefuse() const {
-    return IsRefused() || (port_.unread_.IsRefusing(port_.TurnBegan()) &&
+    return IsRefused() || (port_.link_budget().IsRefusing(port_.TurnBegan()) &&
                            session_->HasNamedAKey() && !MustQueue());
+  }
+
+  // Refusals go on until the socket is empty, since what waited at the client is as old. If that
+  // does not come, only a new connection rids the link of a backlog that nobody waits for.
+  void FollowRefusals(Instant now) {
+    if (!IsRefused() || !bursts_.has_more()) return refused_since_.reset();
+    refused_since_ = refused_since_.value_or(now);
+    broken_ |= now - *refused_since_ > kRefusingTimeMax;
   }
 
   uint64_t BytesReplied() const {
@@ -212,8 +223,9 @@ class ClientPort::Connection final : private Watcher,
   }
 
   void Queue(bool is_rest_of_burst) {
-    port_.unread_.Add(*this, ClassOfWork(), rank_,
-                      is_rest_of_burst ? bursts_.since() : port_.loop_.woke_at());
+    Instant since = is_rest_of_burst ? bursts_.since() : port_.loop_.woke_at();
+    if (refused_since_) since = *refused_since_ - InputQueue::kRefusedAfter;
+    port_.unread_.Add(*this, ClassOfWork(), rank_, since);
   }
 
   void AskToGoOn() {
@@ -246,6 +258,7 @@ class ClientPort::Connection final : private Watcher,
     } else {
       Read(receive, waited, now);
     }
+    FollowRefusals(now);
     Recount();
     AskForFlush();
   }
@@ -423,6 +436,7 @@ class ClientPort::Connection final : private Watcher,
   ReadAhead read_ahead_;
   OutputWatch output_watch_;
   uint64_t output_charged_ = 0;
+  std::optional<Instant> refused_since_;
   // It is among the port's `woken_` or `gathering_`.
   bool woken_ = false;
   // The poller has said so since the last flush.
