@@ -281,11 +281,15 @@ uint16_t Session::ShardOf(Slot slot) const {
 
 bool Session::IsRefusedForLateness(const Call& call, std::string& out) {
   if (!refuses_ && !deadlines_.HavePassed(services_.clock)) return false;
-  if (!refuses_) Mark("request.refused_behind_a_time_out");
   services_.run_queue.Charge({});
   Reply reply(out, call.protocol);
-  // It is short, since it shares a full link with the answers.
-  ReplyTryAgain(reply, refuses_ ? "overloaded" : kEarlierTimedOut);
+  if (refuses_) {
+    // It is short, since it shares a full link with the answers.
+    reply.Error("TRYAGAIN 1000 overloaded");
+    return true;
+  }
+  Mark("request.refused_behind_a_time_out");
+  ReplyTryAgain(reply, kEarlierTimedOut);
   return true;
 }
 

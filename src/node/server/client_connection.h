@@ -130,6 +130,8 @@ class ClientPort::Connection final : private Watcher,
   static constexpr size_t kIdleBytesMax = size_t{64} * 1024;
 
   static constexpr Duration kRefusingTimeMax = 2s;
+  // Gimbal's client heeds a refusal's hint, but takes a long silence for a fault, and asks others.
+  static constexpr Duration kMultiplexedRefusedAfter = 100ms;
 
   struct Input {
     // Whole requests may be waiting in the stream.
@@ -224,6 +226,9 @@ class ClientPort::Connection final : private Watcher,
 
   void Queue(bool is_rest_of_burst) {
     Instant since = is_rest_of_burst ? bursts_.since() : port_.loop_.woke_at();
+    if (session_->IsMultiplexed() && port_.link_budget().IsLimited()) {
+      since -= InputQueue::kRefusedAfter - kMultiplexedRefusedAfter;
+    }
     if (refused_since_) since = *refused_since_ - InputQueue::kRefusedAfter;
     port_.unread_.Add(*this, ClassOfWork(), rank_, since);
   }
