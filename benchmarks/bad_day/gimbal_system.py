@@ -60,7 +60,7 @@ class Gimbal(System):
             "--listen-client-urls", etcd, "--advertise-client-urls", etcd,
             "--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer,
             "--initial-cluster", f"default={peer}")
-        self.machine.launch("coordinator", GIMBAL, "coordinator", "--name", "c1", "--etcd", etcd,
+        self.machine.launch("coordinator", GIMBAL, "coordinator", "--name", "c1", "--grace-ms", 3000, "--etcd", etcd,
                             *self._listen_flags(self._control_port))
         await_start(lambda: self.api.call("status"), "the coordinator")
 

@@ -71,7 +71,7 @@ class Run:
         """Plays them without a break. Returns for each whether its rate was borne."""
         machine = self.machine
         if machine.is_control:
-            self.system.begin_event()
+            pass
         start = self.meeting.next_second() + WARM_UP_SECONDS
         bidders = (Bidders(machine, self.settings, steps[0][1], start, reads_back)
                    if machine.is_client else None)

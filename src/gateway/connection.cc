@@ -6,6 +6,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/knob.h"
 #include "base/bytes.h"
 
 namespace gimbal::gateway {
@@ -167,7 +168,7 @@ void Connection::ReviewReadAhead() {
 
 bool Connection::FinishTurn(Instant now) {
   if (services_.handover && !broken_ && !draining_since_) HandOver(now);
-  if (broken_ || !stream_.Flush() || !MayStay(now)) return false;
+  if (broken_ || (!(Knob(4) && !session_->Idle() && stream_.Unsent() < 64) && !stream_.Flush()) || !MayStay(now)) return false;
   session_->NoteFlushed();
   // Its transaction may have ended, and it must not begin another.
   if (services_.sessions.IsStopping() && !draining_since_) Drain(now);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/knob.h"
 #include "base/check.h"
 
 namespace gimbal::gateway {
@@ -93,6 +94,11 @@ void Worker::Turn() {
   const Instant now = loop_.Now();
   // Input gets as much time as replies took, or large replies would starve it.
   const Instant wake_at = std::min({now + sleep, services_.unread.ReadyAt(), spread_at_});
+  if (Knob(6) && services_.woken.empty()) {
+    static thread_local Instant next;
+    if (now < next && !loop_.Behind()) usleep((next - now) / 1us);
+    if (now >= next || !loop_.Behind()) next = loop_.Now() + Knob(6) * 1us;
+  }
   loop_.Poll(services_.woken.empty() && sessions_.costly.empty() ? wake_at : Instant{},
              std::max(kInputTimeMin, now - began));
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/knob.h"
 #include "base/error_codes.h"
 #include "base/marks.h"
 #include "base/once.h"
@@ -203,11 +204,19 @@ void Pipeline::Flush() {
 
 bool Pipeline::Release() {
   const Instant now = environment_.now();
-  const Instant until = window_.ClosedUntil({.unanswered_reads = reads_released_ - reads_passed_,
+  Instant until = window_.ClosedUntil({.unanswered_reads = reads_released_ - reads_passed_,
                                              .unanswered_writes = writes_released_,
                                              .held_bytes = gathered_.size(),
                                              .holds_a_read = holds_a_read_},
                                             remote_.all().queueing().usual());
+  if (settings_.carries_many && !remote_.is_home() && gathered_.size() < 32768) {
+    const int64_t k = Knob(holds_a_read_ ? 0 : 1);
+    const Duration usual = remote_.all().queueing().usual();
+    const Duration q = holds_a_read_ ? usual : std::max(usual, window_.queueing());
+    if (k < 0) until = Instant::min();
+    if (k >= 100) until = window_.sent_at() + k * 1us;
+    else if (k > 0) until = std::max(until, window_.sent_at() + std::min<Duration>(q * k, holds_a_read_ ? 25ms : 35ms));
+  }
   if (settings_.gathers && now < until) {
     window_opens_.SetNoLaterThan(until);
     return false;

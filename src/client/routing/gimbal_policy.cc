@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/knob.h"
 #include "client/resp_writer.h"
 #include "client/routing/copy_chooser.h"
 #include "client/routing/hedging.h"
@@ -162,7 +163,7 @@ class GimbalPolicy final : public NamingPolicy {
     const bool is_first = !request.progress.finished && request.progress.retries == 0;
     if (is_first && request.IsWrite() && !request.is_large) write_timer_.NoteAnswer(round_trip);
     if (!is_first) return;
-    if (from.speed().Queueing(round_trip) <= kTimelyQueueingMax) {
+    if (from.speed().Queueing(round_trip) <= std::max(kTimelyQueueingMax, Knob(7) * from.all().queueing().usual())) {
       budget_.NoteTimely();
     } else if (is_timed) {
       budget_.NoteLate();

@@ -8,6 +8,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "base/knob.h"
 #include "base/marks.h"
 #include "base/once.h"
 #include "client/command_kinds.h"
@@ -90,6 +91,7 @@ bool Router::Submit(const Operation& operation, Client::Callback done, Client::H
   request.done = std::move(done);
   request.has_room = std::move(has_room);
   request.progress.refusal = operation.refusal;
+  if (Knob(8) && options_.carries_many && request.IsWrite() && ready() && !routes_.Of(request.slot).empty() && !routes_.Of(request.slot).front().remote->is_near()) request.progress.refusal = "ERR far";
   if (IsRefused(request, now)) return true;
   if (policy_->chooses_together() && ready()) {
     // Also for a write, so that the reads are placed before its connection is flushed.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/knob.h"
 #include "base/marks.h"
 
 namespace gimbal::coordination {
@@ -372,6 +373,7 @@ void FailureDetector::ReviewLimp(ServerId id, const SpeedEvidence& latest, size_
     return events_.Add("server", "{} is no longer limping", name);
   }
   Mark("coordinator.found_a_limp");
+  if (Knob(10)) return;
   limping_.insert(id);
   evidence.limps = unchanged_for < kLimpCountsFor * evidence.limps ? evidence.limps + 1 : 1;
   events_.Add("server",

@@ -6,6 +6,7 @@
 
 #include <tuple>
 
+#include "base/knob.h"
 #include "io/net/output_watch.h"
 #include "io/net/read_ahead.h"
 #include "node/server/callers.h"
@@ -75,7 +76,7 @@ class ClientPort::Connection final : private Watcher,
     if (!is_short || input_.stalled || broken_) return std::nullopt;
     if (gathers && session_->ExpectsRepliesSoon() && held_.Gathers(bursts_.put_off(), now))
       return Instant{};
-    const bool only_awaits_peers = session_->IsMultiplexed() && !session_->Idle() &&
+    const bool only_awaits_peers = session_->IsMultiplexed() && (Knob(9) || !session_->Idle()) &&
                                    session_->Ready() && !input_.ended && !IsQueued() &&
                                    !bursts_.has_more();
     return only_awaits_peers ? held_.NextTick(tick, now) : std::nullopt;
@@ -348,6 +349,7 @@ class ClientPort::Connection final : private Watcher,
     const size_t taken =
         port_.link_budget().IsLimited() ? RunOnAFullLink(input) : session_->Receive(input);
     if (stream_.Unsent() > unsent) held_.NotePromptReply();
+    held_.NoteInput();
     meters.EndInput();
     const uint64_t requests = session_->requests() - before;
     port_.unread_.CountRequests(ClassOfWork(), requests, put_off);

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <optional>
 
+#include "base/knob.h"
 #include "base/time.h"
 #include "scheduler/input_queue.h"
 
@@ -24,14 +25,23 @@ class HeldReplies {
 
   // For a multiplexed one. A gateway's writes commit at different moments, and each would get a
   // packet of its own. A turn that comes a little early sends too, which spares a wake-up.
-  std::optional<Instant> NextTick(Duration tick, Instant now) const {
+  std::optional<Instant> NextTick(Duration tick, Instant now) {
+    if (Knob(3)) {
+      if (!first_) first_ = now;
+      if (has_prompt_reply_ || has_input_ || now >= *first_ + tick - tick / 6) return std::nullopt;
+      return *first_ + tick;
+    }
     if (has_prompt_reply_ || now >= sent_at_ + tick - tick / 3) return std::nullopt;
     return sent_at_ + tick;
   }
 
   // A request has been answered as soon as it was read.
   void NotePromptReply() { has_prompt_reply_ = true; }
+  void NoteInput() { has_input_ = true; }
+  std::optional<Instant> first_;
+  bool has_input_ = false;
   void NoteFlush(bool had_replies, Instant now) {
+    first_.reset(); has_input_ = false;
     if (had_replies) sent_at_ = now;
     has_prompt_reply_ = false;
     send_by_.reset();

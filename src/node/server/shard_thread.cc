@@ -8,6 +8,7 @@
 #include <csignal>
 #include <mutex>
 
+#include "base/knob.h"
 #include "base/cpu_pause.h"
 #include "node/server/cpus.h"
 #include "wire/timing.h"
@@ -21,6 +22,7 @@ constexpr int kBulkShares = 4;
 // Between two polls that find nothing, for a microsecond or two. It leaves the CPU to whoever waits
 // for it, and the core to its other hardware thread.
 void PauseBetweenPolls() {
+  if (Knob(5) > 0) return void(usleep(Knob(5)));
   constexpr int kPauses = 48;
   std::this_thread::yield();
   PauseCpu(kPauses);
@@ -28,7 +30,7 @@ void PauseBetweenPolls() {
 
 Mesh::Ticks LinkTicks(Shard& shard, const InputQueue& input) {
   const Scheduler& scheduler = shard.scheduler();
-  const Duration congested = shard.tablets().peers().CongestionTick();
+  const Duration congested = Knob(2) < 0 ? 0us : Knob(2) > 0 ? Knob(2) * 1us : shard.tablets().peers().CongestionTick();
   // Writes that were left unread come in bunches, and would all seem to be in a hurry.
   constexpr Duration kTickInOverload = 1200us;
   if (input.overloaded()) return {kTickInOverload, kTickInOverload, congested};
@@ -174,7 +176,7 @@ void ShardThread::Turn() {
       std::min(mesh_.NextFlush(LinkTicks(shard_, clients_.input_queue())), clients_.NextFlush());
   const bool has_output = next_flush == Instant{};
   const bool stays_awake =
-      has_input || has_output || shard_.scheduler().StaysAwake() || !shard_.inbox().BeginSleep();
+      (Knob(5) && shard_.scheduler().HasRequests()) || has_input || has_output || shard_.scheduler().StaysAwake() || !shard_.inbox().BeginSleep();
   if (!stays_awake && next_flush != Instant::max()) link_tick_.Set(next_flush);
   const bool found_input = loop_.Poll(
       stays_awake ? Instant{} : std::min(shard_.NextDeadline(), clients_.input_queue().ReadyAt()),
@@ -210,7 +212,7 @@ void ShardThread::NoteCpuWait(Duration total) {
 void ShardThread::SendAll() {
   const Mesh::Ticks ticks = LinkTicks(shard_, clients_.input_queue());
   mesh_.Flush(ticks);
-  clients_.Flush(shard_.scheduler().GathersOutput(), ticks.congested);
+  clients_.Flush(shard_.scheduler().GathersOutput(), Knob(3) >= 100 ? Knob(3) * 1us : Knob(3) ? std::min<Duration>(ticks.congested * Knob(3), 35ms) : ticks.congested);
 }
 
 void ShardThread::OnMessage(NodeId from, const Message& message) {
