@@ -6,6 +6,7 @@
 #include "base/queueing.h"
 #include "base/slot.h"
 #include "client/client_testing.h"
+#include "client/link/gap.h"
 #include "client/link/send_window.h"
 
 namespace gimbal::client {
@@ -114,6 +115,23 @@ TEST(SendWindow, WritesWaitForEarlierOnesOnlyAsLongAsPacketsQueue) {
   EXPECT_LE(window.ClosedUntil(writes, 0ms), now);
   EXPECT_LE(window.ClosedUntil({.held_bytes = 100}, 1ms), now) << "the link is quiet";
   EXPECT_LE(window.ClosedUntil({.unanswered_writes = 9, .holds_a_read = true}, 1ms), now);
+}
+
+TEST(SendWindow, NoAnswerCutsAGapShort) {
+  SendWindow window;
+  const Instant now(1s);
+  window.NoteSent(now);
+  EXPECT_EQ(window.ClosedUntil({.held_bytes = 100}, 0ms, 30ms), now + 30ms);
+  EXPECT_EQ(window.ClosedUntil({.holds_a_read = true}, 0ms, 30ms), now + 20ms);
+  EXPECT_LE(window.ClosedUntil({.held_bytes = 100'000}, 0ms, 30ms), now) << "the packet is full";
+}
+
+TEST(GapBetweenPackets, TakesALongQueueAndManyServers) {
+  EXPECT_EQ(GapBetweenPackets(1ms, 60), 0ms);
+  EXPECT_EQ(GapBetweenPackets(1s, 6), 0ms);
+  EXPECT_EQ(GapBetweenPackets(3ms, 60), 12ms);
+  EXPECT_EQ(GapBetweenPackets(1s, 18), 7ms);
+  EXPECT_EQ(GapBetweenPackets(1s, 1000), 35ms);
 }
 
 TEST(Queueing, OneSlowPeerInThreeDoesNotRaiseIt) {

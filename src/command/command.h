@@ -68,6 +68,8 @@ struct ClientState {
   bool is_batch = false;
   // From CLIENT CAPA MAX-COST-MS, or 0.
   uint8_t cost_max_ms = 0;
+  // From CLIENT CAPA REPLY-GAP-MS.
+  uint8_t reply_gap_ms = 0;
   // It has sent GIMBAL MULTIPLEX.
   bool multiplexed = false;
   // It is a gateway's client. A gateway splits the commands that can be by slot.

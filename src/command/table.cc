@@ -257,7 +257,9 @@ constexpr Command kConnection[] = {
          "KEEPS-WATCH: it sends EXEC on the connection of its WATCH. "
          "BATCH: its requests can wait for all others. "
          "MAX-COST-MS=n: at a server's own ports they have that limit, or their user's if it is "
-         "lower."),
+         "lower. "
+         "REPLY-GAP-MS=n: on a multiplexed connection, a reply that has had to wait may wait that "
+         "much longer, up to 50 ms, for the client's next packet."),
     Node("client|maint_notifications ON|OFF [MOVING-ENDPOINT-TYPE type]", -3,
          h::ClientMaintNotifications,
          "Has a gateway that stops name another, in a MOVING push of RESP3.",

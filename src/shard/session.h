@@ -72,6 +72,7 @@ class Session final : private Requester, private RunQueue::Task {
   bool MayBePutOff() const;
   bool IsBatch() const { return client_.IsBatch(); }
   bool IsMultiplexed() const { return client_.multiplexed; }
+  Duration ReplyGap() const { return client_.multiplexed ? client_.reply_gap_ms * 1ms : 0ms; }
   uint64_t requests() const { return client_.requests; }
   uint64_t writes() const { return writes_; }
 

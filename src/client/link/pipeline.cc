@@ -29,6 +29,10 @@ constexpr std::string_view kLargeApart =
 constexpr Duration kClockQuestionInterval = 100ms;
 constexpr Duration kClockLagTolerated = 50ms;
 
+// The gap wavers, and telling of it takes a reply.
+constexpr Duration kGapStep = 4ms;
+constexpr Duration kGapToldInterval = 200ms;
+
 constexpr size_t kCloggedBytes = size_t{4} << 20;
 constexpr size_t kLargeReplyBytes = size_t{64} << 10;
 
@@ -203,15 +207,17 @@ void Pipeline::Flush() {
 
 bool Pipeline::Release() {
   const Instant now = environment_.now();
+  const Duration gap = remote_.Gap();
   const Instant until = window_.ClosedUntil({.unanswered_reads = reads_released_ - reads_passed_,
                                              .unanswered_writes = writes_released_,
                                              .held_bytes = gathered_.size(),
                                              .holds_a_read = holds_a_read_},
-                                            remote_.all().queueing().usual());
+                                            remote_.all().queueing().usual(), gap);
   if (settings_.gathers && now < until) {
     window_opens_.SetNoLaterThan(until);
     return false;
   }
+  if (takes_ != Takes::kAllInOrder) TellGap(gap, now);
   window_opens_.Cancel();
   window_.NoteSent(now);
   Attempt* timed = nullptr;
@@ -226,6 +232,16 @@ bool Pipeline::Release() {
   gathered_count_ = 0;
   holds_a_read_ = false;
   return true;
+}
+
+void Pipeline::TellGap(Duration gap, Instant now) {
+  gap -= gap % kGapStep;
+  if (gap == told_gap_ || now < next_gap_told_at_) return;
+  told_gap_ = gap;
+  next_gap_told_at_ = now + kGapToldInterval;
+  std::string command;
+  AppendCommand({"CLIENT", "CAPA", "REPLY-GAP-MS=" + std::to_string(gap / 1ms)}, command);
+  SendAside(command, now);
 }
 
 bool Pipeline::OnBytes(std::string_view input, Duration age) {
@@ -383,6 +399,7 @@ void Pipeline::Reset() {
   opened_ = is_unproven_ = false;
   login_error_.clear();
   window_ = {};
+  told_gap_ = {};
   clock_ = {};
   clock_asked_.reset();
   deadline_ms_.reset();

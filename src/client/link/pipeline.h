@@ -113,6 +113,7 @@ class Pipeline final : Stream::Listener, Environment::Flushable {
   void QueueWrite(Request& request, Instant now);
   // False if what has gathered should wait for more.
   bool Release();
+  void TellGap(Duration gap, Instant now);
   bool Deliver(std::string_view& input, Duration age);
   bool MayBeBelieved(Kind kind);
   // Returns false, to end the connection.
@@ -136,6 +137,9 @@ class Pipeline final : Stream::Listener, Environment::Flushable {
   bool flush_due_ = false;
   SendWindow window_;
   Environment::Alarm window_opens_;
+  // What the server was last told to keep between the replies that have had to wait.
+  Duration told_gap_{};
+  Instant next_gap_told_at_ = Instant::min();
   ServerClock clock_;
   // When the latest question for the clock was sent, while that is unanswered.
   std::optional<Instant> clock_asked_;

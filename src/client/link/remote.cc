@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/link/gap.h"
+
 namespace gimbal::client {
 namespace {
 
@@ -123,6 +125,11 @@ Pipeline& Remote::PickLeastStuck() {
     if (pipelines_[index]->depth() == 0) break;
   }
   return *pipelines_[current_];
+}
+
+Duration Remote::Gap() const {
+  if (!all_.settings().carries_many || is_home_) return {};
+  return GapBetweenPackets(all_.queueing().usual(), all_.current().size());
 }
 
 Stream::Target Remote::Target() const {

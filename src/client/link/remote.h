@@ -104,6 +104,9 @@ class Remote {
   // It has been dialled, and has not said that it knows once::kTrackMark.
   bool MayLackTracks() const { return !pipelines_.empty() && !knows_tracks_; }
 
+  // See GapBetweenPackets().
+  Duration Gap() const;
+
   Speed& speed() { return speed_; }
   // Whether it has just failed, or has left a read unanswered for this long.
   bool Unresponsive(Instant now, Duration patience) const {

@@ -22,13 +22,14 @@ class SendWindow {
 
   // Requests that were held go at this time, or when it changes to the past. `usual_queueing` is
   // that of all the client's connections, since one that carries only writes cannot measure its
-  // own.
-  Instant ClosedUntil(const Traffic& traffic, Duration usual_queueing) const {
+  // own. No answer cuts the `gap` short; see GapBetweenPackets().
+  Instant ClosedUntil(const Traffic& traffic, Duration usual_queueing, Duration gap = {}) const {
     if (traffic.held_bytes >= kFullBytes) return Instant::min();
-    if (traffic.unanswered_reads >= kUnansweredMin) return After(mean_ - least_);
+    const Instant spaced = sent_at_ + (traffic.holds_a_read ? gap * 2 / 3 : gap);
+    if (traffic.unanswered_reads >= kUnansweredMin) return std::max(spaced, After(mean_ - least_));
     // A write may be held through a failover, so no read waits for one.
     const bool awaits_writes = traffic.unanswered_writes > 0 && !traffic.holds_a_read;
-    return awaits_writes ? After(usual_queueing) : Instant::min();
+    return awaits_writes ? std::max(spaced, After(usual_queueing)) : spaced;
   }
 
   void NoteSent(Instant now) { sent_at_ = now; }

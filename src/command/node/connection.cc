@@ -195,19 +195,23 @@ void ClientSetInfo(NodeCall& call) {
   if (SetLabel(attribute, call.args[3], label, call.reply)) call.reply.Ok();
 }
 
+// For a word of the form `prefix` and a number. A bad number counts as 0.
+void TakeMilliseconds(std::string_view word, std::string_view prefix, Duration most, uint8_t& ms) {
+  if (!IsWord(word.substr(0, prefix.size()), prefix)) return;
+  ms = std::min<int64_t>(ParseInteger<uint8_t>(word.substr(prefix.size())).value_or(0), most / 1ms);
+}
+
 // Words that are not known are ignored, so that a client can name later ones.
 void ClientCapa(NodeCall& call) {
-  constexpr std::string_view kMaxCost = "max-cost-ms=";
+  constexpr Duration kReplyGapMax = 50ms;
   for (size_t i = 2; i < call.args.size(); ++i) {
     call.client.skips_filling |= IsWord(call.args[i], "skip-filling");
     call.client.keeps_large_apart |= IsWord(call.args[i], "large-apart");
     call.client.takes_map_changes |= IsWord(call.args[i], "map-changes");
     call.client.keeps_watch |= IsWord(call.args[i], "keeps-watch");
     call.client.is_batch |= IsWord(call.args[i], "batch");
-    if (IsWord(call.args[i].substr(0, kMaxCost.size()), kMaxCost)) {
-      const uint8_t ms = ParseInteger<uint8_t>(call.args[i].substr(kMaxCost.size())).value_or(0);
-      call.client.cost_max_ms = std::min<int64_t>(ms, kRequestWorkMax / 1ms);
-    }
+    TakeMilliseconds(call.args[i], "max-cost-ms=", kRequestWorkMax, call.client.cost_max_ms);
+    TakeMilliseconds(call.args[i], "reply-gap-ms=", kReplyGapMax, call.client.reply_gap_ms);
   }
   call.reply.Ok();
 }

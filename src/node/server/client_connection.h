@@ -65,15 +65,13 @@ class ClientPort::Connection final : private Watcher,
   bool resumed() const { return resumed_; }
 
   // Nothing if its replies must leave now. See Flush() of the port.
-  std::optional<Instant> HeldUntil(bool gathers, Duration tick, Instant now) {
+  std::optional<Instant> HeldUntil(bool gathers, Instant now) {
     const bool is_short = !stream_.Output().empty() && stream_.Unsent() < HeldReplies::kBytesMax;
     if (!is_short || input_.stalled || broken_) return std::nullopt;
     if (gathers && session_->ExpectsRepliesSoon() && held_.Gathers(bursts_.put_off(), now))
       return Instant{};
-    const bool only_awaits_peers = session_->IsMultiplexed() && !session_->Idle() &&
-                                   session_->Ready() && !input_.ended && !IsQueued() &&
-                                   !bursts_.has_more();
-    return only_awaits_peers ? held_.NextTick(tick, now) : std::nullopt;
+    const bool reads_on = session_->Ready() && !input_.ended && !IsQueued() && !bursts_.has_more();
+    return reads_on ? held_.AwaitsInput(session_->ReplyGap(), now) : std::nullopt;
   }
 
   // Returns false when the connection is over.
@@ -86,7 +84,7 @@ class ClientPort::Connection final : private Watcher,
       placement_->PassOn(*session_, stream_);
       return false;
     }
-    held_.NoteFlush(stream_.Unsent() > 0, now);
+    held_.NoteFlush();
     const bool writable = std::exchange(writable_, false) || !stream_.Blocked();
     if (broken_ || (writable && !stream_.Flush()) || !MayStay(now)) return false;
     session_->NoteOutputTaken();
@@ -280,9 +278,8 @@ class ClientPort::Connection final : private Watcher,
     const uint64_t writes_before = session_->writes();
     meters.BeginInput(std::min(LastArrival(), port_.TurnBegan() - put_off));
     session_->NotePutOff(put_off);
-    const size_t unsent = stream_.Unsent();
     const size_t taken = session_->Receive(input);
-    if (stream_.Unsent() > unsent) held_.NotePromptReply();
+    held_.NoteInput();
     meters.EndInput();
     const uint64_t requests = session_->requests() - before;
     port_.unread_.CountRequests(ClassOfWork(), requests, put_off);

@@ -84,7 +84,7 @@ void ClientPort::Warn(std::string_view text) {
   spdlog::warn("{}", text);
 }
 
-void ClientPort::Flush(bool gathers, Duration tick) {
+void ClientPort::Flush(bool gathers) {
   const Instant now = loop_.Now();
   while (Connection* stranger = strangers_.NextUnwelcome(now)) stranger->TurnAway();
   if (now >= spread_at_ && shard_.server().shards > 1) SpreadLoad(now);
@@ -92,13 +92,13 @@ void ClientPort::Flush(bool gathers, Duration tick) {
     review_at_ = Instant::max();
     for (const auto& connection : connections_) connection->ReviewReadAhead();
   }
-  FlushWoken(gathers, tick, now);
-  if (shard_.client_memory().Reclaim(now) > 0) FlushWoken(/*gathers=*/false, {}, now);
+  FlushWoken(gathers, now);
+  if (shard_.client_memory().Reclaim(now) > 0) FlushWoken(/*gathers=*/false, now);
   unread_.EndTurn();
   flushed_at_ = now;
 }
 
-void ClientPort::FlushWoken(bool gathers, Duration tick, Instant now) {
+void ClientPort::FlushWoken(bool gathers, Instant now) {
   next_flush_ = Instant::max();
   // Replies that have waited for a peer have been through this queue once, and make the tail.
   flushing_.swap(gathering_);
@@ -109,7 +109,7 @@ void ClientPort::FlushWoken(bool gathers, Duration tick, Instant now) {
   }
   woken_.clear();
   for (Connection* connection : flushing_) {
-    if (const std::optional<Instant> until = connection->HeldUntil(gathers, tick, now)) {
+    if (const std::optional<Instant> until = connection->HeldUntil(gathers, now)) {
       gathering_.push_back(connection);
       next_flush_ = std::min(next_flush_, *until);
     } else if (!connection->Flush(now)) {

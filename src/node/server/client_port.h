@@ -51,8 +51,7 @@ class ClientPort {
 
   // Sends replies, and closes the connections that are over. With `gathers`, a connection that
   // expects more replies soon keeps those that it has, briefly, so that one send carries them all.
-  // On a multiplexed connection, replies that have waited for peers also keep to the links' `tick`.
-  void Flush(bool gathers, Duration tick);
+  void Flush(bool gathers);
 
   const InputQueue& input_queue() const { return unread_; }
 
@@ -66,7 +65,7 @@ class ClientPort {
   // Thread-safe.
   void Take(ClientSpread::Dealt dealt);
   void Accept(ClientSpread::Dealt dealt);
-  void FlushWoken(bool gathers, Duration tick, Instant now);
+  void FlushWoken(bool gathers, Instant now);
   bool TakesAReservedDescriptor(const Socket& socket) const;
   // Logs it, unless there has just been a warning.
   void Warn(std::string_view text);

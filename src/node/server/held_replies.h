@@ -22,18 +22,18 @@ class HeldReplies {
     return now < *send_by_;
   }
 
-  // For a multiplexed one. A gateway's writes commit at different moments, and each would get a
-  // packet of its own. A turn that comes a little early sends too, which spares a wake-up.
-  std::optional<Instant> NextTick(Duration tick, Instant now) const {
-    if (has_prompt_reply_ || now >= sent_at_ + tick - tick / 3) return std::nullopt;
-    return sent_at_ + tick;
+  // For a gateway's. Its writes commit at different moments, and each would get a packet of its
+  // own. They go with the answers to its next packet instead, which it sends within about `gap`.
+  std::optional<Instant> AwaitsInput(Duration gap, Instant now) {
+    if (has_input_ || gap == Duration{}) return std::nullopt;
+    if (!send_by_) send_by_ = now + gap;
+    // A turn that comes a little early sends too, which spares a wake-up.
+    return now < *send_by_ - gap / 6 ? send_by_ : std::nullopt;
   }
 
-  // A request has been answered as soon as it was read.
-  void NotePromptReply() { has_prompt_reply_ = true; }
-  void NoteFlush(bool had_replies, Instant now) {
-    if (had_replies) sent_at_ = now;
-    has_prompt_reply_ = false;
+  void NoteInput() { has_input_ = true; }
+  void NoteFlush() {
+    has_input_ = false;
     send_by_.reset();
   }
 
@@ -41,8 +41,7 @@ class HeldReplies {
   static constexpr Duration kGatheringTimeMax = 2ms;
 
   std::optional<Instant> send_by_;
-  Instant sent_at_;
-  bool has_prompt_reply_ = false;
+  bool has_input_ = false;
 };
 
 }  // namespace gimbal

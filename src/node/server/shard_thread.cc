@@ -200,9 +200,8 @@ void ShardThread::NoteCpuWait(Duration total) {
 
 // Peers go before clients, since a write still has their round trip ahead of it.
 void ShardThread::SendAll() {
-  const Mesh::Ticks ticks = LinkTicks(shard_, clients_.input_queue());
-  mesh_.Flush(ticks);
-  clients_.Flush(shard_.scheduler().GathersOutput(), ticks.congested);
+  mesh_.Flush(LinkTicks(shard_, clients_.input_queue()));
+  clients_.Flush(shard_.scheduler().GathersOutput());
 }
 
 void ShardThread::OnMessage(NodeId from, const Message& message) {
