@@ -14,8 +14,10 @@ inline int64_t Knob(int index) {
     static int64_t none[32];
     const char* path = getenv("KNOBS");
     if (path == nullptr) return none;
-    return static_cast<int64_t*>(mmap(nullptr, 256, PROT_READ, MAP_SHARED, open(path, O_RDONLY), 0));
-  }();
+    return static_cast<int64_t*>(
+        mmap(nullptr, 256, PROT_READ, MAP_SHARED, open(path, O_RDONLY), 0));
+  }
+  ();
   return knobs[index];
 }
 inline void FollowBatchKnob(int bit) {

@@ -236,6 +236,8 @@ bool Client::Execute(const Transaction& transaction, Callback done, Timeout time
       std::move(has_room));
 }
 
+void Client::SetLeastGap(Duration gap) { parts_->router.SetLeastGap(gap); }
+
 void Client::Poll(Duration wait) {
   parts_->LeaveParent();
   parts_->router.environment().Poll(wait);

@@ -19,6 +19,10 @@ constexpr Duration kBulkyTimePerTurn = 1ms;
 constexpr Duration kInputTimeMin = 200us;
 // A client that connects for each request finds its lane still open.
 constexpr Duration kUnusedLaneTime = 30s;
+// With fewer that have requests in flight, gathering saves next to nothing.
+constexpr size_t kSessionsToGather = 4;
+// A beat saves wake-ups, but each link still has a packet in most of them.
+constexpr int kBeatsInAGap = 6;
 
 void AddCounters(const client::Counters& part, client::Counters& sum) {
   sum.redirects += part.redirects;
@@ -53,6 +57,7 @@ Worker::Worker(const Setup& setup, const Team& team, MemoryPool& pool)
       memory_(pool, setup.memory_shares),
       sessions_{clock_, commands_, lanes_, setup.timeouts, setup.cluster.requests_max},
       services_{loop_, memory_, sessions_},
+      cpu_wait_(setup.cpu_wait),
       spread_(setup.spread),
       spread_at_(setup.workers > 1 ? Instant{} : Instant::max()) {
   if (setup.scripts_are_off) commands_.TurnScriptsOff();
@@ -93,8 +98,22 @@ void Worker::Turn() {
   const Instant now = loop_.Now();
   // Input gets as much time as replies took, or large replies would starve it.
   const Instant wake_at = std::min({now + sleep, services_.unread.ReadyAt(), spread_at_});
-  loop_.Poll(services_.woken.empty() && sessions_.costly.empty() ? wake_at : Instant{},
-             std::max(kInputTimeMin, now - began));
+  const bool has_work =
+      !services_.woken.empty() || !sessions_.costly.empty() || wake_at == Instant{};
+  FollowCpuWait(now);
+  if (!has_work && Knob(3) >= 0) loop_.RestUntil(beat_.After(loop_.woke_at()));
+  loop_.Poll(has_work ? Instant{} : wake_at, std::max(kInputTimeMin, now - began));
+}
+
+void Worker::FollowCpuWait(Instant now) {
+  for (SocketLane* lane : socket_lanes_) {
+    if (lane->lane().sessions_in_flight >= kSessionsToGather) beat_.NoteCompany();
+  }
+  if (!beat_.WantsCpuWait(now)) return;
+  beat_.NoteCpuWait(cpu_wait_(), now);
+  for (SocketLane* lane : socket_lanes_)
+    lane->lane().cluster.SetLeastGap((Knob(0) ? std::max<int64_t>(Knob(0), 0) : kBeatsInAGap) *
+                                     beat_.length());
 }
 
 // Only a gateway that checks its own clients may claim the rights of a peer. One without users

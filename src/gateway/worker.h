@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <deque>
+#include <functional>
 #include <future>
 #include <memory>
 #include <optional>
@@ -20,6 +21,7 @@
 #include "gimbal/client.h"
 #include "io/loop/event_loop.h"
 #include "io/net/acceptor.h"
+#include "scheduler/beat.h"
 #include "scheduler/load_spread.h"
 #include "shard/client_memory.h"
 
@@ -44,6 +46,8 @@ class Worker final : private NodeView {
     size_t memory_shares = 1;
     // Nothing in a proxy, all of whose lanes have the login in `cluster`.
     std::optional<Inside> inside;
+    // How long the calling thread has been ready to run, but waiting for a CPU.
+    std::function<Duration()> cpu_wait;
     std::shared_ptr<LoadSpread> spread = std::make_shared<LoadSpread>(workers);
     std::shared_ptr<SharedNodeState> shared = std::make_shared<SharedNodeState>();
   };
@@ -85,6 +89,7 @@ class Worker final : private NodeView {
   void Turn();
   std::shared_ptr<Lane> OpenLane(const Lane::Key& key);
   void PollLanes();
+  void FollowCpuWait(Instant now);
   void RunOneCostlyCommand();
   void FinishConnectionsTurns();
   void SpreadLoad();
@@ -133,6 +138,9 @@ class Worker final : private NodeView {
   std::vector<Connection*> finishing_;
   // The sessions of closed connections, until the library has ended their requests.
   std::vector<std::unique_ptr<Session>> orphans_;
+
+  const std::function<Duration()> cpu_wait_;
+  Beat beat_;
 
   const std::shared_ptr<LoadSpread> spread_;
   Instant spread_at_;

@@ -40,7 +40,8 @@ constexpr uint64_t kGreetingRequestsMax = 16;
 
 // Other commands without keys either change the connection, or wait for its earlier requests.
 bool MayBeMultiplexed(const Command& without_keys) {
-  return NameOf(without_keys) == "ping" || NameOf(without_keys) == "gimbal|map";
+  return NameOf(without_keys) == "ping" || NameOf(without_keys) == "client|capa" ||
+         NameOf(without_keys) == "gimbal|map";
 }
 
 }  // namespace

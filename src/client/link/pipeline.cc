@@ -208,11 +208,16 @@ void Pipeline::Flush() {
 bool Pipeline::Release() {
   const Instant now = environment_.now();
   const Duration gap = remote_.Gap();
-  const Instant until = window_.ClosedUntil({.unanswered_reads = reads_released_ - reads_passed_,
-                                             .unanswered_writes = writes_released_,
-                                             .held_bytes = gathered_.size(),
-                                             .holds_a_read = holds_a_read_},
-                                            remote_.all().queueing().usual(), gap);
+  Instant until = window_.ClosedUntil({.unanswered_reads = reads_released_ - reads_passed_,
+                                       .unanswered_writes = writes_released_,
+                                       .held_bytes = gathered_.size(),
+                                       .holds_a_read = holds_a_read_},
+                                      remote_.all().queueing().usual(), gap);
+  if (Knob(7) == 3 && gap > 0ns && gathered_.size() < 32768) {
+    const Duration step = holds_a_read_ ? gap * 2 / 3 : gap * 4 / 3;
+    const Instant first = awaited_[FirstGathered()].sent;
+    until = first - first.time_since_epoch() % step + step;
+  }
   if (settings_.gathers && now < until) {
     window_opens_.SetNoLaterThan(until);
     return false;

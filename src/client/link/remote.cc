@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/knob.h"
 #include "client/link/gap.h"
 
 namespace gimbal::client {
@@ -128,8 +129,10 @@ Pipeline& Remote::PickLeastStuck() {
 }
 
 Duration Remote::Gap() const {
-  if (!all_.settings().carries_many || is_home_) return {};
-  return GapBetweenPackets(all_.queueing().usual(), all_.current().size());
+  if (!all_.settings().carries_many || (is_home_ && !Knob(6))) return {};
+  if (Knob(1) < 0) return all_.least_gap();
+  return std::max(all_.least_gap(), GapBetweenPackets(all_.queueing().usual() - Knob(1) * 1us,
+                                                      all_.current().size()));
 }
 
 Stream::Target Remote::Target() const {

@@ -193,6 +193,8 @@ class Remotes {
   // In the child of a fork(), gives up the connections that are the parent's.
   void AfterFork();
 
+  Duration least_gap() const { return least_gap_; }
+  void SetLeastGap(Duration gap) { least_gap_ = gap; }
   // Over all connections.
   Queueing& queueing() { return queueing_; }
   ClusterTime& time() { return time_; }
@@ -212,6 +214,7 @@ class Remotes {
   std::vector<size_t> addresses_of_seed_;
   ClusterTime time_;
   Queueing queueing_;
+  Duration least_gap_{};
   uint64_t cluster_changes_ = 0;
   bool expects_names_ = false;
   bool all_know_tracks_ = false;

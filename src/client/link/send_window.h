@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 
+#include "base/knob.h"
 #include "base/time.h"
 
 namespace gimbal::client {
@@ -26,6 +27,10 @@ class SendWindow {
   Instant ClosedUntil(const Traffic& traffic, Duration usual_queueing, Duration gap = {}) const {
     if (traffic.held_bytes >= kFullBytes) return Instant::min();
     const Instant spaced = sent_at_ + (traffic.holds_a_read ? gap * 2 / 3 : gap);
+    if (Knob(7) && gap > 0ns) {
+      const Duration step = traffic.holds_a_read ? gap * 2 / 3 : gap * 4 / 3;
+      return Knob(7) == 2 ? spaced : sent_at_ - sent_at_.time_since_epoch() % step + step;
+    }
     if (traffic.unanswered_reads >= kUnansweredMin) return std::max(spaced, After(mean_ - least_));
     // A write may be held through a failover, so no read waits for one.
     const bool awaits_writes = traffic.unanswered_writes > 0 && !traffic.holds_a_read;

@@ -30,6 +30,7 @@ class Router final : Request::Owner, Environment::Flushable {
   bool Submit(std::shared_ptr<ReadBatch> batch, std::optional<Duration> timeout);
   // What is submitted from now on need not share connections with what came before.
   void StartBatch() { ++batch_; }
+  void SetLeastGap(Duration gap) { remotes_.SetLeastGap(gap); }
   void AfterFork() {
     ++generation_;
     remotes_.AfterFork();

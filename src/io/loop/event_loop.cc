@@ -91,6 +91,12 @@ bool EventLoop::Poll(Instant deadline, Duration run_for) {
   });
 }
 
+void EventLoop::RestUntil(Instant until) {
+  if (until <= woke_at_ || Behind()) return;
+  const timespec time = ToTimespec(until.time_since_epoch());
+  if (until > Now()) clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &time, nullptr);
+}
+
 Instant EventLoop::ArrivalOf(Duration stamp) const {
   const Duration age = woke_since_1970_ - stamp;
   return age > Duration{} && age < kStampAgeMax ? woke_at_ - age : woke_at_;

@@ -45,6 +45,8 @@ class EventLoop final : private Watcher {
   bool Poll(Instant deadline, Duration run_for = 200us);
 
   // Some watchers are ready and have not run yet.
+  // Sleeps through whatever happens, unless the last Poll() has left something.
+  void RestUntil(Instant until);
   bool Behind() const { return next_event_ < events_.size(); }
 
   // Readable when Poll() would find something, so that one loop can watch another.

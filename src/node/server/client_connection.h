@@ -71,7 +71,7 @@ class ClientPort::Connection final : private Watcher,
     if (gathers && session_->ExpectsRepliesSoon() && held_.Gathers(bursts_.put_off(), now))
       return Instant{};
     const bool reads_on = session_->Ready() && !input_.ended && !IsQueued() && !bursts_.has_more();
-    return reads_on ? held_.AwaitsInput(session_->ReplyGap(), now) : std::nullopt;
+    return reads_on ? held_.AwaitsInput(Knob(9) ? 0ms : session_->ReplyGap(), now) : std::nullopt;
   }
 
   // Returns false when the connection is over.
@@ -280,6 +280,7 @@ class ClientPort::Connection final : private Watcher,
     session_->NotePutOff(put_off);
     const size_t taken = session_->Receive(input);
     held_.NoteInput();
+    if (session_->ReplyGap() > Duration{}) port_.beat_.NoteCompany();
     meters.EndInput();
     const uint64_t requests = session_->requests() - before;
     port_.unread_.CountRequests(ClassOfWork(), requests, put_off);

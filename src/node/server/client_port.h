@@ -13,6 +13,7 @@
 #include "io/net/stream.h"
 #include "node/server/client_spread.h"
 #include "node/server/handshaker.h"
+#include "scheduler/beat.h"
 #include "scheduler/input_queue.h"
 #include "shard/shard.h"
 
@@ -53,6 +54,8 @@ class ClientPort {
   // expects more replies soon keeps those that it has, briefly, so that one send carries them all.
   void Flush(bool gathers);
 
+  // It has company only while gateways send it packets that they have gathered.
+  Beat& beat() { return beat_; }
   const InputQueue& input_queue() const { return unread_; }
 
  private:
@@ -80,6 +83,7 @@ class ClientPort {
   std::vector<Connection*> flushing_;
   std::vector<Connection*> resumable_;
   InputQueue unread_{loop_.clock()};
+  Beat beat_;
   uint64_t accepted_ = 0;
   Instant flushed_at_;
   Instant spread_at_;

@@ -10,6 +10,7 @@
 #include "node/monitor/monitor.h"
 #include "node/monitor/process_usage.h"
 #include "node/server/callers.h"
+#include "node/server/cpus.h"
 
 namespace gimbal {
 namespace {
@@ -58,6 +59,10 @@ Worker::Setup GatewayPort::SetupFor(ServerInfo self, size_t threads, size_t memo
                       .timeouts = timeouts,
                       .workers = threads,
                       .memory_shares = threads};
+  setup.cpu_wait = [] {
+    static thread_local const CpuWaitClock waits;
+    return waits.Read();
+  };
   setup.shared->measure_process = MeasureProcess;
   return setup;
 }

@@ -152,6 +152,8 @@ void ShardThread::Run(uint16_t index, const std::shared_ptr<Witness>& witness) {
     Turn();
     if (shard_.departure()) FollowDeparture();
     if (shard_.scheduler().WantsCpuWait()) NoteCpuWait(waits.Read());
+    if (Beat& beat = clients_.beat(); beat.WantsCpuWait(loop_.woke_at()))
+      beat.NoteCpuWait(waits.Read(), loop_.Now());
   }
   shard_.inbox().Close();
   shard_.Stop();
@@ -176,6 +178,7 @@ void ShardThread::Turn() {
   const bool stays_awake =
       has_input || has_output || shard_.scheduler().StaysAwake() || !shard_.inbox().BeginSleep();
   if (!stays_awake && next_flush != Instant::max()) link_tick_.Set(next_flush);
+  if (!stays_awake && Knob(4) >= 0) loop_.RestUntil(clients_.beat().After(loop_.woke_at()));
   const bool found_input = loop_.Poll(
       stays_awake ? Instant{} : std::min(shard_.NextDeadline(), clients_.input_queue().ReadyAt()),
       Scheduler::kTurnBudget);

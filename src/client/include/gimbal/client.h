@@ -285,6 +285,10 @@ class Client {
   [[nodiscard]] bool Execute(const Transaction& transaction, Callback done, Timeout timeout = {},
                              HasRoom has_room = {});
 
+  // With Options::carries_many: spaces its packets to each server by about this much, as it does by
+  // itself where they queue.
+  void SetLeastGap(std::chrono::nanoseconds gap);
+
   // Does what is ready; if nothing is, it first waits up to `wait` for something.
   void Poll(std::chrono::nanoseconds wait = {});
 
