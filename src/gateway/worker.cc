@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/knob.h"
 
 namespace gimbal::gateway {
 namespace {
@@ -93,6 +94,11 @@ void Worker::Turn() {
   const Instant now = loop_.Now();
   // Input gets as much time as replies took, or large replies would starve it.
   const Instant wake_at = std::min({now + sleep, services_.unread.ReadyAt(), spread_at_});
+  FollowBatchKnob(1);
+  if (Knob(3) && services_.woken.empty() && !loop_.Behind()) {
+    const Instant next = loop_.woke_at() + Knob(3) * 1us;
+    if (now < next) usleep((next - now) / 1us);
+  }
   loop_.Poll(services_.woken.empty() && sessions_.costly.empty() ? wake_at : Instant{},
              std::max(kInputTimeMin, now - began));
 }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error_codes.h"
+#include "base/knob.h"
 #include "base/marks.h"
 #include "base/once.h"
 #include "client/buffers.h"
@@ -203,11 +204,16 @@ void Pipeline::Flush() {
 
 bool Pipeline::Release() {
   const Instant now = environment_.now();
-  const Instant until = window_.ClosedUntil({.unanswered_reads = reads_released_ - reads_passed_,
+  Instant until = window_.ClosedUntil({.unanswered_reads = reads_released_ - reads_passed_,
                                              .unanswered_writes = writes_released_,
                                              .held_bytes = gathered_.size(),
                                              .holds_a_read = holds_a_read_},
                                             remote_.all().queueing().usual());
+  if (const int64_t k = settings_.carries_many ? Knob(holds_a_read_ ? 0 : 1) : 0) {
+    // On a grid, so that one wake-up serves all links.
+    until = k < 0 || gathered_.size() > 32768 ? Instant::min() : Instant{} + (window_.sent_at().time_since_epoch() / (k * 1us) + 1) * (k * 1us);
+    if (Knob(7) && k > 0 && gathered_.size() <= 32768) until = Instant{} + (awaited_[FirstGathered()].sent.time_since_epoch() / (k * 1us) + 1) * (k * 1us);
+  }
   if (settings_.gathers && now < until) {
     window_opens_.SetNoLaterThan(until);
     return false;

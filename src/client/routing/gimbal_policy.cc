@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/knob.h"
 #include "client/resp_writer.h"
 #include "client/routing/copy_chooser.h"
 #include "client/routing/hedging.h"
@@ -104,9 +105,9 @@ class GimbalPolicy final : public NamingPolicy {
     chosen_.resize(reads.size());
     // In a pass of its own, so that the cache misses overlap.
     std::ranges::transform(reads, chosen_.begin(),
-                           [&](Slot slot) { return routes.NearestOf(slot); });
+                           [&](Slot slot) { return Knob(6) ? routes.Of(slot).front().remote : routes.NearestOf(slot); });
     // So the far servers are looked at now and then, and are known when a read needs them.
-    chosen_.front() = nullptr;
+    if (!Knob(6)) chosen_.front() = nullptr;
     for (size_t i = 0; i < reads.size(); ++i) {
       if (chosen_[i] != nullptr && !Judgement(*chosen_[i], began, now).is_slow) continue;
       chosen_[i] = nullptr;

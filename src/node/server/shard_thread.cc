@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "base/cpu_pause.h"
+#include "base/knob.h"
 #include "node/server/cpus.h"
 #include "wire/timing.h"
 
@@ -28,7 +29,7 @@ void PauseBetweenPolls() {
 
 Mesh::Ticks LinkTicks(Shard& shard, const InputQueue& input) {
   const Scheduler& scheduler = shard.scheduler();
-  const Duration congested = shard.tablets().peers().CongestionTick();
+  const Duration congested = Knob(2) < 0 ? 0us : Knob(2) > 0 ? Knob(2) * 1us : shard.tablets().peers().CongestionTick();
   // Writes that were left unread come in bunches, and would all seem to be in a hurry.
   constexpr Duration kTickInOverload = 1200us;
   if (input.overloaded()) return {kTickInOverload, kTickInOverload, congested};
@@ -173,6 +174,11 @@ void ShardThread::Turn() {
   const Instant next_flush =
       std::min(mesh_.NextFlush(LinkTicks(shard_, clients_.input_queue())), clients_.NextFlush());
   const bool has_output = next_flush == Instant{};
+  FollowBatchKnob(2);
+  if (Knob(4) && !has_input && !has_output && !loop_.Behind() && shard_.scheduler().HasRequests()) {
+    const Instant next = loop_.woke_at() + Knob(4) * 1us;
+    if (const Instant now = loop_.Now(); now < next) usleep((next - now) / 1us);
+  }
   const bool stays_awake =
       has_input || has_output || shard_.scheduler().StaysAwake() || !shard_.inbox().BeginSleep();
   if (!stays_awake && next_flush != Instant::max()) link_tick_.Set(next_flush);
