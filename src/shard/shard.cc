@@ -296,7 +296,6 @@ void Shard::FinishTurn(std::optional<Instant> input_found_at, absl::FunctionRef<
   if (found_queued_at_) input_found_at = std::exchange(found_queued_at_, std::nullopt);
   scheduler_.BeginTurn(input_found_at);
   Advance();
-  tablets_.probes().EndTurn(scheduler_.InputSince(), scheduler_.HasRequests());
   send();
   const Instant now = context_.clock.Now();
   meters_.NoteRepliesSent(input_found_at.value_or(now), now);
@@ -390,8 +389,7 @@ Vitals Shard::TakeVitals() const {
           .busy_time = scheduler_.busy_time(),
           .polling = scheduler_.IsPolling(),
           .bulk_share = scheduler_.BulkShare(),
-          .bulk_window_bytes = tablets_.window().bytes(),
-          .round_trip_target = tablets_.window().target()};
+          .bulk_window_bytes = tablets_.WindowBytes()};
 }
 
 NodeFacts Shard::Facts() const {

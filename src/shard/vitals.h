@@ -43,7 +43,6 @@ struct Vitals {
   // What paces bulk data.
   double bulk_share = 0;
   size_t bulk_window_bytes = 0;
-  Duration round_trip_target{};
 };
 
 }  // namespace gimbal

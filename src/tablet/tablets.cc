@@ -211,7 +211,6 @@ void Tablets::Advance(Instant now) {
 }
 
 void Tablets::Tick(Instant now) {
-  probes_.Tick(now, next_tick_);
   const auto has_started = [&](const TabletRef& tablet) {
     const Owner* owner = replicas_.FindOwner(tablet);
     return owner == nullptr || owner->HasStarted();

@@ -12,7 +12,6 @@
 #include "tablet/fill/fill.h"
 #include "tablet/fill/fill_reservations.h"
 #include "tablet/fill/key_puller.h"
-#include "tablet/fill/probes.h"
 #include "tablet/fill/tombstone_bound.h"
 #include "tablet/handover/handover.h"
 #include "tablet/log/peers.h"
@@ -41,17 +40,14 @@ class Tablets {
   void On(NodeId from, const Ack& ack);
   void On(NodeId from, const CommitQuery& query);
   void On(NodeId from, const Ping& ping) { peers_.OnPing(from, ping); }
-  void On(NodeId from, const Pong& pong) {
-    peers_.OnPong(from, pong);
-    probes_.OnPeerHeard(from);
-  }
+  void On(NodeId from, const Pong& pong) { peers_.OnPong(from, pong); }
   void On(NodeId from, const Seal& seal);
   void On(NodeId from, const Sealed& sealed);
   void On(NodeId from, const Install& install);
   void On(NodeId from, const KeyPull& pull) { donor_.OnKeyPull(from, pull); }
   void On(NodeId from, const KeyReply& reply) { key_puller_.OnReply(from, reply); }
-  void On(NodeId from, const Probe& probe) { probes_.OnProbe(from, probe); }
-  void On(NodeId from, const Echo& echo) { probes_.OnEcho(from, echo); }
+  void On(NodeId from, const Probe& probe) { context_.outbox.Send(from, Echo{probe.sent_at}); }
+  void On(NodeId from, const Echo& /*echo*/) { bulk_puller_.OnEcho(from); }
   void On(NodeId from, const SlotPull& pull) { donor_.OnSlotPull(from, pull); }
   void On(NodeId from, const SlotChunk& chunk) { bulk_puller_.OnChunk(from, chunk); }
   void On(NodeId from, const SizeQuery& query) { reservations_.OnQuery(from, query); }
@@ -77,8 +73,7 @@ class Tablets {
   const Fills& fills() const { return fills_; }
   bool IsRepairing() const { return bulk_puller_.IsRepairing() || donor_.IsRepairing(); }
   Duration PulledInVainFor() const { return bulk_puller_.AskedInVainFor(); }
-  const LinkWindow& window() const { return bulk_puller_.window(); }
-  Probes& probes() { return probes_; }
+  size_t WindowBytes() const { return bulk_puller_.WindowBytes(); }
   BulkPuller& bulk_puller() { return bulk_puller_; }
   Donor& donor() { return donor_; }
   KeyPuller& key_puller() { return key_puller_; }
@@ -107,7 +102,6 @@ class Tablets {
   FillReservations reservations_;
   TombstoneBound tombstones_{context_, slots_, fills_};
   BulkPuller bulk_puller_;
-  Probes probes_{context_, bulk_puller_};
   KeyPuller key_puller_;
   Donor donor_;
   Instant next_tick_;

@@ -56,9 +56,7 @@ inline bool IsUnknownMessage(std::string_view bytes) {
 enum class Lane : uint8_t { kUrgent, kBulk };
 
 inline Lane LaneOf(const Message& message) {
-  return std::holds_alternative<SlotPull>(message) || std::holds_alternative<SlotChunk>(message)
-             ? Lane::kBulk
-             : Lane::kUrgent;
+  return std::holds_alternative<SlotChunk>(message) ? Lane::kBulk : Lane::kUrgent;
 }
 
 class IndexBuild;

@@ -125,7 +125,9 @@ struct SlotChunk {
   uint32_t index = 0;
   bool last = false;
   std::vector<SlotPart> parts;
-  GIMBAL_FIELDS(id, index, last, parts)
+  // The donor's connection keeps it from building a queue on the link. Format 7's does not.
+  bool is_paced = false;
+  GIMBAL_FIELDS(id, index, last, parts, is_paced)
 };
 
 // A filler asks how much memory a copy of its tablet needs. Only a shard with a complete copy of
@@ -162,7 +164,7 @@ struct Relayed {
   GIMBAL_FIELDS(from_shard, to_shard, messages)
 };
 
-// Measures the round trip on the urgent connection, to see what bulk data does to it.
+// Tells a filler whether a donor that keeps it waiting can still be reached.
 struct Probe {
   Instant sent_at;
   GIMBAL_FIELDS(sent_at)
@@ -170,16 +172,10 @@ struct Probe {
 
 struct Echo {
   Instant probe_sent_at;
-  // How late the sender's timers have lately fired, because its turns are long or it is kept off
-  // its CPU. The probe may have waited as long, whatever the link does.
-  Duration lag{};
-  // The longest that this probe can have waited for the sender's turns and slices.
-  Duration held{};
-  bool has_requests = false;
-  GIMBAL_FIELDS(probe_sent_at, kRetired, kRetired, lag, held, has_requests)
-
-  bool Valid() const { return std::min(lag, held) >= Duration{} && std::max(lag, held) <= kLagMax; }
-  static constexpr Duration kLagMax = 1s;
+  // For a filler of format 7, which slows down unless this excuses the echo's delay. This donor
+  // keeps its own pace, so it excuses any.
+  Duration lag = 100ms;
+  GIMBAL_FIELDS(probe_sent_at, kRetired, kRetired, lag, kRetired, kRetired)
 };
 
 }  // namespace gimbal

@@ -14,6 +14,7 @@
 #include <cerrno>
 #include <cstring>
 #include <system_error>
+#include <utility>
 
 namespace gimbal {
 namespace {
@@ -24,6 +25,8 @@ constexpr int kKeepAliveSeconds = 10;
 constexpr int kProbesPerSilence = 12;
 // TCP_RTO_MAX_MS, which older C libraries do not name.
 constexpr int kTcpRtoMaxMs = 44;
+// It paces in pieces of up to this size by itself.
+constexpr size_t kKernelsBurstBytes = 60000;
 constexpr rlim_t kDescriptorsExpectedMax = 131072;
 
 absl::Status LastError(std::string_view doing) {
@@ -143,9 +146,24 @@ std::optional<size_t> Socket::Peek(std::span<char> into) const {
 
 std::optional<size_t> Socket::Send(std::string_view bytes) {
   if (duct_ != nullptr) return duct_->Send(bytes);
-  const ssize_t count = send(fd(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
-  was_reset_ |= count < 0 && (errno == ECONNRESET || errno == EPIPE);
-  return count >= 0 ? static_cast<size_t>(count) : NothingMoved();
+  const size_t burst = burst_bytes_ == 0 ? bytes.size() : burst_bytes_;
+  const int flags = MSG_NOSIGNAL | (burst_bytes_ == 0 ? 0 : MSG_EOR);
+  size_t sent = 0;
+  do {
+    const std::string_view piece = bytes.substr(sent, burst);
+    const ssize_t count = send(fd(), piece.data(), piece.size(), flags);
+    was_reset_ |= count < 0 && (errno == ECONNRESET || errno == EPIPE);
+    if (count < 0) return sent > 0 ? sent : NothingMoved();
+    sent += count;
+    if (std::cmp_less(count, piece.size())) break;
+  } while (sent < bytes.size());
+  return sent;
+}
+
+void Socket::Pace(double bytes_per_second, size_t burst_bytes) {
+  const auto rate = static_cast<uint64_t>(bytes_per_second);
+  setsockopt(fd(), SOL_SOCKET, SO_MAX_PACING_RATE, &rate, sizeof rate);
+  burst_bytes_ = burst_bytes < kKernelsBurstBytes ? burst_bytes : 0;
 }
 
 void Socket::GiveUpAfter(Duration silence) {

@@ -53,6 +53,8 @@ class Socket {
   void LimitDeliveryTime(Duration limit);
   // The kernel takes no more while about this much waits to be sent. Bytes in flight do not count.
   void LimitUnsent(size_t bytes);
+  // The kernel sends no faster, and no more than `burst_bytes` back to back.
+  void Pace(double bytes_per_second, size_t burst_bytes);
   // The kernel takes this much at once, however slowly the other end reads.
   void ReserveSendBuffer(size_t bytes);
 
@@ -79,6 +81,8 @@ class Socket {
 
   Descriptor descriptor_;
   std::unique_ptr<DuctEnd> duct_;
+  // Unless 0, each send takes this much, and the kernel joins none with another.
+  uint32_t burst_bytes_ = 0;
   bool stamps_arrivals_ = false;
   Duration received_at_{};
   bool was_reset_ = false;

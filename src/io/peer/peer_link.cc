@@ -93,7 +93,10 @@ void PeerLink::Introduce(NodeId peer, Lane lane) {
   peer_ = peer;
   lane_ = lane;
   stream_.socket().LimitDeliveryTime(SilenceMax(lane));
-  if (lane != Lane::kUrgent) return;
+  if (lane == Lane::kBulk) {
+    pace_ = std::make_unique<LinkPace>();
+    return;
+  }
   loop_.SetPriority(stream_.socket().fd(), Priority::kUrgent);
   stream_.socket().LimitUnsent(2 * SendQueue::kPieceBytes);
 }
@@ -121,12 +124,23 @@ void PeerLink::Flush() {
   flush_asked_ = false;
   urgency_ = Urgency::kCanWait;
   flushed_at_ = loop_.Now();
+  if (pace_ != nullptr && !closed_) KeepPace();
   if (closed_ || !stream_.Flush()) return Close();
   if (stream_.HasSent()) connecting_ = false;
   while (!queue_.empty() && handshake_.done() && stream_.Unsent() == 0) {
     queue_.PopFrames(stream_.Output());
     if (!stream_.Flush()) return Close();
   }
+}
+
+// The kernel is given only a little ahead, so that a backlog brings the link here often enough.
+void PeerLink::KeepPace() {
+  if (!pace_->WantsSample(loop_.Now())) return;
+  Socket& socket = stream_.socket();
+  pace_->fd = socket.fd();  // TRIAL
+  if (!pace_->OnSample(TcpProgressOf(socket), loop_.Now())) return;
+  socket.Pace(pace_->bytes_per_second(), pace_->BurstBytes());
+  socket.LimitUnsent(pace_->UnsentBytes());
 }
 
 void PeerLink::OnReady(Readiness ready) {

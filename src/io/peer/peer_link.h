@@ -6,6 +6,7 @@
 #include "io/net/tcp_counts.h"
 #include "io/peer/frame.h"
 #include "io/peer/handshake.h"
+#include "io/peer/link_pace.h"
 #include "io/peer/send_queue.h"
 
 namespace gimbal {
@@ -92,6 +93,7 @@ class PeerLink final : private Watcher {
   bool MaySkipQueue(const Message& message) const;
   bool TakeHandshake(std::string_view payload);
   bool IsOpen() const;
+  void KeepPace();
   void AskForFlush(Urgency urgency = Urgency::kNow);
 
   EventLoop& loop_;
@@ -103,6 +105,8 @@ class PeerLink final : private Watcher {
   // The pieces that have come of a long message.
   std::string joined_;
   TcpCounts counted_;
+  // Only on the bulk lane.
+  std::unique_ptr<LinkPace> pace_;
   Instant connect_by_;
   Instant open_by_;
   Instant flushed_at_;

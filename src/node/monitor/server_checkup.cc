@@ -84,8 +84,6 @@ void AddShard(Metrics& out, size_t index, const Vitals& shard) {
   add("busy_polling", "1 while the shard polls instead of sleeping.", shard.polling ? 1 : 0);
   add("bulk_share", "The share of the shard's time that bulk data may take.", shard.bulk_share);
   add("pacer_window_bytes", "Bulk bytes that may be in flight.", shard.bulk_window_bytes);
-  add("pacer_target_seconds", "The round trip that the bulk window is held to.",
-      shard.round_trip_target);
 }
 
 }  // namespace

@@ -19,9 +19,8 @@ constexpr size_t kPullsInFlightMax = 16;
 constexpr size_t kSlotsBuiltMax = 256;
 // A capped fill asks for this much of its rate at a time.
 constexpr Duration kRateStep = 10ms;
-// After a chunk of this size, probes keep time. Those that only went along with pulls would always
-// be ahead of the data, and never meet the queue that requests do.
-constexpr size_t kBurstBytesMin = 8 * kKiB;
+// A donor that keeps a pull waiting for longer is probed in each tick.
+constexpr Duration kProbeAfter = 100ms;
 // How soon to look again when the pool has not faulted enough memory in yet.
 constexpr Duration kColdPoolWait = 200us;
 // Bounds the work of one chunk when slots are nearly empty.
@@ -70,11 +69,6 @@ void BulkPuller::Advance() {
   if (now < wake_at_) return;
   wake_at_ = Instant::max();
   if (!fills_.AnyIncomplete()) return;
-  if (!pulls_.empty()) MaybeProbe(pulls_.begin()->second.donor, now);
-  if (now < probes_by_the_clock_until_) {
-    MaybeProbe(latest_donor_, now);
-    wake_at_ = window_.NextProbeAt();
-  }
   while (pulls_.size() < kPullsInFlightMax && built_.size() < kSlotsBuiltMax) {
     // A full server finishes one slot at a time, since only a complete slot gives memory back.
     const bool is_full = context_.pool.RoomForCopies() <= room_lacked_;
@@ -98,7 +92,6 @@ void BulkPuller::Advance() {
       GiveUp(*fill, slot);
       continue;
     }
-    MaybeProbe(*donor, now);
     const size_t bytes = window_.NextPullBytes(BytesInFlight());
     if (bytes == 0) return;
     if (!context_.store.Warm(BytesInFlight() + bytes, bytes_to_come_)) {
@@ -108,10 +101,6 @@ void BulkPuller::Advance() {
     StartPull(*fill, *donor, std::min(bytes, fills_.RoomFor(*fill)), now);
     if (!is_full) next_fills_.pop_front();
   }
-}
-
-void BulkPuller::MaybeProbe(NodeId donor, Instant now) {
-  if (const auto to = window_.TakeProbe(donor, now)) context_.outbox.Send(*to, Probe{now});
 }
 
 size_t BulkPuller::BytesInFlight() const {
@@ -199,7 +188,7 @@ void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) 
   }
   for (SlotTask& task : std::views::reverse(skipped)) fill.ready.push_front(std::move(task));
   fill.pulled_at = now;
-  window_.SetRepairing(fill.is_pressed || context_.map.IsRestoring(lineage));
+  repairing_ = fill.is_pressed || context_.map.IsRestoring(lineage);
   // In advance, until the pull ends and what it brought is known.
   pull.is_capped = rate_max != 0;
   Spend(fill, pull, pull.bytes_due);
@@ -256,13 +245,14 @@ void BulkPuller::OnChunk(NodeId from, const SlotChunk& chunk) {
   pull.bytes_due -= static_cast<int64_t>(bytes);
   const Duration wait = now - std::exchange(pull.heard_at, now);
   patience.OnWaited(wait, pull.chunks_received == 0);
-  if (pull.chunks_received == 0) window_.OnPullWaited(wait, now);
   ++pull.chunks_received;
-  window_.NoteReceived(bytes);
-  latest_donor_ = from;
-  if (bytes >= kBurstBytesMin) probes_by_the_clock_until_ = now + kRateStep;
+  window_.NoteReceived(bytes, chunk.is_paced);
 
   if (sound && !chunk.last) return;
+  // A sweep for changes reads far more than it sends, and that is what the window must cover.
+  if (sound && !pull.tasks.empty()) {
+    window_.NoteReceived(std::max<int64_t>(pull.bytes_due, 0), chunk.is_paced);
+  }
   excess_bytes_ = std::max<int64_t>(-pull.bytes_due, 0);
   slots_per_pull_ = pull.tasks.empty() ? std::min(slots_per_pull_ * 2, kSlotsPerPullMax)
                                        : (slots_per_pull_ + 1) / 2;
@@ -429,23 +419,24 @@ BulkPuller::Pulls::iterator BulkPuller::End(Pulls::iterator at, bool answered) {
   return pulls_.erase(at);
 }
 
-void BulkPuller::OnEcho(NodeId from, const LinkWindow::RoundTrip& trip) {
+void BulkPuller::OnEcho(NodeId from) {
   echo_came_at_ = context_.clock.Now();
   patience_[from].OnEcho(echo_came_at_);
-  window_.OnEcho(from, trip, echo_came_at_);
-  Wake();
 }
 
 void BulkPuller::Tick(Instant now) {
   Wake();
+  window_.Tick(now);
   if (now - asked_at_ > kRestMin) answered_at_ = now;
   if (!pulls_.empty()) asked_at_ = now;
   // It grows only afterwards, or pulls that were sent together would each double it in turn.
   std::map<NodeId, Duration> too_short;
+  std::set<NodeId> slow;
   for (auto at = pulls_.begin(); at != pulls_.end();) {
     const Pull& pull = at->second;
     const Duration patience = patience_[pull.donor].value();
     const Duration waited = now - pull.heard_at;
+    if (waited > kProbeAfter) slow.insert(pull.donor);
     if (waited < patience && context_.map.IsLive(pull.donor.server)) {
       ++at;
       continue;
@@ -454,10 +445,10 @@ void BulkPuller::Tick(Instant now) {
     // get an answer. If not it is cut, and a longer wait would only outlast the cut.
     if (echo_came_at_ > pull.heard_at || Planted("fill.grows_patient_in_a_cut")) {
       too_short[pull.donor] = patience;
-      window_.OnPullWaited(waited, now);
     }
     at = End(at, false);
   }
+  for (const NodeId donor : slow) context_.outbox.Send(donor, Probe{now});
   for (const auto& [donor, patience] : too_short) patience_[donor].OnTooShort(patience);
   if (pulls_.empty() && !fills_.AnyIncomplete()) {
     donors_.Forget();
@@ -465,7 +456,6 @@ void BulkPuller::Tick(Instant now) {
     sizes_.clear();
     excess_bytes_ = 0;
     admitted_at_ = now;
-    window_.ForgetIfStale(now);
   }
 
   if (now - stuck_retried_at_ < kStuckRetryInterval) return;

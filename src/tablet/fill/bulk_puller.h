@@ -9,8 +9,8 @@
 
 #include "tablet/fill/donor_choice.h"
 #include "tablet/fill/fill.h"
-#include "tablet/fill/link_window.h"
 #include "tablet/fill/pull_patience.h"
+#include "tablet/fill/pull_window.h"
 
 namespace gimbal {
 
@@ -22,10 +22,7 @@ class BulkPuller {
       : context_(context), slots_(slots), fills_(fills), donors_(context) {}
 
   void OnChunk(NodeId from, const SlotChunk& chunk);
-  void OnEcho(NodeId from, const LinkWindow::RoundTrip& trip);
-  void OnEchoAtRest(const LinkWindow::RoundTrip& trip) {
-    window_.OnEchoAtRest(trip, context_.clock.Now());
-  }
+  void OnEcho(NodeId from);
   void OnSize(const SizeReply& reply);
 
   // Has the next Advance() look again: most turns change nothing, and should cost nothing.
@@ -40,10 +37,10 @@ class BulkPuller {
   void Work();
 
   // Its latest pull was for a tablet that lacks a copy.
-  bool IsRepairing() const { return window_.repairing() && !pulls_.empty(); }
+  bool IsRepairing() const { return repairing_ && !pulls_.empty(); }
   // For how long it has gone on asking without getting a single chunk.
   Duration AskedInVainFor() const { return std::max(Duration{}, asked_at_ - answered_at_); }
-  const LinkWindow& window() const { return window_; }
+  size_t WindowBytes() const { return window_.bytes(); }
 
  private:
   struct Pull {
@@ -75,7 +72,6 @@ class BulkPuller {
   Fill* NextFill(Instant now);
   bool MayPull(Fill& fill, Instant now);
   void ChooseNextFills(Instant now);
-  void MaybeProbe(NodeId donor, Instant now);
   void StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now);
   static void Spend(Fill& fill, const Pull& pull, int64_t bytes);
   size_t BytesInFlight() const;
@@ -105,7 +101,8 @@ class BulkPuller {
   SlotTable& slots_;
   Fills& fills_;
   DonorChoice donors_;
-  LinkWindow window_;
+  PullWindow window_;
+  bool repairing_ = false;
 
   // Each gets one pull, in this order. `bytes_to_come_` is as of when they were chosen.
   std::deque<TabletRef> next_fills_;
@@ -123,8 +120,6 @@ class BulkPuller {
   // The last tick with a pull in flight; and the last chunk, or the end of the last rest.
   Instant asked_at_;
   Instant answered_at_;
-  NodeId latest_donor_;
-  Instant probes_by_the_clock_until_ = Instant::min();
   Instant wake_at_ = Instant::max();
   Instant stuck_retried_at_;
   // The size of a part that was dropped for want of memory.

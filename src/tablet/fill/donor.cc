@@ -185,7 +185,7 @@ void Donor::Work() {
   }
   const bool as_segments = GoesAsSegments(pull.asks[sweep.next_ask]);
   const size_t bytes = NextChunkBytes(sweep, as_segments);
-  ListedChunk listed{{.id = pull.id, .index = sweep.chunks_sent++}};
+  ListedChunk listed{{.id = pull.id, .index = sweep.chunks_sent++, .is_paced = true}};
   SlotChunk& chunk = listed.chunk;
   size_t bytes_listed = 0;
   size_t cost = 0;
