@@ -72,3 +72,5 @@ When two members of a team died, both new members pulled everything from the sur
 ## Among 21 servers
 
 **The question.** With this pace, how far from bare streams are a move of 20 GB, a drain, a catch-up and the repair of two crashes, and what do their last machines wait for? A team's loss needs some 20 servers to show how it spreads.
+
+**And for teams.** Do four teams a server repair faster than three, and what do they cost in packets? The same machines answer that with a third of the data.

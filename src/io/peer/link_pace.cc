@@ -61,18 +61,25 @@ bool LinkPace::OnSample(const TcpProgress& progress, bool has_backlog, Instant n
   }
   sampled_at_ = now;
   latest_ = progress;
-  if (!has_been_cut_)
-    rate_ = std::max(rate_, kPacketsPerSecondAtFirst *
-                                static_cast<double>(std::max<size_t>(progress.packet_bytes, 1)));
+  const auto packet = static_cast<double>(std::max<size_t>(progress.packet_bytes, 1));
+  if (!has_been_cut_) rate_ = std::max(rate_, kPacketsPerSecondAtFirst * packet);
   const bool begins_a_spell = was_idle || (delivered > 0 && AddToSpell(now));
   if (begins_a_spell) spell_ = {.began_at = now, .delivered_before = progress.bytes_delivered};
 
   const Duration path = path_ == Duration{} ? progress.round_trip : path_;
   const bool brakes =
       TimeFor(progress.bytes_in_flight, rate_) > path + kBrakeAt + 2 * AllowedDelay();
-  const bool braked = braked_.has_value();
-  braked_ = brakes ? std::optional(std::max(bytes_per_second() / 4, kRateMin)) : std::nullopt;
+  const bool braked = braked_at_.has_value();
+  braked_at_ = brakes ? std::optional(braked_at_.value_or(now)) : std::nullopt;
   return begins_a_spell || brakes || braked || !has_been_cut_;
+}
+
+// The kernel pauses after a burst by the pace at which that left, even if the brake is released
+// meanwhile. So a pause is no longer than the braking has lasted.
+double LinkPace::bytes_per_second() const {
+  if (!braked_at_) return rate_;
+  const double seconds = Seconds(sampled_at_ - *braked_at_ + kBurstMin);
+  return std::min(rate_ / 4, static_cast<double>(BurstBytes()) / seconds);
 }
 
 // Returns whether that has ended it.
@@ -81,8 +88,8 @@ bool LinkPace::AddToSpell(Instant now) {
   spell_.slowest = std::max(spell_.slowest, latest_.round_trip);
   const Duration length = std::clamp(kRoundTripsPerSpell * path_, kSpellMin, kSpellMax);
   const int haste = starting_ ? 2 : 1;
-  if (++spell_.samples < kSamplesPerSpellMin / haste || now < spell_.began_at + length / haste)
-    return false;
+  if (++spell_.samples < kSamplesPerSpellMin / haste) return false;
+  if (now < spell_.began_at + length / haste) return false;
   EndSpell(now);
   return true;
 }
@@ -99,14 +106,16 @@ void LinkPace::EndSpell(Instant now) {
   const double delivered =
       static_cast<double>(latest_.bytes_delivered - spell_.delivered_before) / Seconds(length);
   // A receiver may hold its acknowledgements until its program reads, which lengthens every round
-  // trip. But each then leaves little in flight, as none does behind a queue. That is noise too.
+  // trip. But each then leaves little in flight, as none does behind a queue. If the next spell is
+  // as slow, that is noise too, and was not the end of a queue.
   const Duration quiet = path_ + AllowedDelay() - spread_;
-  if (static_cast<double>(spell_.least_in_flight) <= delivered * Seconds(quiet)) {
-    spread_ = std::max(spread_, 2 * (spell_.quickest - quiet));
-  }
-  if (spell_.quickest > path_ + AllowedDelay()) return Cut(delivered);
+  const Duration excess = spell_.quickest - quiet;
+  if (2 * excess > held_) spread_ = std::max(spread_, 2 * held_);
+  const bool emptied = static_cast<double>(spell_.least_in_flight) <= delivered * Seconds(quiet);
+  held_ = emptied ? excess : Duration{};
+  if (excess > spread_ && !emptied) return Cut(delivered);
   // In the first calm spell, the queue was still draining.
-  if (std::exchange(cut_at_, {}) == Duration{}) {
+  if (excess <= spread_ && std::exchange(cut_at_, {}) == Duration{}) {
     spread_ += (spell_.slowest - spell_.quickest - spread_) / kSpreadsAveraged;
   }
   Grow(delivered, length);
@@ -143,9 +152,11 @@ void LinkPace::Grow(double delivered, Duration length) {
   proven_ = std::max(proven_, std::min(rate_, delivered));
   const double age = Seconds(calm_for_) / Seconds(kHold);
   const double growth = 1 + Seconds(length) * (kGrowthMin + age * age);
-  const double next = rate_ * (starting_ ? 2 : std::min(growth, kGrowthPerSpellMax));
+  const double most = rate_ * kGrowthPerSpellMax;
+  const double next =
+      starting_ ? 2 * rate_ : std::min(std::max(rate_ * growth, kCut * proven_), most);
   // A pace that is not being used has not been tried.
-  rate_ = std::clamp(2 * delivered, rate_, std::max(next, kCut * proven_));
+  rate_ = std::clamp(2 * delivered, rate_, next);
 }
 
 size_t LinkPace::BurstBytes() const {

@@ -23,7 +23,7 @@ class LinkPace {
   // more than the kernel took.
   bool OnSample(const TcpProgress& progress, bool has_backlog, Instant now);
 
-  double bytes_per_second() const { return braked_.value_or(rate_); }
+  double bytes_per_second() const;
   // What may leave back to back. A request can wait behind that much.
   size_t BurstBytes() const;
   // What the kernel should hold. The sender is woken for more, and so samples often enough.
@@ -47,8 +47,8 @@ class LinkPace {
   void Grow(double delivered, Duration length);
 
   double rate_ = 0;
-  // What holds instead while far too much is in flight.
-  std::optional<double> braked_;
+  // Far too much has been in flight ever since.
+  std::optional<Instant> braked_at_;
   // It doubles until the second cut.
   bool starting_ = true;
   bool has_been_cut_ = false;
@@ -65,6 +65,8 @@ class LinkPace {
   Duration path_lately_{};
   Instant period_ends_at_ = Instant::min();
   Duration spread_{};
+  // How long the receiver seemed to hold its acknowledgements in the last spell.
+  Duration held_{};
 
   Spell spell_;
   TcpProgress latest_;

@@ -207,6 +207,18 @@ TEST(LinkPace, DoesNotTakeAReceiverThatLosesItsCpuForAQueue) {
   EXPECT_GT(link.Run(2s).share, 0.5);
 }
 
+TEST(LinkPace, AShortStallCausesNoLongPause) {
+  LinkPace pace;
+  Instant now;
+  for (; now < Instant{} + 20ms; now += 500us) {
+    pace.OnSample({.bytes_in_flight = 4'000'000, .round_trip = 50us, .packet_bytes = 60'000}, false,
+                  now);
+  }
+  const double pause = static_cast<double>(pace.BurstBytes()) / pace.bytes_per_second();
+  EXPECT_GT(pause, 0.01);
+  EXPECT_LT(pause, 0.021);
+}
+
 TEST(LinkPace, BuildsNoLongQueueOnAVerySlowLink) {
   const auto result = Link(1e6, 3).Run(20s);
   EXPECT_GT(result.share, 0.9);
