@@ -57,6 +57,7 @@ Shape ChooseShape(const Servers& servers, size_t tablets_per_shard) {
     return shape;
   }
   shape.rounds = 4 * servers.size() <= kRangesWanted && least->shards % 3 != 0 ? 4 : 3;
+  if (const char* rounds = getenv("GIMBAL_TRIAL_ROUNDS")) shape.rounds = atoi(rounds);
   // Two tablets let both of a shard's backups take over a part of its slots.
   size_t wanted = 2;
   while (least->shards < shape.rounds && wanted * least->shards % shape.rounds != 0) ++wanted;
