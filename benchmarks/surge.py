@@ -68,10 +68,10 @@ def capacity(generator: Generator, kind: str, first_rate: float) -> float:
         return not step[1]["all"]["failed"] and step[1]["auctions"]["p50_us"] <= TYPICAL_US_MAX
 
     for lowest in itertools.count(0, 12):
-        rates = [first_rate * 1.06**(lowest + step // 2) for step in range(28)]
+        rates = [first_rate * 1.12**(lowest + step // 2) for step in range(28)]
         steps = list(zip(rates, offer(generator, "ramp", kind, rates)))[1::2]
         if not is_sustained(steps[-1]):
-            return max((rate for rate, _ in filter(is_sustained, steps)), default=rates[0] / 1.06)
+            return max((rate for rate, _ in filter(is_sustained, steps)), default=rates[0] / 1.12)
     raise AssertionError
 
 

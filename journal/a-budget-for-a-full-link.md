@@ -51,3 +51,19 @@ It takes the last two together, and a backlog that has grown by 100 ms. If deep 
   Among 60 machines whose hosts stole their CPUs, that failed gateways' requests at rates that could be sustained, in 5 steps of 14. It is now 0.6 s and 0.2 s until refusals have gone on for 0.7 s, and the backlog that sets a limit went from 30 to 100 ms.
 - **Small reads bound the replies.** A long read that was to be refused could run out of its slice, and the rest was then served: a megabyte at once. Gimbal's client got 22 to 34% of the capacity, and had not recovered 12 s later. A turn now serves a bounded number of requests.
 - **What was delivered is the capacity.** With delay and loss from elsewhere, each cut lowered the next figure, down to nothing. The unit test found that.
+
+## A gateway's door
+
+The budget did not help plain clients. A gateway forwarded everything, and the servers refused keys at random, so 35% of the capacity was served and 0.3% of it as whole auctions.
+`gateway/door` refuses whole commands before they leave. It closes only once requests are timing out anyway: among 60 busy machines auctions took up to a second and all succeeded, and a door that went by latency would have failed them.
+
+These are single runs of 15 to 30 s on a crowded machine, including the 4 s before the door closes.
+
+| the window | keys; whole auctions, % of the capacity |
+|---|---|
+| cut when the mean wait passes twice the least and 20 ms; at least one auction | 45; 34 |
+| and 100 ms | 46; 36 |
+| the same with no budget at the shards, which cannot see the gateway's bytes | 58; 44 |
+| with the budget, cut when half of the results are slow; at least three auctions | 59; 48 and 59; 46 |
+
+The first window counted all requests in flight. Those that wait for a dead server then fill it, and a fault in a third of the slots shut out three quarters of the requests in the unit test. It now counts only those of the last 0.8 s.

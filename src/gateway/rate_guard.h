@@ -8,6 +8,8 @@ namespace gimbal::gateway {
 
 inline constexpr std::string_view kOverItsRate = "this user has passed its max-rate";
 
+inline constexpr std::string_view kOverloaded = "the gateway is overloaded";
+
 // Charges a request to its user's max-rate, and returns whether that allows it. A command that
 // spans slots runs whole or not at all. It counts as one for each key, as it would at the servers.
 inline bool MayRunForItsRate(const Route& route, Args args, const ClientState& client,

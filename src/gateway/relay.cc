@@ -143,7 +143,7 @@ void WriteTimeOut(const RelayedRequest& request, std::string_view why, Reply& re
     // A client would try again without its watches. Told of a change, it starts over.
     return reply.NilArray();
   }
-  if (request.is_over_its_rate) return ReplyTryAgain(reply, why);
+  if (!request.refusal.empty()) return ReplyTryAgain(reply, why);
   const std::string error = fmt::format("TRYAGAIN {} the cluster has not answered in time{}{}",
                                         kRetryHintMs, why.empty() ? "" : ": ", why);
   if (request.form != Form::kMGet) return reply.Error(error);

@@ -67,8 +67,8 @@ struct RelayedRequest {
   bool writes_any_key = false;
   // It was refused because an earlier request was.
   bool was_stopped = false;
-  // Its user has passed its max-rate, so it is refused in its turn.
-  bool is_over_its_rate = false;
+  // Unless this is empty, it is refused for that in its turn.
+  std::string_view refusal;
   bool may_share_result = false;
   // See Run.
   bool may_join_a_run = false;
@@ -87,6 +87,8 @@ struct RelayedRequest {
   uint64_t round = 0;
   InputPlace place;
   Instant arrived;
+  // Unless it has never left.
+  Instant sent_at;
   Instant deadline;
   // For a write: later, the cluster may have forgotten that an earlier attempt was applied.
   Instant too_old_at = Instant::max();

@@ -159,10 +159,12 @@ Duration Session::Dispatch(Args args) {
   Reply reply(local_reply_, client_.protocol);
   const Route route = services_.commands.Resolve(args, client_, reply);
   route_ = route;
-  is_over_its_rate_ = !MayRunForItsRate(route, args, client_, now_);
+  refusal_ = WhyTurnedAway(args);
   Duration work = std::ssize(args) * 30ns + std::exchange(client_.matching_work, {});
   if (route.command == nullptr) {
     Answer(local_reply_);
+  } else if (route.must_be_split && refusal_ == kOverloaded && IsMGet(args)) {
+    RefuseKeys(args.size() - 1);
   } else if (route.must_be_split) {
     BeginSpreading(*route.command, args);
   } else if (route.slot && route.command->on_slot != handlers::EvalSha) {
@@ -231,7 +233,7 @@ RelayedRequest& Session::Enqueue(Form form, Args args, bool is_read) {
   ++unanswered_;
   request.form = form;
   request.counted_as = route_.counted_as;
-  request.is_over_its_rate = is_over_its_rate_;
+  request.refusal = refusal_;
   request.key_at = route_.key_at;
   request.writes = route_.writes;
   request.writes_any_key = route_.writes && terms_.is_ordered();
@@ -309,7 +311,7 @@ void Session::Send(RelayedRequest& request) {
            {.outcome = Outcome::kUncertain, .error = "this attempt is too old to be run"});
     return;
   }
-  if ((!stops_.empty() && IsStopped(request)) || IsRefusedForItsRate(request)) return;
+  if ((!stops_.empty() && IsStopped(request)) || IsTurnedAway(request)) return;
   ReviewDeadline(request);
   const bool may_go = now_ < request.deadline && (request.bytes <= kSmallBytesMax ||
                                                   services_.orphaned_bytes < kOrphanedBytesMax);
@@ -318,6 +320,7 @@ void Session::Send(RelayedRequest& request) {
     Finish(request, request.round, {.outcome = Outcome::kOk, .reply = &backups});
   } else if (may_go && Submit(request)) {
     request.state = State::kSent;
+    request.sent_at = now_;
     request.round = round_;
     NoteSent(1);
   } else {
@@ -327,6 +330,7 @@ void Session::Send(RelayedRequest& request) {
 }
 
 void Session::NoteSent(size_t requests) {
+  if (!IsBatch()) services_.door.NoteSent(requests, now_);
   if (std::exchange(in_flight_, in_flight_ + requests) > 0) return;
   ++terms_.lane().sessions_in_flight;
   waiting_since_ = now_;

@@ -13,6 +13,7 @@
 #include "base/time.h"
 #include "command/command.h"
 #include "gateway/catch_up.h"
+#include "gateway/door.h"
 #include "gateway/key_order.h"
 #include "gateway/key_stops.h"
 #include "gateway/order_across_slots.h"
@@ -51,6 +52,7 @@ struct SessionServices {
   // Of the requests that the library still holds for connections that have closed.
   size_t orphaned_bytes = 0;
   Pauses pauses;
+  Door door;
   // Of all the large replies that have come.
   uint64_t large_reply_bytes = 0;
   // Those that wait for RunCostlyCommand(), in order.
@@ -205,6 +207,9 @@ class Session {
 
   // Returns an estimate of the work that it did here.
   Duration Dispatch(Args args);
+  // For the request that was read last. Empty if it may run.
+  std::string_view WhyTurnedAway(Args args);
+  void RefuseKeys(size_t count);
   Duration RunLocally(const Command& command, Args args, Duration budget);
   void GoOnSurveying();
   void ReviewTerms();
@@ -259,7 +264,7 @@ class Session {
   void FinishRun(RelayedRequest& first, const client::Result& result);
   // If so, it has been answered.
   bool IsStopped(RelayedRequest& request);
-  bool IsRefusedForItsRate(RelayedRequest& request);
+  bool IsTurnedAway(RelayedRequest& request);
   void StopOthersIfRefused(const RelayedRequest& request, std::string_view reply);
   // Returns false if the library has no room for it.
   bool Submit(RelayedRequest& request);
@@ -302,7 +307,10 @@ class Session {
   RequestParser parser_;
   // Of the request that was read last.
   Route route_;
-  bool is_over_its_rate_ = false;
+  std::string_view refusal_;
+  // The round whose requests the door has last judged, and how.
+  uint64_t judged_round_ = 0;
+  bool is_admitted_ = true;
   uint64_t work_done_ = 0;
   bool survey_sleeps_ = false;
   std::string local_reply_;

@@ -1,4 +1,5 @@
 #include "command/table.h"
+#include "gateway/rate_guard.h"
 #include "gateway/session.h"
 
 namespace gimbal::gateway {
@@ -9,7 +10,12 @@ void Session::Count(const RelayedRequest& request, const client::Result& result,
   const Duration waited = now_ - request.arrived;
   work_done_ += 1 + reply.size() / kSmallBytesMax;
   Traffic& traffic = services_.traffic;
-  traffic.late += result.outcome == client::Outcome::kTimedOut && !request.is_over_its_rate;
+  traffic.late += result.outcome == client::Outcome::kTimedOut && request.refusal != kOverItsRate;
+  if (request.sent_at != Instant{} && !IsBatch()) {
+    const bool was_served = result.outcome != client::Outcome::kTimedOut &&
+                            result.outcome != client::Outcome::kUncertain;
+    services_.door.NoteResults(1, was_served, request.sent_at, now_);
+  }
   traffic.uncertain += result.outcome == client::Outcome::kUncertain;
   (request.is_read ? traffic.reads : traffic.writes).Record(waited);
   services_.commands.counts().NoteReply(request.counted_as, reply);
@@ -19,6 +25,10 @@ void Session::Count(const RelayedRequest& request, const client::Result& result,
 
 void Session::CountKeys(const RelayedRequest& place, size_t keys) {
   work_done_ += keys;
+  // The sound keys of a row may be counted only when another has timed out.
+  if (!IsBatch() && now_ < place.deadline) {
+    services_.door.NoteResults(keys, /*were_served=*/true, place.sent_at, now_);
+  }
   services_.traffic.reads.Record(now_ - place.arrived, keys);
   services_.commands.counts().NoteCalls(place.counted_as, keys);
 }

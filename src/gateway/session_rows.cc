@@ -25,7 +25,7 @@ constexpr size_t kGetsExpected = 4;
 
 // Large values would be copied once more, and take their room all at once.
 bool Session::MayUseRows() const {
-  return stops_.empty() && !catch_up_.IsOn(now_) && !is_over_its_rate_ &&
+  return stops_.empty() && !catch_up_.IsOn(now_) && refusal_.empty() &&
          last_reply_bytes_ <= kSmallBytesMax;
 }
 
@@ -53,7 +53,7 @@ bool Session::AddToRow(Slot slot, std::string_view key, bool is_one_command) {
 }
 
 bool Session::GetInARow(Slot slot, std::string_view key) {
-  if (terms_.is_ordered() || is_over_its_rate_) return false;
+  if (terms_.is_ordered() || !refusal_.empty()) return false;
   if (open_row_ != nullptr && AddToRow(slot, key, /*is_one_command=*/false)) return true;
   SendRow();
   return OpenRow(Form::kPlain, slot, key, kGetsExpected);
@@ -90,6 +90,7 @@ void Session::SendRow() {
   if (now_ < place.deadline && terms_.lane().cluster.ReadTogether(row, place.deadline - now_)) {
     Mark("gateway.sent_a_row");
     place.state = State::kSent;
+    place.sent_at = now_;
     keys_in_rows_ += row->size();
     return NoteSent(row->size());
   }
@@ -182,6 +183,7 @@ void Session::StandIn(RelayedRequest& single, RelayedRequest& place, size_t key)
   single.place = place.place;
   if (place.form != Form::kElement) single.place.number += key;
   single.arrived = place.arrived;
+  single.sent_at = place.sent_at;
   single.deadline = place.deadline;
   single.lost_before = place.lost_before;
   single.excused_before = place.excused_before;

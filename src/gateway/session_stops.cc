@@ -14,9 +14,28 @@ bool Session::IsStopped(RelayedRequest& request) {
   return true;
 }
 
-bool Session::IsRefusedForItsRate(RelayedRequest& request) {
-  if (!request.is_over_its_rate) return false;
-  Finish(request, request.round, {.outcome = client::Outcome::kTimedOut, .error = kOverItsRate});
+// Commands on one slot that were read together may be one auction's, so they share a verdict.
+std::string_view Session::WhyTurnedAway(Args args) {
+  if (!MayRunForItsRate(route_, args, client_, now_)) return kOverItsRate;
+  if (!route_.slot || IsBatch()) return {};
+  if (std::exchange(judged_round_, round_) != round_ || route_.must_be_split) {
+    is_admitted_ = services_.door.Admits(now_);
+  }
+  return is_admitted_ ? std::string_view() : kOverloaded;
+}
+
+// As if each key of the MGET were late, but far more cheaply.
+void Session::RefuseKeys(size_t count) {
+  Reply reply(local_reply_, client_.protocol);
+  reply.Array(count);
+  services_.traffic.late += count;
+  for (; count > 0; --count) reply.Raw("-TRYAGAIN 50 overloaded\r\n");
+  Answer(local_reply_);
+}
+
+bool Session::IsTurnedAway(RelayedRequest& request) {
+  if (request.refusal.empty()) return false;
+  Finish(request, request.round, {.outcome = client::Outcome::kTimedOut, .error = request.refusal});
   return true;
 }
 
