@@ -24,6 +24,19 @@ constexpr Duration kQueueMin = 100us;
 // than the path holds, the sender all but stops until that has arrived.
 constexpr Duration kBrakeAt = 5ms;
 
+// On a path this quick and steady, a spell's worth of queue would be many times a request's whole
+// latency. But a queue shows at once there, so samples come faster, and a few late ones bring a
+// cut.
+constexpr Duration kQuietPathMax = 400us;
+constexpr Duration kQuietSpreadMax = 1ms;
+constexpr Duration kQuietUnsentTime = 1ms;
+constexpr int kLateSamplesToCut = 2;
+constexpr double kQuietPaceReached = 0.93;
+// One accident must not end the start, since the pace then takes seconds to rise. A cut in haste is
+// likelier to be one than that of a late spell.
+constexpr int kEvidenceToEndTheStart = 4;
+constexpr int kEvidenceOfASpell = 2;
+
 // 2 MB/s on Ethernet. Any slower, and the first spells would be long in getting their samples.
 constexpr double kPacketsPerSecondAtFirst = 1400;
 // The part of a full link that is left to requests after a cut, and drains the queue, is the rest.
@@ -41,6 +54,9 @@ constexpr int kSpellsToRelapse = 4;
 // Requests take a round trip anyway, and larger bursts cost fewer system calls and interrupts.
 constexpr Duration kBurstMin = 100us;
 constexpr Duration kUnsentTime = 4ms;
+
+// The kernel's average was still catching up with the queue when the pace was cut.
+constexpr Duration kUnsettled = Duration::max();
 
 Duration TimeFor(size_t bytes, double rate) {
   return std::chrono::round<Duration>(1s * (static_cast<double>(bytes) / rate));
@@ -62,7 +78,7 @@ bool LinkPace::OnSample(const TcpProgress& progress, bool has_backlog, Instant n
   sampled_at_ = now;
   latest_ = progress;
   const auto packet = static_cast<double>(std::max<size_t>(progress.packet_bytes, 1));
-  if (!has_been_cut_) rate_ = std::max(rate_, kPacketsPerSecondAtFirst * packet);
+  if (evidence_ == 0) rate_ = std::max(rate_, kPacketsPerSecondAtFirst * packet);
   const bool begins_a_spell = was_idle || (delivered > 0 && AddToSpell(now));
   if (begins_a_spell) spell_ = {.began_at = now, .delivered_before = progress.bytes_delivered};
 
@@ -71,7 +87,7 @@ bool LinkPace::OnSample(const TcpProgress& progress, bool has_backlog, Instant n
       TimeFor(progress.bytes_in_flight, rate_) > path + kBrakeAt + 2 * AllowedDelay();
   const bool braked = braked_at_.has_value();
   braked_at_ = brakes ? std::optional(braked_at_.value_or(now)) : std::nullopt;
-  return begins_a_spell || brakes || braked || !has_been_cut_;
+  return begins_a_spell || brakes || braked || evidence_ == 0;
 }
 
 // The kernel pauses after a burst by the pace at which that left, even if the brake is released
@@ -84,41 +100,62 @@ double LinkPace::bytes_per_second() const {
 
 // Returns whether that has ended it.
 bool LinkPace::AddToSpell(Instant now) {
+  const Duration round_trip = std::min(latest_.round_trip, TimeFor(latest_.bytes_in_flight, rate_));
+  late_samples_ = IsQuiet() && round_trip > path_ + AllowedDelay() ? late_samples_ + 1 : 0;
+  // The spell after a cut is heard out, or noise would never be learned.
+  if (late_samples_ >= kLateSamplesToCut && was_on_time_ && cut_at_ == Duration{}) {
+    CutInHaste(now);
+    return true;
+  }
   spell_.quickest = std::min(spell_.quickest, latest_.round_trip);
   spell_.slowest = std::max(spell_.slowest, latest_.round_trip);
   const Duration length = std::clamp(kRoundTripsPerSpell * path_, kSpellMin, kSpellMax);
-  const int haste = starting_ ? 2 : 1;
+  const int haste = IsStarting() ? 2 : 1;
   if (++spell_.samples < kSamplesPerSpellMin / haste) return false;
   if (now < spell_.began_at + length / haste) return false;
   EndSpell(now);
   return true;
 }
 
+bool LinkPace::IsStarting() const { return evidence_ < kEvidenceToEndTheStart; }
+
+bool LinkPace::IsQuiet() const {
+  return path_ > Duration{} && path_ < kQuietPathMax && spread_ < kQuietSpreadMax;
+}
+
+double LinkPace::DeliveredInSpell(Instant now) const {
+  return static_cast<double>(latest_.bytes_delivered - spell_.delivered_before) /
+         Seconds(now - spell_.began_at);
+}
+
 // A receiver may acknowledge one burst only when the next has come. That delay grows as the pace
 // falls, and must not pass for a queue.
 Duration LinkPace::AllowedDelay() const {
-  return kQueueMin + spread_ + TimeFor(BurstBytes() + latest_.packet_bytes, rate_);
+  const size_t next = IsQuiet() ? 0 : latest_.packet_bytes;
+  return kQueueMin + spread_ + TimeFor(BurstBytes() + next, rate_);
 }
 
 void LinkPace::EndSpell(Instant now) {
   LearnThePath(now);
-  const Duration length = now - spell_.began_at;
-  const double delivered =
-      static_cast<double>(latest_.bytes_delivered - spell_.delivered_before) / Seconds(length);
+  const double delivered = DeliveredInSpell(now);
   // A receiver may hold its acknowledgements until its program reads, which lengthens every round
   // trip. But each then leaves little in flight, as none does behind a queue. If the next spell is
   // as slow, that is noise too, and was not the end of a queue.
   const Duration quiet = path_ + AllowedDelay() - spread_;
   const Duration excess = spell_.quickest - quiet;
+  was_on_time_ = excess <= Duration{};
   if (2 * excess > held_) spread_ = std::max(spread_, 2 * held_);
   const bool emptied = static_cast<double>(spell_.least_in_flight) <= delivered * Seconds(quiet);
   held_ = emptied ? excess : Duration{};
-  if (excess > spread_ && !emptied) return Cut(delivered);
+  if (excess > spread_ && !emptied) return Cut(delivered, kEvidenceOfASpell);
   // In the first calm spell, the queue was still draining.
   if (excess <= spread_ && std::exchange(cut_at_, {}) == Duration{}) {
-    spread_ += (spell_.slowest - spell_.quickest - spread_) / kSpreadsAveraged;
+    // A queue that comes or goes spreads one spell. Noise spreads the next too.
+    const Duration spread = spell_.slowest - spell_.quickest;
+    const Duration before = std::exchange(last_spread_, spread);
+    spread_ += ((IsQuiet() ? std::min(spread, before) : spread) - spread_) / kSpreadsAveraged;
   }
-  Grow(delivered, length);
+  if (late_samples_ == 0) Grow(delivered, now - spell_.began_at);
 }
 
 void LinkPace::LearnThePath(Instant now) {
@@ -132,16 +169,25 @@ void LinkPace::LearnThePath(Instant now) {
   path_ = std::min(path_, quickest);
 }
 
-void LinkPace::Cut(double delivered) {
+void LinkPace::CutInHaste(Instant now) {
+  // So short a time may have had a pause in it.
+  Cut(std::max(DeliveredInSpell(now), rate_ / 2), 1);
+  cut_at_ = kUnsettled;
+  was_on_time_ = false;
+}
+
+void LinkPace::Cut(double delivered, int evidence) {
   const bool is_new = cut_at_ == Duration{};
-  // A delay that no longer grows is draining, or is not of this connection's making.
-  if (is_new || spell_.quickest > cut_at_ + AllowedDelay() || delivered < kCut * rate_) {
-    if (starting_ || (is_new && calm_spells_ <= kSpellsToRelapse)) proven_ = delivered;
+  if (cut_at_ == kUnsettled) cut_at_ = spell_.quickest;
+  // A delay that no longer grows is draining, or is not of this connection's making. Or else TCP's
+  // own limits have capped it, and then the pace is not reached.
+  const bool falls_short = delivered < (IsQuiet() ? kQuietPaceReached : kCut) * rate_;
+  if (is_new || spell_.quickest > cut_at_ + AllowedDelay() || falls_short) {
+    if (IsStarting() || (is_new && calm_spells_ <= kSpellsToRelapse)) proven_ = delivered;
     rate_ = std::max(kCut * std::min(rate_, delivered), kRateMin);
     cut_at_ = spell_.quickest;
   }
-  // One accident must not end the start, since the pace then takes seconds to rise.
-  if (is_new && std::exchange(has_been_cut_, true)) starting_ = false;
+  if (is_new && IsStarting()) evidence_ += evidence;
   calm_for_ = {};
   calm_spells_ = 0;
 }
@@ -153,8 +199,8 @@ void LinkPace::Grow(double delivered, Duration length) {
   const double age = Seconds(calm_for_) / Seconds(kHold);
   const double growth = 1 + Seconds(length) * (kGrowthMin + age * age);
   const double most = rate_ * kGrowthPerSpellMax;
-  const double next =
-      starting_ ? 2 * rate_ : std::min(std::max(rate_ * growth, kCut * proven_), most);
+  double next = std::min(std::max(rate_ * growth, kCut * proven_), most);
+  if (IsStarting()) next = IsQuiet() ? most : 2 * rate_;
   // A pace that is not being used has not been tried.
   rate_ = std::clamp(2 * delivered, rate_, next);
 }
@@ -165,8 +211,9 @@ size_t LinkPace::BurstBytes() const {
 }
 
 size_t LinkPace::UnsentBytes() const {
-  return std::max(3 * latest_.packet_bytes,
-                  static_cast<size_t>(bytes_per_second() * Seconds(kUnsentTime)));
+  const bool watches = IsQuiet() && cut_at_ == Duration{};
+  const double seconds = Seconds(watches ? kQuietUnsentTime : kUnsentTime);
+  return std::max(3 * latest_.packet_bytes, static_cast<size_t>(bytes_per_second() * seconds));
 }
 
 }  // namespace gimbal

@@ -15,7 +15,8 @@ namespace gimbal {
 // They are judged in spells of many. Noise spreads a spell's round trips, while a queue lifts them
 // all. So a spell is late only if its quickest exceeds the path's own by more than the usual
 // spread. The pace then falls below what the link has delivered, and creeps back up over some
-// seconds: a link is full only for moments. See journal/a-pace-for-each-link.md.
+// seconds: a link is full only for moments. A quiet path has no noise to wait out, and there two
+// late samples are enough. See journal/a-pace-for-each-link.md.
 class LinkPace {
  public:
   bool WantsSample(Instant now) const;
@@ -40,18 +41,21 @@ class LinkPace {
   };
 
   bool AddToSpell(Instant now);
+  bool IsStarting() const;
+  bool IsQuiet() const;
+  double DeliveredInSpell(Instant now) const;
   Duration AllowedDelay() const;
   void EndSpell(Instant now);
   void LearnThePath(Instant now);
-  void Cut(double delivered);
+  void CutInHaste(Instant now);
+  void Cut(double delivered, int evidence);
   void Grow(double delivered, Duration length);
 
   double rate_ = 0;
   // Far too much has been in flight ever since.
   std::optional<Instant> braked_at_;
-  // It doubles until the second cut.
-  bool starting_ = true;
-  bool has_been_cut_ = false;
+  // That the link has been filled. The pace rises fast until cuts have given enough.
+  int evidence_ = 0;
   // The most that has been delivered with no queue, since the link was last found to carry less.
   double proven_ = 0;
   // Since the last late spell.
@@ -65,10 +69,15 @@ class LinkPace {
   Duration path_lately_{};
   Instant period_ends_at_ = Instant::min();
   Duration spread_{};
+  Duration last_spread_{};
   // How long the receiver seemed to hold its acknowledgements in the last spell.
   Duration held_{};
 
   Spell spell_;
+  // In a row, on a quiet path.
+  int late_samples_ = 0;
+  // The last spell ran to its end, and needed no allowance for noise.
+  bool was_on_time_ = false;
   TcpProgress latest_;
   Instant sampled_at_ = Instant::min();
 };

@@ -46,6 +46,9 @@ class Link {
             queues[queues.size() * 95 / 100], queues.back()};
   }
 
+  void UsePacketsOf(size_t bytes) {
+    for (Connection& connection : connections_) connection.progress.packet_bytes = bytes;
+  }
   void AddConnection() { connections_.emplace_back(); }
 
   double bytes_per_second;
@@ -149,6 +152,20 @@ TEST(LinkPace, KeepsTheTailOfANearLinkShort) {
     const auto result = Link(rate, 1).Run(10s);
     EXPECT_GT(result.share, 0.8) << rate;
     EXPECT_LT(result.queue_p95, 150us) << rate;
+    EXPECT_LT(result.longest_queue, 1ms) << rate;
+  }
+}
+
+// A short move is little else.
+TEST(LinkPace, StartsOnANearLinkWithAShortQueue) {
+  for (const size_t packet_bytes : {1448, 8948}) {
+    for (const size_t connections : {1, 2, 3}) {
+      Link link(140e6, connections);
+      link.UsePacketsOf(packet_bytes);
+      const auto result = link.Run(500ms);
+      EXPECT_GT(result.share, 0.65) << connections << " with " << packet_bytes;
+      EXPECT_LT(result.longest_queue, 1200us) << connections << " with " << packet_bytes;
+    }
   }
 }
 
@@ -201,10 +218,14 @@ TEST(LinkPace, DoesNotTakeLateAcknowledgementsForAQueue) {
 }
 
 TEST(LinkPace, DoesNotTakeAReceiverThatLosesItsCpuForAQueue) {
-  Link link(1250e6, 1);
-  link.Run(20ms);
-  link.reads_every = 3ms;
-  EXPECT_GT(link.Run(2s).share, 0.5);
+  for (const Duration calm : {10ms, 20ms, 40ms}) {
+    for (const Duration reads_every : {1ms, 2ms, 3ms, 6ms}) {
+      Link link(1250e6, 1);
+      link.Run(calm);
+      link.reads_every = reads_every;
+      EXPECT_GT(link.Run(2s).share, 0.6) << Seconds(reads_every) << " after " << Seconds(calm);
+    }
+  }
 }
 
 TEST(LinkPace, AShortStallCausesNoLongPause) {
