@@ -1,6 +1,9 @@
 #include "io/peer/link_pace.h"
 
 #include <algorithm>
+#include <cstdio>
+#include <cstdlib>
+#include <unistd.h>
 #include <utility>
 
 namespace gimbal {
@@ -42,6 +45,16 @@ constexpr int kSpellsToRelapse = 4;
 constexpr Duration kBurstMin = 100us;
 constexpr Duration kUnsentTime = 4ms;
 
+double Knob(const char* name, double usual) {
+  const char* text = getenv(name);
+  return text != nullptr ? atof(text) : usual;
+}
+const double kFixed = Knob("PF", 0), kStart = Knob("PS", 2), kQuick = Knob("PQ", 0),
+             kRise = Knob("PR", 0), kNearCut = Knob("PC", kCut), kUnsent = Knob("PU", 4),
+             kTight = Knob("PT", 0), kNear = Knob("PN", 400);
+FILE* const trace = getenv("PTRACE") ? fopen(getenv("PTRACE"), "a") : nullptr;
+long Us(Duration d) { return d / 1us; }
+
 Duration TimeFor(size_t bytes, double rate) {
   return std::chrono::round<Duration>(1s * (static_cast<double>(bytes) / rate));
 }
@@ -64,6 +77,12 @@ bool LinkPace::OnSample(const TcpProgress& progress, bool has_backlog, Instant n
   const auto packet = static_cast<double>(std::max<size_t>(progress.packet_bytes, 1));
   if (!has_been_cut_) rate_ = std::max(rate_, kPacketsPerSecondAtFirst * packet);
   const bool begins_a_spell = was_idle || (delivered > 0 && AddToSpell(now));
+  if (kFixed > 0) rate_ = kFixed * 1e6;
+  if (trace && delivered > 4000) {
+    fprintf(trace, "%d:%p %ld %d %.0f %ld %ld %ld %zu %lu\n", getpid(), (void*)this, Us(now.time_since_epoch()), starting_, rate_ / 1e6,
+            Us(progress.round_trip), Us(path_), Us(spread_), progress.bytes_in_flight, delivered);
+    if (begins_a_spell) fflush(trace);
+  }
   if (begins_a_spell) spell_ = {.began_at = now, .delivered_before = progress.bytes_delivered};
 
   const Duration path = path_ == Duration{} ? progress.round_trip : path_;
@@ -84,6 +103,15 @@ double LinkPace::bytes_per_second() const {
 
 // Returns whether that has ended it.
 bool LinkPace::AddToSpell(Instant now) {
+  const bool is_late = IsNear() && latest_.round_trip > path_ + AllowedDelay() &&
+                       TimeFor(latest_.bytes_in_flight, rate_) > path_ + AllowedDelay();
+  late_samples_ = is_late ? late_samples_ + 1 : 0;
+  if (kQuick > 0 && late_samples_ >= kQuick && cut_at_ == Duration{}) {
+    spell_.quickest = latest_.round_trip;
+    const double got = static_cast<double>(latest_.bytes_delivered - spell_.delivered_before) / Seconds(now - spell_.began_at);
+    Cut(std::max(got, rate_ / 2));
+    return true;
+  }
   spell_.quickest = std::min(spell_.quickest, latest_.round_trip);
   spell_.slowest = std::max(spell_.slowest, latest_.round_trip);
   const Duration length = std::clamp(kRoundTripsPerSpell * path_, kSpellMin, kSpellMax);
@@ -94,9 +122,12 @@ bool LinkPace::AddToSpell(Instant now) {
   return true;
 }
 
+bool LinkPace::IsNear() const { return path_ > Duration{} && Us(path_) < kNear && Us(spread_) < kNear; }
+
 // A receiver may acknowledge one burst only when the next has come. That delay grows as the pace
 // falls, and must not pass for a queue.
 Duration LinkPace::AllowedDelay() const {
+  if (kTight > 0 && IsNear()) return kQueueMin + spread_ + TimeFor(BurstBytes(), rate_);
   return kQueueMin + spread_ + TimeFor(BurstBytes() + latest_.packet_bytes, rate_);
 }
 
@@ -116,8 +147,12 @@ void LinkPace::EndSpell(Instant now) {
   if (excess > spread_ && !emptied) return Cut(delivered);
   // In the first calm spell, the queue was still draining.
   if (excess <= spread_ && std::exchange(cut_at_, {}) == Duration{}) {
-    spread_ += (spell_.slowest - spell_.quickest - spread_) / kSpreadsAveraged;
+    const Duration spread = spell_.slowest - spell_.quickest;
+    const Duration taken = kRise > 0 && IsNear() ? std::min(spread, last_spread_) : spread;
+    last_spread_ = spread;
+    spread_ += (taken - spread_) / kSpreadsAveraged;
   }
+  if (kRise > 0 && late_samples_ > 0) return;
   Grow(delivered, length);
 }
 
@@ -137,7 +172,7 @@ void LinkPace::Cut(double delivered) {
   // A delay that no longer grows is draining, or is not of this connection's making.
   if (is_new || spell_.quickest > cut_at_ + AllowedDelay() || delivered < kCut * rate_) {
     if (starting_ || (is_new && calm_spells_ <= kSpellsToRelapse)) proven_ = delivered;
-    rate_ = std::max(kCut * std::min(rate_, delivered), kRateMin);
+    rate_ = std::max((IsNear() ? kNearCut : kCut) * std::min(rate_, delivered), kRateMin);
     cut_at_ = spell_.quickest;
   }
   // One accident must not end the start, since the pace then takes seconds to rise.
@@ -154,7 +189,7 @@ void LinkPace::Grow(double delivered, Duration length) {
   const double growth = 1 + Seconds(length) * (kGrowthMin + age * age);
   const double most = rate_ * kGrowthPerSpellMax;
   const double next =
-      starting_ ? 2 * rate_ : std::min(std::max(rate_ * growth, kCut * proven_), most);
+      starting_ ? (IsNear() ? kStart : 2) * rate_ : std::min(std::max(rate_ * growth, (IsNear() ? kNearCut : kCut) * proven_), most);
   // A pace that is not being used has not been tried.
   rate_ = std::clamp(2 * delivered, rate_, next);
 }
@@ -166,7 +201,7 @@ size_t LinkPace::BurstBytes() const {
 
 size_t LinkPace::UnsentBytes() const {
   return std::max(3 * latest_.packet_bytes,
-                  static_cast<size_t>(bytes_per_second() * Seconds(kUnsentTime)));
+                  static_cast<size_t>(bytes_per_second() * (IsNear() ? kUnsent / 1000 : Seconds(kUnsentTime))));
 }
 
 }  // namespace gimbal

@@ -40,6 +40,7 @@ class LinkPace {
   };
 
   bool AddToSpell(Instant now);
+  bool IsNear() const;
   Duration AllowedDelay() const;
   void EndSpell(Instant now);
   void LearnThePath(Instant now);
@@ -68,6 +69,8 @@ class LinkPace {
   // How long the receiver seemed to hold its acknowledgements in the last spell.
   Duration held_{};
 
+  int late_samples_ = 0;
+  Duration last_spread_{};
   Spell spell_;
   TcpProgress latest_;
   Instant sampled_at_ = Instant::min();

@@ -27,6 +27,7 @@ class Link {
     Duration mean_queue{};
     Duration queue_p95{};
     Duration longest_queue{};
+    Duration queue_p99{};
   };
 
   Result Run(Duration time) {
@@ -43,9 +44,10 @@ class Link {
     }
     std::ranges::sort(queues);
     return {delivered / (bytes_per_second * Seconds(open)), sum / std::ssize(queues),
-            queues[queues.size() * 95 / 100], queues.back()};
+            queues[queues.size() * 95 / 100], queues.back(), queues[queues.size() * 99 / 100]};
   }
 
+  void Jumbo() { for (auto& c : connections_) c.progress.packet_bytes = 8948; }
   void AddConnection() { connections_.emplace_back(); }
 
   double bytes_per_second;
@@ -136,6 +138,17 @@ Link FarLink(double rate, size_t connections) {
   link.round_trip = 1ms;
   link.mean_noise = 300us;
   return link;
+}
+
+TEST(LinkPace, Show) {
+  for (int n : {1, 2, 3}) for (int j : {0, 1}) {
+    Link link(140e6, n);
+    if (j) link.Jumbo();
+    for (Duration t : {500ms, 8000ms}) {
+      auto r = link.Run(t);
+      printf("%.2f %5ld %5ld %s", r.share, r.queue_p99 / 1us, r.longest_queue / 1us, t == 500ms ? "; " : j ? "\n" : " | ");
+    }
+  }
 }
 
 TEST(LinkPace, FillsALinkWithoutAQueue) {
