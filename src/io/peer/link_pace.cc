@@ -110,6 +110,7 @@ bool LinkPace::AddToSpell(Instant now) {
     spell_.quickest = latest_.round_trip;
     const double got = static_cast<double>(latest_.bytes_delivered - spell_.delivered_before) / Seconds(now - spell_.began_at);
     Cut(std::max(got, rate_ / 2));
+    cut_at_ = 1h;
     return true;
   }
   spell_.quickest = std::min(spell_.quickest, latest_.round_trip);
@@ -175,6 +176,7 @@ void LinkPace::Cut(double delivered) {
     rate_ = std::max((IsNear() ? kNearCut : kCut) * std::min(rate_, delivered), kRateMin);
     cut_at_ = spell_.quickest;
   }
+  if (cut_at_ == 1h) cut_at_ = spell_.quickest;
   // One accident must not end the start, since the pace then takes seconds to rise.
   if (is_new && std::exchange(has_been_cut_, true)) starting_ = false;
   calm_for_ = {};
@@ -201,7 +203,7 @@ size_t LinkPace::BurstBytes() const {
 
 size_t LinkPace::UnsentBytes() const {
   return std::max(3 * latest_.packet_bytes,
-                  static_cast<size_t>(bytes_per_second() * (IsNear() ? kUnsent / 1000 : Seconds(kUnsentTime))));
+                  static_cast<size_t>(bytes_per_second() * (IsNear() && cut_at_ == Duration{} ? kUnsent / 1000 : Seconds(kUnsentTime))));
 }
 
 }  // namespace gimbal
