@@ -51,7 +51,7 @@ double Knob(const char* name, double usual) {
 }
 const double kFixed = Knob("PF", 0), kStart = Knob("PS", 2), kQuick = Knob("PQ", 0),
              kRise = Knob("PR", 0), kNearCut = Knob("PC", kCut), kUnsent = Knob("PU", 4),
-             kTight = Knob("PT", 0), kNear = Knob("PN", 400);
+             kGuard = Knob("PG", 0), kTight = Knob("PT", 0), kNear = Knob("PN", 400);
 FILE* const trace = getenv("PTRACE") ? fopen(getenv("PTRACE"), "a") : nullptr;
 long Us(Duration d) { return d / 1us; }
 
@@ -106,11 +106,15 @@ bool LinkPace::AddToSpell(Instant now) {
   const bool is_late = IsNear() && latest_.round_trip > path_ + AllowedDelay() &&
                        TimeFor(latest_.bytes_in_flight, rate_) > path_ + AllowedDelay();
   late_samples_ = is_late ? late_samples_ + 1 : 0;
-  if (kQuick > 0 && late_samples_ >= kQuick && cut_at_ == Duration{}) {
+  if (kQuick > 0 && late_samples_ >= kQuick && cut_at_ == Duration{} && (was_calm_ || kGuard == 0)) {
+    const bool goes_on = kGuard > 0 && starting_ && rate_ > 1.5 * hasty_rate_;
+    hasty_rate_ = rate_;
     spell_.quickest = latest_.round_trip;
     const double got = static_cast<double>(latest_.bytes_delivered - spell_.delivered_before) / Seconds(now - spell_.began_at);
     Cut(std::max(got, rate_ / 2));
     cut_at_ = 1h;
+    starting_ |= goes_on;
+    was_calm_ = false;
     return true;
   }
   spell_.quickest = std::min(spell_.quickest, latest_.round_trip);
@@ -142,6 +146,7 @@ void LinkPace::EndSpell(Instant now) {
   // as slow, that is noise too, and was not the end of a queue.
   const Duration quiet = path_ + AllowedDelay() - spread_;
   const Duration excess = spell_.quickest - quiet;
+  was_calm_ = excess <= Duration{};
   if (2 * excess > held_) spread_ = std::max(spread_, 2 * held_);
   const bool emptied = static_cast<double>(spell_.least_in_flight) <= delivered * Seconds(quiet);
   held_ = emptied ? excess : Duration{};

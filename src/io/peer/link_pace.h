@@ -71,6 +71,8 @@ class LinkPace {
 
   int late_samples_ = 0;
   Duration last_spread_{};
+  bool was_calm_ = false;
+  double hasty_rate_ = 0;
   Spell spell_;
   TcpProgress latest_;
   Instant sampled_at_ = Instant::min();

@@ -151,6 +151,16 @@ TEST(LinkPace, Show) {
   }
 }
 
+TEST(LinkPace, ShowStarved) {
+  for (Duration every : {500us, 1000us, 2000us, 3000us, 6000us}) for (Duration t : {10ms, 20ms, 40ms}) {
+    Link link(1250e6, 1);
+    link.Run(t);
+    link.reads_every = every;
+    printf("%.2f | ", link.Run(2s).share);
+  }
+  puts("");
+}
+
 TEST(LinkPace, FillsALinkWithoutAQueue) {
   const auto result = FarLink(200e6, 1).Run(10s);
   EXPECT_GT(result.share, 0.75);
