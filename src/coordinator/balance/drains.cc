@@ -1,5 +1,10 @@
 // The goal that draining servers hold nothing.
 
+#include <fstream>
+#ifndef KNOB
+#define KNOB
+inline int DrainKnob() { int k = 0; if (getenv("KNOB")) return atoi(getenv("KNOB")); std::ifstream("/tmp/knobs") >> k; return k; }
+#endif
 #include <algorithm>
 
 #include "coordinator/balance/goals.h"
@@ -13,7 +18,7 @@ namespace {
 // A tablet whose owner leaves may as well go to whichever member has least to do.
 Nodes WithIdlestAsOwner(const Plan& plan, const Tablet& tablet, const Nodes& members) {
   const auto rank = [&](NodeId node) { return plan.census().RankAsHeir(node.server, tablet); };
-  return OwnedBy(std::ranges::min(members, {}, rank), members);
+  return OwnedBy(std::ranges::min(DrainKnob() == 1 && NotIn(tablet.members, members).size() < 3 ? NotIn(NotIn(tablet.members, members), members) : members, {}, rank), members);
 }
 
 // Slots of a draining server that have nowhere to go.

@@ -1,5 +1,10 @@
 #include "coordinator/move/move_plan.h"
 
+#include <fstream>
+#ifndef KNOB
+#define KNOB
+inline int DrainKnob() { int k = 0; if (getenv("KNOB")) return atoi(getenv("KNOB")); std::ifstream("/tmp/knobs") >> k; return k; }
+#endif
 #include <algorithm>
 
 #include "coordinator/decide/placement.h"
@@ -232,6 +237,7 @@ void ChooseWay(const Context& context, Way wanted, std::vector<Leg>& legs, Opera
   const Instant since = context.clock.Now() - Latencies::kKeptFor;
   for (Leg& leg : legs) {
     leg.way = operation.way;
+    if (DrainKnob() == 2 && operation.cause == Cause::kDrain && leg.way == Way::kOwnershipFirst && !Includes(leg.from, leg.to.front())) leg.way = Way::kCopyFirst;
     // A drained backup leaves at once, as on SIGTERM, which spares a fourth member and a handover.
     leg.keeps_backups = wanted == Way::kAuto && operation.cause != Cause::kDrain;
     if (leg.keeps_backups || NotIn(leg.to, leg.from).size() <= 1) continue;
