@@ -47,6 +47,11 @@ Real processes with one shard a server, on a quiet machine of 32 cores, one run 
 
 With three shards a server, on a busy machine, the crash ejected nobody, but 15,298 requests failed.
 
+## The first second of a surge
+
+`test_full_links.py` failed 14 runs of 64. A surge silences some connections at once, and such a link was called broken 0.7 s later. "Full" waited for the end of a period of 0.5 s, and sometimes came 20 to 400 ms too late.
+The reports showed that the servers had said that they held their clients back 0.3 to 0.6 s before the verdict. That now counts when it arrives.
+
 ## What it costs
 
 - While all links are full, a cut of a single link is acted on after 30 s, and at one full server after 5 s. A server that hangs there has its verdict up to 1.3 s after its last answer, instead of 0.7 s.

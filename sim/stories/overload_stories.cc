@@ -94,6 +94,26 @@ void ALinkThatFillsUpAgainChangesNoMember(Story& s) {
   ExpectServiceBy(s, s.world.now() + kRecoveryBound);
 }
 
+// It begins at each phase of the detector's period.
+void TheOnsetOfASurgeChangesNoMember(Story& s) {
+  s.traffic.Hush();
+  const Nodes members = s.tablet().members;
+  for (int surges = 0; surges < 5; ++surges) {
+    s.RunFor(10s);
+    const auto full = s.Lose<LinkReport>([&](const Envelope& envelope) {
+      LinkReport report = *envelope.As<LinkReport>();
+      if (std::exchange(report.link_is_full, true)) return false;
+      s.Forge(envelope, std::move(report));
+      return true;
+    });
+    const Obstacle queue(
+        s.world.network,
+        [&](const Envelope& e) { return e.from == members[0] && e.to == members[1]; }, 900ms);
+    s.RunFor(1100ms);
+    Expect(s.tablet().members == members, "a member has been replaced");
+  }
+}
+
 // It alone carries nothing, so the others' being full does not excuse it for ever.
 void ACutInAnOverloadIsRepaired(Story& s) {
   s.traffic.Hush();
@@ -242,6 +262,7 @@ std::vector<Script> OverloadStories() {
            kManyInZones},
           {"an-overload-of-few-links-changes-no-member", AnOverloadOfFewChangesNoMember},
           {"a-long-overload-of-few-links-changes-no-member", ALongOverloadOfFewChangesNoMember},
+          {"the-onset-of-a-surge-changes-no-member", TheOnsetOfASurgeChangesNoMember},
           {"a-handover-sends-only-what-a-member-lacks", HandoverSendsOnlyWhatAMemberLacks},
           {"a-handover-stalls-only-when-its-bytes-stop", AHandoverStallsOnlyWhenItsBytesStop},
           {"a-backup-asks-for-entries-that-were-left-out", ABackupAsksForEntriesThatWereLeftOut},

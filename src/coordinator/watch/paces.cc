@@ -31,7 +31,16 @@ void Paces::Take(ServerId from, const LinkReport& report) {
     // The kernel of a process that hangs goes on taking bytes.
     if (counts.pings > 0) answered_at_[{peer, peer}] = clock_.Now();
     if (counts.pings > 0 || counts.bytes > 0) answered_at_[std::minmax(from, peer)] = clock_.Now();
+    // A surge silences links in less than a period. Output also backs up at a server that is cut
+    // off, but no ping of its is answered.
+    if (counts.pings > 0 && report.link_is_full) NoteFull(histories_[from]);
   }
+}
+
+void Paces::NoteFull(History& history) {
+  if (history.pace < Pace::kFull) budget_.NoteOverload(clock_.Now());
+  history.pace = std::max(history.pace, Pace::kFull);
+  history.full_periods |= 1;
 }
 
 Duration Paces::Unanswered(Link link) const {
@@ -107,10 +116,7 @@ void Paces::NotePeriod(ServerId id, SpeedEvidence& latest) {
   LimpEvidence& evidence = history.evidence;
   latest.filling = IsFilling(*reports_.Find(id));
   const Speed speed = JudgeSpeed(latest, evidence.limping_for.has_value());
-  if (latest.link_is_full || (speed != Speed::kNormal && IsBusy(latest))) {
-    if (history.pace < Pace::kFull) budget_.NoteOverload(clock_.Now());
-    history.full_periods |= 1;
-  }
+  if (speed != Speed::kNormal && IsBusy(latest)) NoteFull(history);
   if (speed == Speed::kExcused || lacks_capacity_) return;
   evidence.slow_periods = evidence.slow_periods << 1 | (speed != Speed::kNormal ? 1 : 0);
   evidence.busy_periods = evidence.busy_periods << 1 | (speed == Speed::kBusy ? 1 : 0);

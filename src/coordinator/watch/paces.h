@@ -12,7 +12,8 @@
 namespace gimbal::coordination {
 
 // The part of the failure detector that tells a lack of capacity from a fault. Its verdicts change
-// only in Review(), once in each kSpeedPeriod. See journal/slowness-is-a-lack-of-capacity.md.
+// in Review(), once in each kSpeedPeriod, but a server that says that it is full is so at once.
+// See journal/slowness-is-a-lack-of-capacity.md.
 class Paces {
  public:
   Paces(const Clock& clock, const Reports& reports, EventLog& events)
@@ -41,6 +42,7 @@ class Paces {
     Pace pace = Pace::kBrisk;
   };
 
+  void NoteFull(History& history);
   void ReviewCapacity();
   void NotePeriod(ServerId id, SpeedEvidence& latest);
   void ReviewLimp(ServerId id, const SpeedEvidence& latest, size_t suspects, size_t servers);
