@@ -192,6 +192,8 @@ def test_the_cut_over_finds_each_kind_of_difference(new_cluster, new_redis, foll
 def test_the_cut_over_compares_a_key_that_is_copied_meanwhile(new_cluster, new_redis, follow):
     cluster, (address, source) = new_cluster(servers=3, disks=False), new_redis(*NO_DELAY)
     process, target = wait_ready(follow(cluster, address)), cluster.client()
+    # Redis lists a replica as waiting for a snapshot until some time after it has loaded one.
+    wait_until(lambda: "wait_bgsave" not in source.call("INFO"), "the first snapshot to end")
     source.call("CONFIG", "SET", "repl-diskless-sync-delay", 600)
     process.signal(signal.SIGUSR1)
     wait_until(lambda: "wait_bgsave" in source.call("INFO"), "it to ask for a snapshot")

@@ -1,6 +1,7 @@
 """After an incident, an operator finds what made reads late."""
 
 import re
+import time
 
 from harness import key_in, wait_until
 from harness.background import repeating, starving
@@ -9,7 +10,12 @@ from .test_dashboard import browser  # noqa: F401
 
 
 def reading(connection, key):
-    return lambda: connection.pipeline([("GET", key)] * 10)
+    def read():
+        connection.pipeline([("GET", key)] * 10)
+        # A stall makes only one pipeline late, and that must be over 0.1% of the reads.
+        time.sleep(0.001)
+
+    return read
 
 
 def total(cluster, figure, name):
@@ -39,6 +45,9 @@ def test_a_job_that_holds_reads_up_is_named_with_its_key(cluster):
     job.call("CLIENT", "SETNAME", "job")
     for first in range(0, 50_000, 5000):
         job.call("HSET", big, *(word for at in range(first, first + 5000) for word in (at, "v")))
+    # Otherwise those ten writes could share a report with the first late reads, and be named.
+    wait_until(lambda: not bidder.call("GET", key_in(6)) and total(cluster, "reads", owner) > 10,
+               "a later report")
     # The stalls make sure that reads are late, however fast this machine runs the job.
     with starving(cluster[owner], 40, 160), \
             repeating(lambda: job.call("HGETALL", big), reading(bidder, key_in(6))):
