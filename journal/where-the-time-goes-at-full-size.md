@@ -48,3 +48,9 @@ The machines mostly waited, so the cure is to change how they coordinate.
 | A server has six peers in a cluster of any size, and tablets with one copy were repaired no sooner than others. | Repair must go by need, and spread over many fillers. |
 | Seven of the 20 clients' machines, each with 21,000 connections, failed 1.2 M requests at sound servers, for up to 99 s. | A bidder should need one connection. |
 | In two other clusters, of 60 servers and 60 M records, requests began to fail at 1.35 M keys a second. An offer of 2.7 to 4 M for 12 s put 216 of 360 tablets into repair. | Auctions must share packets, and an overload must not be taken for a fault. |
+
+## On the way to 0.4.0
+
+**The question.** Copies now go as segments at a pace for each link, repairs go by need, and plain clients go through gateways. Each was measured on at most 21 servers with 182 M records, or on 60 with 60 M.
+With three billion, do a move, a drain and a repair end within twice their limits? Does the cluster rest, and how many keys a second does it serve?
+A machine has at most 32 GiB, so 60 cannot hold the 2.2 TB. The smallest cluster that has room to repair two crashes has 90 servers. A rehearsal on nine small machines tries the scripts first.

@@ -164,10 +164,11 @@ def test_pinned_servers_share_a_cpu_only_within_their_zone(namespaces, tmp_path)
 
 
 def test_a_run_on_many_machines_climbs_and_counts_what_each_machine_did(namespaces, tmp_path):
-    load, step, verify = benchmark(tmp_path, "fleet", "--no-disk", "--flags",
-                                   "--stages start,load,climb,verify --rates 8K --step-seconds 2")
+    rows = benchmark(tmp_path, "fleet", "--no-disk", "--flags",
+                     "--stages start,load,climb,verify --rates 8K --step-seconds 2")
+    load, step, verify = (row for row in rows if row["name"] in ("load", "step", "verify"))
     assert load["half s"] <= load["the last s"]
     assert step["failed"] == 0 and 0.006 < step["served M/s"] < 0.01
     # Eight keys of nine are read, and the two clients' machines share their 222 bytes each.
     assert 0.5 < step["clients"]["MB in"][0] < 1.3 and step["servers"]["gateway"][0] > 0
-    assert verify["keys"] > 20_000 and verify["faults"] == 0
+    assert verify["keys"] == 20_000 and verify["faults"] == 0

@@ -8,7 +8,7 @@ from ..bad_day.machine import Machine
 from ..bad_day.plan import Plan
 from .run import Run
 from .settings import Settings
-from .stages import OTHER_STAGES, STAGES
+from .stages import STAGES, play
 
 # The bad day's own settings, which mean nothing here.
 UNUSED = ("system", "no_pin", "marked_reload", "unit", "events", "zoned", "no_causes", "router")
@@ -30,20 +30,20 @@ def main() -> None:
     if args.index not in range(len(plan.addresses)):
         parser.error("--index must be this machine's place in --hosts")
     stages = args.stages.split(",")
-    known = STAGES | OTHER_STAGES
-    if not set(stages) <= known.keys():
-        parser.error(f"the stages are {', '.join(known)}")
-    if {"operate", "copy"} & set(stages) and not plan.rate:
-        parser.error("the stages operate and copy need a --rate")
+    if not set(stages) <= STAGES.keys():
+        parser.error(f"the stages are {', '.join(STAGES)}")
+    if "operate" in stages and not plan.rate:
+        parser.error("the stage operate needs a --rate")
     _, descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptors, descriptors))
     run = Run(Machine(plan, args.index, args.results, args.scratch), Settings.parse(args),
               args.results)
-    for name in stages:
-        known[name](run)
-        run.meeting.gather(None, lambda _: None)
+    try:
+        play(run, stages)
+    finally:
+        run.save_samples()
     if not run.is_sound:
-        raise SystemExit("an answer, a record or the history was wrong")
+        raise SystemExit("an answer, a record or the history was wrong, or a record was not read")
 
 
 main()

@@ -14,11 +14,17 @@ from ..bad_day.system import START_SECONDS, await_start
 PORT_OFFSET = SERVER_PORTS + 30
 # A machine that is this much later than the control machine is given up. Loading takes longest.
 ABSENCE_SECONDS_MAX = 900
+# And so is one whose kernel has not answered for this long.
+SILENCE_SECONDS_MAX = 40
 
 
 def _lines(connection: socket.socket) -> TextIO:
     connection.settimeout(ABSENCE_SECONDS_MAX)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option, value in ((socket.TCP_KEEPIDLE, 5), (socket.TCP_KEEPINTVL, 5),
+                          (socket.TCP_KEEPCNT, SILENCE_SECONDS_MAX // 5)):
+        connection.setsockopt(socket.IPPROTO_TCP, option, value)
     return connection.makefile("rw")
 
 
@@ -66,6 +72,9 @@ class Meeting:
             with contextlib.suppress(OSError):
                 _send(link, conclusion)
         return conclusion
+
+    def wait_for_all(self) -> None:
+        self.gather(None, lambda _: None)
 
     def next_second(self) -> int:
         """Waits for all, and returns the same whole Unix second, which is yet to come, to each."""

@@ -34,7 +34,7 @@ def run(args: argparse.Namespace, folder: Path) -> list[dict]:
                 *["--no-disk"] * args.no_disk,
                 "--records", "20K", "--bidders", 12, "--generator-threads", 1, "--rate", "4K",
                 "--rates", "4K,8K", "--step-seconds", 1, "--hold-seconds", 2,
-                "--results", folder, "--scratch", folder / "machines",
+                "--sweep-threads", 1, "--results", folder, "--scratch", folder / "machines",
                 *shlex.split(args.flags), *more)) for index, host in enumerate(hosts)]
             return not any([command.wait() for command in commands])
 

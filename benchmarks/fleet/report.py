@@ -8,9 +8,9 @@ import statistics
 from ..rig.recording import Tally
 from ..rig.table import show
 
-THREADS = ("gateway", "shard", "server", "generator", "coordinator")
-CONDITION = ("members changed", "owners changed", "seconds short of a copy", "seconds limping",
-             "seconds down")
+THREADS = ("gateway", "shard", "server", "generator", "sweep", "coordinator")
+CONDITION = ("members changed", "owners changed", "seconds short of a copy", "seconds balancing",
+             "seconds limping", "seconds down")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -25,8 +25,8 @@ class Period:
 
 def _gain(samples: dict, name: str, period: Period) -> tuple[float, int]:
     """And the seconds that it took. A total that falls is that of a process which started again."""
-    seen = [(second, samples[str(second)][name]) for second in range(period.start, period.end + 1)
-            if name in samples.get(str(second), {})]
+    seen = [(second, samples[second][name]) for second in range(period.start, period.end + 1)
+            if name in samples.get(second, {})]
     gain = sum(max(after - before, 0) for (_, before), (_, after) in itertools.pairwise(seen))
     return gain, seen[-1][0] - seen[0][0] if seen else 0
 
@@ -54,15 +54,39 @@ def _use(samples: dict, period: Period) -> dict[str, float]:
             "write ms": mean_ms("gateway_write_seconds")}
 
 
-def _typical_use(parts: list[dict], role: str, period: Period) -> dict[str, tuple[float, float]]:
+def digest(samples: dict, period: Period) -> dict:
+    """What the control machine needs of one machine's samples."""
+    return {"use": _use(samples, period),
+            **{name: _gain(samples, name, period)[0]
+               for name in ("filled_bytes_total", *CONDITION)}}
+
+
+def ends(times: list[float]) -> dict[str, float]:
+    ranked = sorted(times)
+    return {"half s": ranked[(len(ranked) - 1) // 2],
+            "90% s": ranked[math.ceil(len(ranked) * 0.9) - 1], "the last s": ranked[-1]}
+
+
+def _typical_use(parts: list[dict], role: str, at: int) -> dict[str, tuple[float, float]]:
     """The median machine's figure, and the highest."""
-    uses = [_use(part["samples"], period) for part in parts if part["role"] == role]
+    uses = [part["digests"][at]["use"] for part in parts if part["role"] == role]
     return {name: (float(statistics.median(values)), float(max(values)))
             for name in (uses[0] if uses else ()) if any(values := [use[name] for use in uses])}
 
 
+def machines(parts: list[dict], at: int) -> dict:
+    """What they did in the period with that number. The control machine's part is first."""
+    return {
+        "copied MB": sum(part["digests"][at]["filled_bytes_total"] for part in parts) / 1e6,
+        **{name: round(parts[0]["digests"][at][name]) for name in CONDITION},
+        "servers": _typical_use(parts, "server", at), "clients": _typical_use(parts, "client", at),
+        "by machine": {part["name"]: {name: round(value, 3) for name, value
+                                      in part["digests"][at]["use"].items() if value}
+                       for part in parts}}
+
+
 def account(period: Period, parts: list[dict], clients: int) -> dict:
-    """The control machine's part is first. A request counts in the second when it was due."""
+    """A request counts in the second when it was due."""
     traffic = [part["traffic"] for part in parts if part["traffic"]]
     seconds = [Tally(Tally.decode(each["windows"][str(second)]) for each in traffic
                      if str(second) in each["windows"])
@@ -73,17 +97,13 @@ def account(period: Period, parts: list[dict], clients: int) -> dict:
         return whole.quantile_us(0.5, series) / 1e3, whole.p99_us(series) / 1e3
 
     return {
-        "name": period.name, "seconds": len(seconds), "offered M/s": period.rate / 1e6,
+        "name": period.name, "at": period.start, "seconds": len(seconds),
+        "offered M/s": period.rate / 1e6,
         "served M/s": (whole.count() - whole.failed) / len(seconds) / 1e6, "failed": whole.failed,
         "auction ms": ms("auctions"), "write ms": ms("writes"), "lag ms": ms("send_lag"),
         "last failure s":
             max((at for at, each in enumerate(seconds, 1) if each.failed), default=0),
         "generators lost": clients - len(traffic),
-        "copied MB": sum(_gain(part["samples"], "filled_bytes_total", period)[0]
-                         for part in parts) / 1e6,
-        **{name: round(_gain(parts[0]["samples"], name, period)[0]) for name in CONDITION},
-        "servers": _typical_use(parts, "server", period),
-        "clients": _typical_use(parts, "client", period),
         "by second": [(each.count() - each.failed, each.failed,
                        each.p99_us("auctions") / 1e3) for each in seconds]}
 
@@ -100,6 +120,7 @@ def line(figures: dict) -> str:
 
 def text(row: dict) -> str:
     own = {name: value for name, value in row.items()
-           if not isinstance(value, (str, dict, list)) and (value or name == "failed")}
-    return (f"{row['name']}: {line(own)}\n  servers: {line(row['servers'])}\n"
-            f"  clients: {line(row['clients'])}")
+           if not isinstance(value, (str, dict, list)) and (value or name == "failed")
+           and name != "at"}
+    return "\n  ".join([f"{row['name']}: {line(own)}", *(
+        f"{role}: {line(row[role])}" for role in ("servers", "clients") if row[role])])

@@ -1,8 +1,9 @@
-"""Notes once a second where one machine's time goes. Every figure is a running total."""
+"""Notes once a second where one machine's time goes. All but memory are running totals."""
 
 import collections
 import contextlib
 import fcntl
+import http.client
 import os
 import re
 import socket
@@ -17,8 +18,8 @@ from ..bad_day.plan import Server
 
 METRICS = re.compile(
     r"^gimbal_(busy_seconds_total|filled_bytes_total|overloaded_seconds_total|requests_total|"
-    r"gateway_(?:hedges_total|retries_total|map_loads_total|(?:read|write)_seconds_(?:sum|count)))"
-    r"(?:{.*})? (\S+)$", re.M)
+    r"error_replies_total|memory_used_bytes|gateway_\w+_total|gateway_\w+_seconds_(?:sum|count))"
+    r"(?:{(?:.*code=\"(\w+)\")?.*})? (\S+)$", re.M)
 SIOCGIFADDR = 0x8915
 
 Sample = dict[str, float]
@@ -53,19 +54,27 @@ class Sampler:
         self._system, self._machine = system, system.machine
         self._interface = _interface_of(self._machine.address)
         self._members: dict[int, list[str]] = {}
-        self._changes: collections.Counter[str] = collections.Counter()
+        self._changes: Sample = collections.defaultdict(float)
         self._samples: dict[int, Sample] = {}
         threading.Thread(target=self._run, daemon=True).start()
 
-    def between(self, start: int, end: int) -> dict[int, Sample]:
-        return {second: sample for second, sample in dict(self._samples).items()
-                if start <= second <= end}
+    def samples(self) -> dict[int, Sample]:
+        """By the Unix second."""
+        return {second: dict(sample) for second, sample in dict(self._samples).items()}
+
+    def table(self) -> dict[str, list[float | None]]:
+        """The same by columns, which is far smaller to store."""
+        rows = [sample | {"second": second} for second, sample in self.samples().items()]
+        return {name: [round(row[name], 2) if name in row else None for row in rows]
+                for name in sorted({name for row in rows for name in row})}
 
     def _run(self) -> None:
         while True:
             sleep_until(second := int(time.time()) + 1)
-            sample = self._samples[second] = {**_kernel(self._interface), **self._threads()}
-            with contextlib.suppress(OSError):
+            sample = self._samples[second] = _kernel(self._interface)
+            # A process may be starting or ending just now.
+            with contextlib.suppress(OSError, ValueError, http.client.HTTPException):
+                sample.update(self._threads())
                 if self._machine.server:
                     sample.update(self._metrics(self._machine.server))
                 elif self._machine.is_control:
@@ -74,7 +83,7 @@ class Sampler:
     def _threads(self) -> Sample:
         """Seconds run, and waited for a CPU, by the kind of thread."""
         totals: Sample = collections.defaultdict(float)
-        for process in ("server", "generator", "coordinator"):
+        for process in ("server", "generator", "sweep", "coordinator"):
             for task in Path(f"/proc/{self._machine.pid(process)}/task").glob("*"):
                 with contextlib.suppress(OSError):
                     name = (task / "comm").read_text().strip().partition("-")[0]
@@ -87,8 +96,8 @@ class Sampler:
     def _metrics(self, server: Server) -> Sample:
         text = self._system.api.fetch(self._system.http_address(server), "/metrics")[1].decode()
         totals: Sample = collections.defaultdict(float)
-        for name, value in METRICS.findall(text):
-            totals[name] += float(value)
+        for name, code, value in METRICS.findall(text):
+            totals[f"{name} {code}".strip()] += float(value)
         return totals
 
     def _condition(self) -> Sample:
@@ -103,6 +112,8 @@ class Sampler:
         self._members = members
         self._changes["seconds short of a copy"] += any(
             each["state"] not in ("ok", "moving") for each in status["tablets"])
+        self._changes["seconds balancing"] += any(
+            each["cause"] == "balancer" for each in status["operations"])
         self._changes["seconds limping"] += sum(each["limping"] for each in status["servers"])
         self._changes["seconds down"] += sum(each["state"] == "down" for each in status["servers"])
         return dict(self._changes)
