@@ -350,7 +350,9 @@ void Executor::Count(const Call& call, Args args, SlotState& state) {
     hot_keys_.Add(*call.route.slot, key, transaction_.wrote(), context_.clock.Now());
   });
   TabletTraffic& traffic = state.replica->traffic();
-  transaction_.wrote() ? ++state.writes : ++state.shared.reads;
+  const bool is_free = call.backups_may_read && !call.route.writes;
+  transaction_.wrote() ? ++state.writes
+                       : ++(is_free ? state.shared.free_reads : state.shared.owners_reads);
   ++(transaction_.wrote() ? traffic.writes : traffic.reads);
   traffic.skipping += call.skips_filling;
   traffic.exposed += transaction_.looked_up() && !call.skips_filling;

@@ -226,14 +226,21 @@ void Reporter::SendLoad(Instant now) {
   LoadReport load{.period = now - std::exchange(stripe_counted_since_[stripe], now)};
   for (const Replica& replica : tablets_.replicas().Overlapping(slots)) {
     if (disk_ != nullptr) AddCommits(replica, slots, load);
-    for (const Slot slot : replica.ref().slots.Intersect(slots).Each()) {
+    const SlotRange held = replica.ref().slots.Intersect(slots);
+    if (!replica.IsOwner()) load.reads_at_backup.push_back({held.first});
+    for (const Slot slot : held.Each()) {
       SlotState& state = tablets_.slots()[slot];
-      const uint32_t reads = state.shared.reads.exchange(0, std::memory_order_relaxed);
+      const uint32_t free = state.shared.free_reads.exchange(0, std::memory_order_relaxed);
+      const uint32_t reads = state.shared.owners_reads.exchange(0, std::memory_order_relaxed);
       const uint32_t writes = std::exchange(state.writes, 0);
-      if (!replica.IsOwner()) continue;
+      if (!replica.IsOwner()) {
+        load.reads_at_backup.back().counts.push_back(free);
+        continue;
+      }
       const SlotStore& records = *state.copy->records;
-      load.slots.push_back({slot, reads, writes, static_cast<uint32_t>(records.RecordCount()),
-                            records.KeyValueBytes(), records.MemoryBytes()});
+      load.slots.push_back({slot, reads + free, writes,
+                            static_cast<uint32_t>(records.RecordCount()), records.KeyValueBytes(),
+                            records.MemoryBytes(), free});
     }
   }
   if (disk_ != nullptr) AddSealedLogs(slots, load);
@@ -242,7 +249,9 @@ void Reporter::SendLoad(Instant now) {
     const std::optional<ClusterClock::Time> time = context_.time.Now();
     load.commits_at = time ? time->earliest - (context_.clock.WallNow() - load.commits_at) : 0;
   }
-  if (!load.slots.empty() || !load.commits.empty()) Broadcast(std::move(load));
+  if (!load.slots.empty() || !load.commits.empty() || !load.reads_at_backup.empty()) {
+    Broadcast(std::move(load));
+  }
 }
 
 void Reporter::SendLatency(Instant now) {

@@ -47,7 +47,8 @@ SharedReader::Outcome SharedReader::RunLatched(SharedSlot& slot, const Call& cal
 
   key_counts_.hits += hits_;
   key_counts_.misses += misses_;
-  slot.reads.fetch_add(1, std::memory_order_relaxed);
+  (call.backups_may_read ? slot.free_reads : slot.owners_reads)
+      .fetch_add(1, std::memory_order_relaxed);
   slot.replica->CountSharedRead(context_.self.shard, call.skips_filling);
   return Outcome::kAnswered;
 }

@@ -131,9 +131,20 @@ struct SlotLoad {
   uint32_t records = 0;
   uint64_t key_value_bytes = 0;
   uint64_t memory_bytes = 0;
-  GIMBAL_FIELDS(slot, reads, writes, records, key_value_bytes, memory_bytes)
+  // Those of `reads` that any copy could have answered. Since format 8.
+  uint32_t free_reads = 0;
+  GIMBAL_FIELDS(slot, reads, writes, records, key_value_bytes, memory_bytes, free_reads)
 
   bool Valid() const { return slot < kSlotCount; }
+};
+
+// One count for each slot from `first` on.
+struct ReadCounts {
+  Slot first = 0;
+  std::vector<uint32_t> counts;
+  GIMBAL_FIELDS(first, counts)
+
+  bool Valid() const { return first + counts.size() <= kSlotCount; }
 };
 
 struct CommitPoint {
@@ -156,7 +167,9 @@ struct LoadReport {
   WallMs commits_at = 0;
   // From a member that is sealed, or has lost its owner. Nothing later has committed in that epoch.
   std::vector<CommitPoint> log_ends;
-  GIMBAL_FIELDS(period, slots, commits, commits_at, log_ends)
+  // From every backup. Since format 8.
+  std::vector<ReadCounts> reads_at_backup;
+  GIMBAL_FIELDS(period, slots, commits, commits_at, log_ends, reads_at_backup)
 };
 
 // The requests that one member has run for one tablet.

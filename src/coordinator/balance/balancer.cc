@@ -19,8 +19,13 @@ constexpr Duration kRestMin = 20ms;
 constexpr Duration kRestPerTablet = 50us;
 // A shorter burst would be over before a move could help.
 constexpr Duration kUnevenFor = 3s;
-// What servers manage to serve then swings widely, and says little of what they are asked.
-constexpr Duration kUnevenInOverloadFor = 15s;
+// What a server manages to serve may be less than it is asked: for seconds if it is denied its CPU,
+// and by a share that swings widely if all links are full.
+constexpr Duration kDoubtfulFor = 15s;
+constexpr Duration kNever = Duration::max();
+// Of a share. In a turmoil, which will change all shares, only these are worth a step.
+constexpr double kStarkOver = 1.6;
+constexpr double kStarkUnder = 0.2;
 // Faults come in groups, and a copy across a cut that nobody has noticed yet stalls its slots. So
 // the servers of a repair are left alone for this long after it.
 constexpr Duration kCalmFor = 3s;
@@ -40,17 +45,16 @@ bool AwaitsADial(const Context& context) {
 
 }  // namespace
 
-void Balancer::Trigger::Observe(const Levels& levels, Levels::Concern counts,
-                                const Context& context) {
-  const Instant now = context.clock.Now();
-  const bool wavers = context.detector.paces().lacks_capacity();
-  std::erase_if(pulled, [&](NodeId id) { return wavers || !levels.IsOff(id) || !counts(id); });
+void Balancer::Trigger::Observe(const Levels& levels, Instant now,
+                                absl::FunctionRef<Duration(NodeId, double)> wait) {
+  std::erase_if(
+      pulled, [&](NodeId id) { return !levels.IsOff(id) || wait(id, levels.Ratio(id)) == kNever; });
   const std::map<NodeId, Instant> earlier = std::exchange(uneven_since, {});
   for (const NodeId id : levels.Outliers()) {
-    if (!counts(id)) continue;
-    const auto found = earlier.find(id);
-    uneven_since[id] = found == earlier.end() ? now : found->second;
-    if (now - uneven_since[id] >= (wavers ? kUnevenInOverloadFor : kUnevenFor)) pulled.insert(id);
+    const Duration needed = wait(id, levels.Ratio(id));
+    if (needed == kNever) continue;
+    uneven_since[id] = earlier.contains(id) ? earlier.at(id) : now;
+    if (now - uneven_since[id] >= needed) pulled.insert(id);
   }
 }
 
@@ -124,7 +128,7 @@ void Balancer::Review() {
     memory_.pulled = work_.pulled = owners_work_.pulled = shards_.pulled = {};
     asked_ = false;
     plan.RenewSomeEffort();
-    if (context_.map().balancer_on()) PlanGathering(plan);
+    if (context_.map().balancer_on() && now >= turmoil_until_) PlanGathering(plan);
   }
   plan.CarryOut(moves_);
 }
@@ -166,20 +170,34 @@ void Balancer::PlanLevels(Plan& plan) {
     return entry.second.state == ServerState::kDraining &&
            !plan.census().Of(entry.first).peers.empty();
   });
-  // What a server does for an absent neighbour is no reason to move its other slots.
-  const auto counts = [&](NodeId id) {
-    return !plan.IsBesideAnAbsence(id.server) || plan.census().IsOverloaded(id);
+  const Instant now = context_.clock.Now();
+  const bool links_are_full = context_.detector.paces().lacks_capacity();
+  if (links_are_full || context_.latencies.AreSwamped() || plan.awaits_a_zone()) {
+    turmoil_until_ = now + kCalmFor;
+  }
+  const auto for_work = [&](NodeId id, double ratio) {
+    const bool is_stark = ratio >= kStarkOver || ratio < kStarkUnder;
+    // What a server does for an absent neighbour is no reason to move its other slots.
+    if (plan.IsBesideAnAbsence(id.server) && !plan.census().IsOverloaded(id)) return kNever;
+    if (now < turmoil_until_ && !is_stark) return kNever;
+    const bool may_lag = ratio < 1 && !is_stark && plan.census().HasRequests();
+    return links_are_full || may_lag ? kDoubtfulFor : kUnevenFor;
   };
-  const auto anyone = [](NodeId) { return true; };
-  work_.Observe(LevelsOfServers(plan, kWork), counts, context_);
-  owners_work_.Observe(LevelsOfServers(plan, kOwnersWork), counts, context_);
-  memory_.Observe(LevelsOfServers(plan, kData), anyone, context_);
-  shards_.Observe(LevelsOfShards(plan, plan.willing(), kWork), counts, context_);
+  const auto for_data = [&](NodeId id, double ratio) {
+    // A server that has been added is filled to the end.
+    const bool fills = ratio < kStarkUnder || (ratio < 1 && memory_.pulled.contains(id));
+    if (now < turmoil_until_ && ratio < kStarkOver && !fills) return kNever;
+    return links_are_full ? kDoubtfulFor : kUnevenFor;
+  };
+  work_.Observe(LevelsOfServers(plan, kWork), now, for_work);
+  owners_work_.Observe(LevelsOfServers(plan, kOwnersWork), now, for_work);
+  memory_.Observe(LevelsOfServers(plan, kData), now, for_data);
+  shards_.Observe(LevelsOfShards(plan, plan.willing(), kWork), now, for_work);
   const auto pulled_by = [&](const Trigger& trigger) {
     return [&](NodeId id) { return asked_ || trigger.pulled.contains(id); };
   };
   // A full link comes first, and waits for no trigger, unless all of them are full.
-  if (!context_.detector.paces().lacks_capacity()) {
+  if (!links_are_full && !context_.latencies.AreSwamped()) {
     PlanServers(plan, kWork, [&](NodeId id) { return context_.IsFull(id.server); });
   }
   if (!draining) PlanServers(plan, kData, pulled_by(memory_));

@@ -44,7 +44,9 @@ class Balancer {
     std::map<NodeId, Instant> uneven_since;
     std::set<NodeId> pulled;
 
-    void Observe(const Levels& levels, Levels::Concern counts, const Context& context);
+    // `wait` is for how long one with that multiple of its share must have been far from it.
+    void Observe(const Levels& levels, Instant now,
+                 absl::FunctionRef<Duration(NodeId, double)> wait);
   };
 
   Context ContextForPlans();
@@ -69,6 +71,8 @@ class Balancer {
   HotKeyRelief hot_key_relief_{context_};
   Instant last_round_;
   Instant next_round_;
+  // The whole cluster is overloaded, or waits for a zone, or has just been so.
+  Instant turmoil_until_;
   // CountMoving(), as of the last call of Review().
   size_t moving_ = 0;
   // The members of tablets that are being repaired, or have just been.

@@ -184,11 +184,13 @@ bool HotKeyRelief::Observe() {
   std::erase_if(relieved_at_, [&](const auto& entry) {
     return !heat_.contains(entry.first) || now >= entry.second + kKeptFreeFor;
   });
+  std::erase_if(slow_at_, [&](const auto& entry) { return now >= entry.second + kKeptFreeFor; });
   return std::ranges::any_of(heat_ | std::views::keys, [&](ServerId id) { return IsDue(id); });
 }
 
 void HotKeyRelief::KeepFreeIn(Plan& plan) const {
   for (const ServerId id : relieved_at_ | std::views::keys) plan.KeepFree(id);
+  for (const ServerId id : slow_at_ | std::views::keys) plan.KeepFree(id);
 }
 
 void HotKeyRelief::AddTo(Plan& plan) {
@@ -198,7 +200,7 @@ void HotKeyRelief::AddTo(Plan& plan) {
     if (!IsDue(id)) continue;
     tried_at_[id] = context_.clock.Now();
     if (!Shedding(plan, id, heat, taken).Run()) continue;
-    relieved_at_[id] = context_.clock.Now();
+    (heat.excess > 0 ? slow_at_ : relieved_at_)[id] = context_.clock.Now();
     plan.KeepFree(id);
   }
 }

@@ -45,6 +45,8 @@ class HotKeyRelief {
   // Both have only servers that are in `heat_`.
   std::map<ServerId, Instant> tried_at_;
   std::map<ServerId, Instant> relieved_at_;
+  // One that was slow for its traffic looks well once it is relieved.
+  std::map<ServerId, Instant> slow_at_;
 };
 
 }  // namespace gimbal::coordination

@@ -11,6 +11,8 @@ namespace {
 constexpr double kStartOver = 0.12;
 constexpr double kStartUnder = 0.2;
 constexpr double kStopWithin = 0.05;
+// A hot server is relieved however it wavers.
+constexpr double kWaveringMax = 0.6;
 
 // Bounds the pairs that one step looks at.
 constexpr size_t kExtremesMax = 12;
@@ -28,6 +30,7 @@ Levels::Levels(std::vector<Level> levels) : levels_(std::move(levels)) {
   }
   for (Level& level : levels_) {
     level.share = std::max(kNextToNothing, level.share * total_amount / total_capacity);
+    level.noise = std::max(level.noise, std::min(level.wavering, kWaveringMax) * level.share);
   }
 }
 
@@ -38,7 +41,7 @@ const Levels::Level* Levels::Find(NodeId id) const {
 
 std::vector<NodeId> Levels::Outliers() const {
   std::vector<NodeId> outliers;
-  for (const auto& [id, amount, share, noise] : levels_) {
+  for (const auto& [id, amount, share, noise, wavering] : levels_) {
     if (amount - share > std::max(noise, kStartOver * share) ||
         share - amount > std::max(noise, kStartUnder * share)) {
       outliers.push_back(id);

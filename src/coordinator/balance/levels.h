@@ -19,6 +19,8 @@ class Levels {
     double share = 0;
     // A difference from the share that is within this means nothing, or cannot be mended.
     double noise = 0;
+    // The same, as a part of the share.
+    double wavering = 0;
   };
 
   // In order of id.

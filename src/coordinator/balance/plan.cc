@@ -76,7 +76,15 @@ Plan::Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pa
     ranges_ = {1.0 - ranges, static_cast<double>(allowed)};
     tablets_ = {1.0 - tablets, static_cast<double>(tablets)};
   }
+  std::set<std::string_view> zones;
+  for (const auto& [id, server] : context.map().servers()) zones.insert(server.zone);
+  size_t short_of_a_zone = 0;
   for (const Tablet& tablet : context.map().tablets()) {
+    const auto zone = [&](size_t i) { return &context.Server(tablet.members[i].server).zone; };
+    if (zones.size() >= kCopies && context.draft.Age(tablet) < kAbsenceDiscountedFor &&
+        (*zone(0) == *zone(1) || *zone(0) == *zone(2) || *zone(1) == *zone(2))) {
+      short_of_a_zone += tablet.slots.Size();
+    }
     if (tablet.slots.first > 0) CountBorder(FinalMembers(*(&tablet - 1)), FinalMembers(tablet), 1);
     if (context.IsCopying(tablet) && !IsCapped(tablet)) {
       ++copying_;
@@ -89,6 +97,7 @@ Plan::Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pa
       stocks_by_server_[member.server].push_back(&stocks_.back());
     }
   }
+  awaits_a_zone_ = short_of_a_zone > kSlotCount / 4;
   DiscountAbsences();
 }
 

@@ -96,6 +96,8 @@ class Plan {
   bool has_put_off_a_copy() const { return has_put_off_a_copy_; }
   // It is in a tablet that has lost a member for now, and may own that tablet only meanwhile.
   bool IsBesideAnAbsence(ServerId server) const { return beside_absences_.contains(server); }
+  // Much of the map has lately lost its copy in some zone, and does not have it back yet.
+  bool awaits_a_zone() const { return awaits_a_zone_; }
 
   // Whether a step may give these slots those members: the newcomers have the memory, and few
   // enough copies are under way.
@@ -123,6 +125,7 @@ class Plan {
   std::set<ServerId> repairing_;
   std::set<ServerId> beside_absences_;
   bool has_put_off_a_copy_ = false;
+  bool awaits_a_zone_ = false;
   std::deque<Stock> stocks_;
   std::map<ServerId, std::vector<Stock*>> stocks_by_server_;
   std::map<Slot, size_t> target_ending_at_;

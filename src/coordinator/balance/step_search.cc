@@ -33,7 +33,7 @@ constexpr double kOutranksPeersFrom = 1.25;
 
 // A run is cut only at intervals of this much of a unit's share.
 constexpr double kCutsApart = 0.015;
-// Standard deviations of a second's count of random arrivals.
+// Standard deviations of a second's count, by random arrivals or by a server's wavering.
 constexpr double kNoiseDeviations = 3;
 // Of a shard's mean work. Finer dealing cuts tablets up, and gives each shard more peers.
 constexpr double kShardsMayDifferBy = 0.08;
@@ -47,13 +47,15 @@ double Unevenness(double ratio) {
 }
 
 template <typename Counted>
-Levels::Level LevelOf(const Census& census, Quantity quantity, NodeId id, const Counted& counted,
+Levels::Level LevelOf(const Plan& plan, Quantity quantity, NodeId id, const Counted& counted,
                       double capacity) {
+  const Census& census = plan.census();
   // No step can move less than a slot.
   if (quantity == kData) return {id, counted.weight, capacity, census.total().weight / kSlotCount};
   const double work = quantity == kWork ? counted.work : counted.owners_work;
   const double chance = kNoiseDeviations * census.DeviationOf(work);
-  return {id, work, capacity, std::max(chance, census.total().as_owner / kSlotCount)};
+  return {id, work, capacity, std::max(chance, census.total().as_owner / kSlotCount),
+          kNoiseDeviations * plan.context().load.WaveringOf(id.server)};
 }
 
 }  // namespace
@@ -63,8 +65,7 @@ Levels LevelsOfServers(const Plan& plan, Quantity quantity) {
   for (const ServerInfo* server : plan.willing()) {
     const double capacity =
         quantity != kData ? server->shards : plan.census().Of(server->id).budget;
-    levels.push_back(
-        LevelOf(plan.census(), quantity, {server->id}, plan.census().Of(server->id), capacity));
+    levels.push_back(LevelOf(plan, quantity, {server->id}, plan.census().Of(server->id), capacity));
   }
   return Levels(std::move(levels));
 }
@@ -76,8 +77,8 @@ Levels LevelsOfShards(const Plan& plan, const Servers& servers, Quantity quantit
     // So that a shard's share of the work is that of its own server's.
     const double capacity = quantity == kWork ? std::max(0.0, share.work) / server->shards : 1;
     for (uint16_t i = 0; i < server->shards; ++i) {
-      Levels::Level& level = levels.emplace_back(
-          LevelOf(plan.census(), quantity, {server->id, i}, share.shards[i], capacity));
+      Levels::Level& level =
+          levels.emplace_back(LevelOf(plan, quantity, {server->id, i}, share.shards[i], capacity));
       if (quantity != kWork) continue;
       level.noise = std::max(level.noise, kShardsMayDifferBy * plan.census().work_of_a_shard());
     }

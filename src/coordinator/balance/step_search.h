@@ -71,8 +71,9 @@ class StepSearch {
     double Amount(Quantity quantity, const Burden& burden) const {
       if (quantity == kData) return (owns + backs) * burden.weight;
       if (quantity == kOwnersWork) return is_a_shard ? 0 : owns * burden.as_owner;
-      const double stays = is_a_shard ? burden.at_connections : 0;
-      return owns * (burden.as_owner - stays) + backs * burden.as_backup;
+      const double work = owns * burden.as_owner + backs * burden.as_backup;
+      if (!is_a_shard) return work;
+      return work - owns * burden.at_connections - backs * burden.at_backups_connections;
     }
   };
   using Changes = absl::InlinedVector<Change, 2 * kCopies>;

@@ -80,10 +80,11 @@ Burden Census::BurdenOf(SlotRange slots) const {
   const auto bytes = static_cast<double>(usage.memory_bytes);
   return {
       .as_owner = credence_ * WorkAtOwner(usage.recurring) + assumed_work_of_a_slot_ * slots.Size(),
-      .as_backup = credence_ * usage.recurring_work_at_backup,
+      .as_backup = credence_ * (usage.recurring_work_at_backup + usage.free_reads),
       .bytes = bytes,
       .weight = bytes + slot_weight_ * slots.Size(),
-      .at_connections = credence_ * WorkAtConnections(usage.recurring)};
+      .at_connections = credence_ * WorkAtConnections(usage.recurring),
+      .at_backups_connections = credence_ * WorkAtConnections({.reads = usage.free_reads})};
 }
 
 double Census::DeviationOf(double work) const {
@@ -139,12 +140,18 @@ void Census::Count(const Tablet& tablet, int sign) {
   const Burden burden = BurdenOf(tablet.slots);
   const double weight = sign * burden.weight;
   const Nodes& members = FinalMembers(tablet);
+  const auto charge = [&](NodeId member, bool owns, double Share::Shard::*work) {
+    const double whole = sign * (owns ? burden.as_owner : burden.as_backup);
+    const double shared = sign * (owns ? burden.at_connections : burden.at_backups_connections);
+    std::vector<Share::Shard>& shards = shares_.at(member.server).shards;
+    shards[member.shard].*work += whole - shared;
+    for (Share::Shard& shard : shards) shard.*work += shared / shards.size();
+    return whole;
+  };
   if (sign > 0) members_before_[tablet.slots.last + 1] = members;
   for (const NodeId member : members) {
     Share& share = shares_.at(member.server);
-    const double work = sign * (member == members.front() ? burden.as_owner : burden.as_backup);
-    share.work += work;
-    share.shards[member.shard].work += work;
+    share.work += charge(member, member == members.front(), &Share::Shard::work);
     share.weight += weight;
     share.shards[member.shard].weight += weight;
     if (Includes(tablet.filling, member) && !IsCapped(tablet)) share.tablets_filling += sign;
@@ -155,19 +162,12 @@ void Census::Count(const Tablet& tablet, int sign) {
   }
   for (const NodeId member : tablet.members) {
     Share::Shard& shard = shares_.at(member.server).shards[member.shard];
-    shard.work_now += sign * (member == tablet.Owner() ? burden.as_owner : burden.as_backup);
+    charge(member, member == tablet.Owner(), &Share::Shard::work_now);
     if (tablet.filling.size() > tablet.stand_ins.size() && !IsCapped(tablet)) shard.copying += sign;
   }
   Share& owners = shares_.at(members.front().server);
   owners.owners_work += sign * burden.as_owner;
   owners.shards[members.front().shard].owners_work += sign * burden.as_owner;
-  const auto spread = [&](NodeId owner, double Share::Shard::*work) {
-    std::vector<Share::Shard>& shards = shares_.at(owner.server).shards;
-    shards[owner.shard].*work -= sign * burden.at_connections;
-    for (Share::Shard& shard : shards) shard.*work += sign * burden.at_connections / shards.size();
-  };
-  spread(members.front(), &Share::Shard::work);
-  spread(tablet.Owner(), &Share::Shard::work_now);
 }
 
 }  // namespace gimbal::coordination

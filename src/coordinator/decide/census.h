@@ -24,16 +24,25 @@ struct Burden {
   double bytes = 0;
   // The bytes, with a little for each slot, so that an empty cluster is even too.
   double weight = 0;
-  // The part of `as_owner` that all the server's threads share.
+  // The parts of `as_owner` and `as_backup` that all the server's threads share.
   double at_connections = 0;
+  double at_backups_connections = 0;
 
   Burden operator+(const Burden& b) const {
-    return {as_owner + b.as_owner, as_backup + b.as_backup, bytes + b.bytes, weight + b.weight,
-            at_connections + b.at_connections};
+    return {as_owner + b.as_owner,
+            as_backup + b.as_backup,
+            bytes + b.bytes,
+            weight + b.weight,
+            at_connections + b.at_connections,
+            at_backups_connections + b.at_backups_connections};
   }
   Burden operator-(const Burden& b) const {
-    return {as_owner - b.as_owner, as_backup - b.as_backup, bytes - b.bytes, weight - b.weight,
-            at_connections - b.at_connections};
+    return {as_owner - b.as_owner,
+            as_backup - b.as_backup,
+            bytes - b.bytes,
+            weight - b.weight,
+            at_connections - b.at_connections,
+            at_backups_connections - b.at_backups_connections};
   }
 };
 

@@ -47,6 +47,7 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     bool limps = false;
     // A second, at the slots that it owns.
     double reads = 0;
+    double speed = 1;
     // Of each shard, apart from the reads of `clients_`.
     double load = 0;
     Duration read_latency = 100us;
@@ -151,6 +152,9 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
   std::function<uint32_t(Slot)> requests_ = [](Slot) { return 0; };
   // Those are reads.
   std::function<uint32_t(Slot)> overwrites_ = [](Slot) { return 0; };
+
+  // Reads a second that any copy may answer. They go to the members in proportion to their `speed`.
+  std::function<uint32_t(Slot)> free_reads_;
 
   // What the latency reports tell of. The balancer goes by `requests_` instead.
   struct Clients {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <ctime>
 #include <utility>
 
@@ -210,8 +211,20 @@ void Rig::SendReports(Server& server) {
     const auto node = std::ranges::find(tablet.members, server.info.id, &NodeId::server);
     if (!IsALogMember(tablet, *node)) memory += tablet.slots.Size() * bytes_per_slot_;
     Describe(server, tablet, *node, reports[node->shard]);
-    if (!load_due || *node != tablet.Owner()) continue;
+    if (!load_due) continue;
     LoadReport load{.period = kLoadInterval};
+    double speeds = 0;
+    for (const NodeId member : tablet.members) speeds += servers_.at(member.server).speed;
+    const auto free_reads = [&](Slot slot) -> uint32_t {
+      return free_reads_ ? std::lround(free_reads_(slot) * server.speed / speeds) : 0;
+    };
+    if (*node != tablet.Owner()) {
+      if (!free_reads_) continue;
+      ReadCounts& reads = load.reads_at_backup.emplace_back(tablet.slots.first);
+      for (const Slot slot : tablet.slots.Each()) reads.counts.push_back(free_reads(slot));
+      Deliver(server, node->shard, load);
+      continue;
+    }
     for (const Slot slot : tablet.slots.Each()) {
       const uint32_t records = records_(slot);
       const uint32_t added =
@@ -219,7 +232,8 @@ void Rig::SendReports(Server& server) {
       // A few are retried.
       const uint32_t writes = (slot % 64 == 0 ? 2 * added : added) + overwrites_(slot);
       const uint64_t bytes = bytes_per_slot_ * records / kRecordsPerSlot;
-      load.slots.push_back({slot, requests_(slot), writes, records, bytes, bytes});
+      load.slots.push_back({slot, requests_(slot) + free_reads(slot), writes, records, bytes, bytes,
+                            free_reads(slot)});
     }
     Deliver(server, node->shard, load);
   }

@@ -107,6 +107,18 @@ double Latencies::LoadOf(NodeId shard) const { return LoadSince(shard, clock_.No
 
 bool Latencies::IsSaturated(NodeId shard) const { return LoadOf(shard) >= kSaturatedFrom; }
 
+bool Latencies::AreSwamped() const {
+  size_t saturated = 0;
+  uint64_t served = 0;
+  uint64_t given_up = 0;
+  for (const auto& [shard, arrivals] : shards_) {
+    saturated += IsSaturated(shard);
+    served += arrivals.back().report.requests.Count();
+    given_up += arrivals.back().report.given_up;
+  }
+  return (saturated >= kCopies && 4 * saturated > 3 * shards_.size()) || 10 * given_up > served;
+}
+
 std::vector<ShardsHotKey> Latencies::HotKeys(Duration window) const {
   std::vector<ShardsHotKey> keys;
   const Instant idle_before = clock_.Now() - kIdleAfter;

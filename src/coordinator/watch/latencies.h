@@ -64,6 +64,8 @@ class Latencies {
   // The present share of its time that the shard spends on requests.
   double LoadOf(NodeId shard) const;
   bool IsSaturated(NodeId shard) const;
+  // Nearly all shards are saturated, or gateways give up a tenth of the requests.
+  bool AreSwamped() const;
   // The rates are averages over each shard's latest reports that cover `window`.
   std::vector<ShardsHotKey> HotKeys(Duration window) const;
 

@@ -12,30 +12,57 @@ namespace {
 constexpr double kSmoothingSeconds = 2;
 // A fall by this factor is no chance. Smoothed, a bulk load would be balanced long after its end.
 constexpr double kEndedBelow = 16;
+constexpr double kWaveringSeconds = 10;
 constexpr uint64_t kRecordOverhead = 48;
 
-void TakeSize(const SlotLoad& load, Usage& usage) {
-  usage.records = load.records;
-  usage.key_value_bytes = load.key_value_bytes;
-  usage.memory_bytes =
-      std::min(load.memory_bytes, load.key_value_bytes + kRecordOverhead * load.records);
-}
-
 }  // namespace
+
+// Returns how much an owner's report counts against the smoothed rates.
+double Load::Weigh(ServerId from, const LoadReport& report, size_t servers) {
+  const double seconds = Seconds(report.period);
+  double expected = 0;
+  double counted = 0;
+  for (const SlotLoad& load : report.slots) {
+    const Rates& rates = slots_[load.slot].rates;
+    expected += (rates.owners_reads + rates.inserts + rates.overwrites) * seconds;
+    counted += static_cast<double>(load.reads) - load.free_reads + load.writes;
+  }
+  // A shift of the load surprises in one direction, and chance by less than three deviations.
+  const double scale = std::max({expected, counted, 1.0});
+  const double surprise = (counted - expected) / scale;
+  const double last = std::exchange(slots_[report.slots.front().slot].surprise, surprise);
+  const double reversal = std::clamp(-surprise * last - 9 / scale, 0.0, 0.25);
+  const double part = static_cast<double>(report.slots.size() * servers) / kSlotCount;
+  // It rises before the balancer would act, and fades slowly.
+  const double over = reversal > wavering_[from] ? kSmoothingSeconds : kWaveringSeconds;
+  wavering_[from] += (reversal - wavering_[from]) * std::min(1.0, part * seconds / over);
+  typical_wavering_ +=
+      (reversal - typical_wavering_) * std::min(1.0, part * seconds / over / servers);
+
+  const bool has_ended = expected > kEndedBelow * (counted + kEndedBelow);
+  return has_ended ? 1 : 1 - std::exp(-seconds / kSmoothingSeconds);
+}
 
 void Load::Take(NodeId from, const LoadReport& report, const ClusterMap& map) {
   slots_.resize(kSlotCount);
   const double seconds = Seconds(report.period);
   if (seconds <= 0) return;
-  double expected = 0;
-  double counted = 0;
-  for (const SlotLoad& load : report.slots) {
-    const Traffic& traffic = slots_[load.slot].usage.traffic;
-    expected += (traffic.reads + traffic.writes) * seconds;
-    counted += static_cast<double>(load.reads) + load.writes;
+  for (const auto& [first, counts] : report.reads_at_backup) {
+    const Tablet* tablet = map.FindTablet(first);
+    if (tablet == nullptr || !Includes(tablet->members, from)) continue;
+    const size_t place = std::ranges::find(tablet->members, from) - tablet->members.begin();
+    for (size_t i = 0; i < counts.size() && place <= kCopies; ++i) {
+      slots_[first + i].reads_at_backups[place] = counts[i] / seconds;
+    }
   }
-  const bool has_ended = expected > kEndedBelow * (counted + kEndedBelow);
-  const double weight = has_ended ? 1 : 1 - std::exp(-seconds / kSmoothingSeconds);
+  if (report.slots.empty()) return;
+  if (wavering_.size() > 2 * map.servers().size()) wavering_.clear();
+  const double weight = Weigh(from.server, report, std::max(kCopies, map.servers().size()));
+  const auto smooth = [&](double& rate, double count) {
+    const double change = weight * (count / seconds - rate);
+    rate += change;
+    return change;
+  };
 
   const Tablet* tablet = nullptr;
   for (const SlotLoad& load : report.slots) {
@@ -45,38 +72,44 @@ void Load::Take(NodeId from, const LoadReport& report, const ClusterMap& map) {
     if (tablet == nullptr || !tablet->slots.Contains(load.slot)) tablet = map.FindTablet(load.slot);
     const bool falls_short = tablet != nullptr && Includes(tablet->filling, from) &&
                              load.key_value_bytes < usage.key_value_bytes;
-    if (!falls_short) TakeSize(load, usage);
+    if (!falls_short) {
+      usage.records = load.records;
+      usage.key_value_bytes = load.key_value_bytes;
+      usage.memory_bytes =
+          std::min(load.memory_bytes, load.key_value_bytes + kRecordOverhead * load.records);
+    }
 
     // A new owner has counted for only a part of the period.
     if (std::exchange(slot.by, from) != from) continue;
     usage.growth =
         (static_cast<double>(usage.memory_bytes) - static_cast<double>(before.memory_bytes)) /
         seconds;
-    TakeTraffic(load, usage.records - std::min(usage.records, before.records), seconds, weight,
-                slot);
+    smooth(usage.traffic.reads, load.reads);
+    smooth(usage.traffic.writes, load.writes);
+    double free_reads = load.free_reads;
+    for (size_t i = 1; tablet != nullptr && i < tablet->members.size() && i <= kCopies; ++i) {
+      free_reads += slot.reads_at_backups[i] * seconds;
+    }
+    smooth(slot.rates.free_reads, free_reads);
+    smooth(slot.rates.owners_reads, load.reads - std::min(load.reads, load.free_reads));
+    const uint64_t added = usage.records - std::min(usage.records, before.records);
+    const auto inserts = static_cast<double>(std::min<uint64_t>(added, load.writes));
+    all_.inserts += smooth(slot.rates.inserts, inserts);
+    all_.overwrites += smooth(slot.rates.overwrites, load.writes - inserts);
   }
 }
 
-void Load::TakeTraffic(const SlotLoad& load, uint64_t added, double seconds, double weight,
-                       Reported& slot) {
-  const auto smooth = [&](double& rate, double count) {
-    const double change = weight * (count / seconds - rate);
-    rate += change;
-    return change;
-  };
-  smooth(slot.usage.traffic.reads, load.reads);
-  smooth(slot.usage.traffic.writes, load.writes);
-  const auto inserts = static_cast<double>(std::min<uint64_t>(added, load.writes));
-  all_writes_.inserts += smooth(slot.writes.inserts, inserts);
-  all_writes_.overwrites += smooth(slot.writes.overwrites, load.writes - inserts);
+double Load::WaveringOf(ServerId id) const {
+  return std::sqrt(std::max(typical_wavering_, wavering_.contains(id) ? wavering_.at(id) : 0));
 }
 
 Load Load::WithRatesOf(const Load& earlier) const {
   Load mixed = *this;
-  mixed.all_writes_ = earlier.all_writes_;
+  mixed.all_ = earlier.all_;
+  mixed.wavering_ = earlier.wavering_;
+  mixed.typical_wavering_ = earlier.typical_wavering_;
   for (size_t slot = 0; slot < std::min(slots_.size(), earlier.slots_.size()); ++slot) {
-    mixed.slots_[slot].usage.traffic = earlier.slots_[slot].usage.traffic;
-    mixed.slots_[slot].writes = earlier.slots_[slot].writes;
+    mixed.slots_[slot].rates = earlier.slots_[slot].rates;
   }
   return mixed;
 }
@@ -90,14 +123,16 @@ Usage Load::Of(SlotRange slots) const {
   Usage sum;
   if (slots_.empty()) return sum;
   // Some of a load's writes look like overwrites: they were retried, or had yet to commit.
-  const bool is_loading = all_writes_.inserts > all_writes_.overwrites;
+  const bool is_loading = all_.inserts > all_.overwrites;
   for (const Slot slot : slots.Each()) {
-    const auto& [usage, writes, by] = slots_[slot];
+    const Usage& usage = slots_[slot].usage;
+    const Rates& rates = slots_[slot].rates;
     sum.traffic.reads += usage.traffic.reads;
     sum.traffic.writes += usage.traffic.writes;
-    sum.recurring.reads += usage.traffic.reads;
-    sum.recurring.writes += is_loading ? 0 : writes.overwrites;
-    sum.recurring_work_at_backup += is_loading ? 0 : WorkAtBackup(writes.overwrites);
+    sum.free_reads += rates.free_reads / kCopies;
+    sum.recurring.reads += rates.owners_reads + rates.free_reads / kCopies;
+    sum.recurring.writes += is_loading ? 0 : rates.overwrites;
+    sum.recurring_work_at_backup += is_loading ? 0 : WorkAtBackup(rates.overwrites);
     sum.growth += usage.growth;
     sum.records += usage.records;
     sum.key_value_bytes += usage.key_value_bytes;

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -35,6 +37,9 @@ struct Usage {
   // gone on to other slots before a move could help.
   Traffic recurring;
   double recurring_work_at_backup = 0;
+  // A third of the reads that any copy may answer; `recurring` has these for the owner's part.
+  // Which copy did answer says only how quick its server was, and where the clients are.
+  double free_reads = 0;
   // By how much `memory_bytes` rose each second, between the last two reports.
   double growth = 0;
 };
@@ -48,27 +53,37 @@ class Load {
   Usage Of(SlotRange slots) const;
   // Otherwise Of() leaves some of them out.
   bool HasHeardOf(SlotRange slots) const;
+  // By what share of it the server's work goes up and down, as when it is denied its CPU at times.
+  double WaveringOf(ServerId id) const;
   // The present sizes, with the rates of requests that `earlier` has.
   Load WithRatesOf(const Load& earlier) const;
 
  private:
   // A second.
-  struct Writes {
+  struct Rates {
     double inserts = 0;
     double overwrites = 0;
+    double owners_reads = 0;
+    double free_reads = 0;
   };
   struct Reported {
     Usage usage;
-    Writes writes;
+    Rates rates;
     std::optional<NodeId> by;
+    // As last reported, by place among the members.
+    std::array<double, kCopies + 1> reads_at_backups{};
+    // By what share the last report that began with this slot exceeded the smoothed rates.
+    double surprise = 0;
   };
 
-  void TakeTraffic(const SlotLoad& load, uint64_t added, double seconds, double weight,
-                   Reported& slot);
+  double Weigh(ServerId from, const LoadReport& report, size_t servers);
 
   // Empty until the first report.
   std::vector<Reported> slots_;
-  Writes all_writes_;
+  Rates all_;
+  // Squared. The typical one stands for a server that has had a few calm seconds by chance.
+  std::map<ServerId, double> wavering_;
+  double typical_wavering_ = 0;
 };
 
 }  // namespace gimbal::coordination

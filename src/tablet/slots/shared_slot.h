@@ -23,8 +23,9 @@ struct SharedSlot {
   // backup has, and those that an owner has inherited or guards. Each is counted before it is sent
   // or acknowledged, and until it has been applied.
   std::atomic<uint32_t> entries_in_doubt = 0;
-  // Since the last load report.
-  std::atomic<uint32_t> reads = 0;
+  // Since the last load report: those that only the owner may answer, and those that any copy may.
+  std::atomic<uint32_t> owners_reads = 0;
+  std::atomic<uint32_t> free_reads = 0;
   // If not, a key that `records` lack may exist. It may stay false for a while after a fill.
   bool is_complete = false;
 
