@@ -154,7 +154,10 @@ void Census::Count(const Tablet& tablet, int sign) {
     share.work += charge(member, member == members.front(), &Share::Shard::work);
     share.weight += weight;
     share.shards[member.shard].weight += weight;
-    if (Includes(tablet.filling, member) && !IsCapped(tablet)) share.tablets_filling += sign;
+    if (Includes(tablet.filling, member) && !IsCapped(tablet)) {
+      share.tablets_filling += sign;
+      share.weight_filling += weight;
+    }
     for (const NodeId peer : members) {
       if (peer != member && (share.peers[peer.server] += sign) == 0) share.peers.erase(peer.server);
       if (member < peer && (links_[{member, peer}] += sign) == 0) links_.erase({member, peer});

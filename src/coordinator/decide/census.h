@@ -55,6 +55,7 @@ struct Share {
   double owners_work = 0;
   // Here and in `copying`, capped moves do not count, since they leave the server time to spare.
   int tablets_filling = 0;
+  double weight_filling = 0;
 
   struct Shard {
     double weight = 0;

@@ -22,6 +22,11 @@ constexpr int kSameHost = 4;
 // Of the mean fullness. A server takes no more of a range once it would be fuller than this.
 constexpr double kFullnessForARangeMax = 1.15;
 
+// A server's three teams have six donors, so more fillers than this would only wait for those, and
+// cut the map into more ranges. Nor does it pay to spread what takes a link half a second.
+constexpr double kPortionsOfAServer = 8;
+constexpr double kPortionMin = 64e6;
+
 // A tablet is split for a new owner until each part is about half of a shard's work.
 constexpr double kPartsOfAShardsWork = 2;
 
@@ -41,6 +46,15 @@ std::string SortKey(std::string_view text) {
     text.remove_prefix(std::max<size_t>(1, digits));
   }
   return key;
+}
+
+// Where so much has been lost that every server must fill more, it is an even share of that.
+double Portion(const Context& context, const Census& census) {
+  const auto servers = static_cast<double>(std::max<size_t>(context.Willing().size(), 1));
+  const double all = kCopies * census.total().weight;
+  double held = 0;
+  for (const ServerInfo* server : context.Willing()) held += census.Of(server->id).weight;
+  return std::max({kPortionMin, all / servers / kPortionsOfAServer, (all - held) / servers});
 }
 
 }  // namespace
@@ -94,7 +108,10 @@ int LeastCrowding(const Context& context) {
 }
 
 Placement::Placement(const Context& context)
-    : context_(context), census_(context), least_crowding_(LeastCrowding(context)) {
+    : context_(context),
+      census_(context),
+      least_crowding_(LeastCrowding(context)),
+      portion_(Portion(context, census_)) {
   std::set<std::string_view> hosts;
   Servers unzoned;
   for (const auto& [id, server] : context.map().servers()) {
@@ -199,6 +216,7 @@ std::optional<Placement::Rank> Placement::RankOf(ServerId id, const Vacancy& sea
       .among_neighbours = AreNeighbours(joined),
       .strains_peers = StrainsPeers(joined),
       .new_links = is_for_a_limper ? std::ranges::count_if(members, is_a_stranger) : 0,
+      .portions = PortionsOf(id, seat),
       .begins_a_range = !ContinuesARange(slots, joined, weight),
       .burden = BurdenWith(id, weight)};
   rank.fit = !rank.unheard && !draining && (need == Need::kRelief ? would_accept() : overflow == 0);
@@ -208,6 +226,11 @@ std::optional<Placement::Rank> Placement::RankOf(ServerId id, const Vacancy& sea
 // What it is already filling counts again, so that a repair is spread.
 double Placement::BurdenWith(ServerId id, double weight) const {
   return census_.Fullness(id, weight * (1 + census_.Of(id).tablets_filling));
+}
+
+int Placement::PortionsOf(ServerId id, const Vacancy& seat) const {
+  if (seat.need == Need::kStandIn || seat.is_for_a_limper) return 0;
+  return static_cast<int>((census_.Of(id).weight_filling + seat.weight / 2) / portion_);
 }
 
 std::optional<ServerId> Placement::Recruit(const Vacancy& seat, const Nodes& avoid) const {
@@ -226,6 +249,7 @@ std::optional<ServerId> Placement::Recruit(const Vacancy& seat, const Nodes& avo
   // After the loss of a zone this is asked a million times, and most are settled by the burden.
   const auto consider_if_it_may_win = [&](ServerId id) {
     const Rank at_best{.crowding = members.size() + 1 == kCopies ? least_crowding_ : 0,
+                       .portions = PortionsOf(id, seat),
                        .begins_a_range = true,
                        .burden = BurdenWith(id, seat.weight),
                        .fit = true};

@@ -109,6 +109,8 @@ class Placement {
     bool strains_peers = false;
     // A stand-in copies nothing, so its seats need not be spread, and writes to few peers batch.
     ptrdiff_t new_links = 0;
+    // How many portions of copying it has been given already. The last filler decides the end.
+    int portions = 0;
     // The slots before these are on other servers, so the map would get one more range.
     bool begins_a_range = false;
     double burden = 0;
@@ -138,11 +140,14 @@ class Placement {
   // Nothing if it must not be recruited.
   std::optional<Rank> RankOf(ServerId id, const Vacancy& seat) const;
   double BurdenWith(ServerId id, double weight) const;
+  int PortionsOf(ServerId id, const Vacancy& seat) const;
   bool ContinuesARange(SlotRange slots, const Nodes& members, double weight) const;
 
   const Context& context_;
   Census census_;
   const int least_crowding_;
+  // The weight that one server is given to fill before others have had as much.
+  const double portion_;
   std::vector<ServerId> live_;
   // Of the live servers.
   size_t machines_ = 0;

@@ -174,6 +174,35 @@ TEST_F(Zones, WithoutAnyNoTenNeighboursHaveEveryCopyOfATablet) {
   EXPECT_GT(NarrowestTablet(), 10);
 }
 
+// The last filler decides when a repair ends.
+TEST_F(Zones, AnEmptyServerTakesOnlyItsShareOfARepair) {
+  zones_ = 3;
+  shards_ = 4;
+  memory_budget_ = uint64_t{32} << 30;
+  bytes_per_slot_ = 2'500'000;
+  Form(21);
+  const Server& empty = AddServer("s22");
+  Run(5s);
+  for (auto& [id, server] : servers_) server.fills = false;
+  const auto is_beside = [&](const auto& other) {
+    return other.second.info.zone == empty.info.zone;
+  };
+  Kill(std::ranges::find_if(servers_, is_beside)->second.info.name);
+  Run(5s);
+
+  std::map<ServerId, size_t> slots;
+  size_t all = 0;
+  for (const Tablet& tablet : map().tablets()) {
+    for (const NodeId filler : tablet.filling) {
+      slots[filler.server] += tablet.slots.Size();
+      all += tablet.slots.Size();
+    }
+  }
+  EXPECT_NEAR(all, kCopies * kSlotCount / 21, 30);
+  EXPECT_TRUE(slots.contains(empty.info.id));
+  for (const auto& [id, share] : slots) EXPECT_LE(share, all / 4) << map().FindServer(id)->name;
+}
+
 // The zone's servers never finish a copy, so the number under way is the balancer's limit.
 TEST_F(Zones, AmongRequestsOneThatReturnsIsFilledAFewCopiesAtATime) {
   zones_ = 3;
