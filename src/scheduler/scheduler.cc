@@ -28,9 +28,10 @@ constexpr Duration kBackgroundTimeMax = 50us;
 // Every slice is charged at least this, so that tasks take turns even on a clock that stands still.
 constexpr Duration kSliceTimeMin = 5us;
 
-// The least shares of bulk data, so that every move ends, and a repair soon.
-constexpr double kMoveShareMin = 1.0 / 32;
-constexpr double kRepairShareMin = 1.0 / 8;
+// The least shares of bulk data, so that every move and repair ends, and a last copy is soon not
+// the last.
+constexpr double kBulkShareMin = 1.0 / 32;
+constexpr double kPressedShareMin = 1.0 / 8;
 
 // A shard polls for this long after a request. From about a thousand requests a second it never
 // sleeps, and one that is only monitored uses no CPU to speak of.
@@ -43,6 +44,12 @@ constexpr Duration kCpuWaitInterval = 5ms;
 constexpr int kCpuWaitShareDivisor = 25;
 constexpr uint32_t kLatestIntervals = 0b111111;
 constexpr int kIntervalsToBelieve = 3;
+// A shard on a shared CPU only seems to have time, since others run while it sleeps. By the time
+// that it waits for a quarter of it, the CPU is full. See journal/a-repair-yields.md.
+constexpr double kWeightOfWaiting = 3;
+constexpr int kIntervalsAveraged = 4;
+// Waits are noted only while there are requests, and without those nothing needs the time.
+constexpr Duration kWaitingHoldsFor = 50ms;
 // Finding out again slows some 20 ms of requests, which must stay well under a hundredth of them.
 constexpr Duration kPollAgainAfter = 10s;
 // Shorter, since a move is ten times as slow meanwhile.
@@ -92,7 +99,10 @@ double Scheduler::SpareAt(double load) const {
 
 double Scheduler::BulkShare() const {
   const double spare = SpareAt(load_);
-  return std::max(spare * spare, repairing_ ? kRepairShareMin : kMoveShareMin);
+  if (is_bulk_pressed_) return std::max(spare, kPressedShareMin);
+  const double waiting = now_ < cpu_wait_noted_at_ + kWaitingHoldsFor ? waiting_ : 0;
+  const double idle = std::clamp(1 - load_ - kWeightOfWaiting * waiting, 0.0, spare);
+  return std::max(idle * idle, kBulkShareMin);
 }
 
 Instant Scheduler::NextDeadline() const {
@@ -160,13 +170,16 @@ bool Scheduler::IsPolling() const {
 }
 
 bool Scheduler::WantsCpuWait() const {
-  return busy_poll_ == BusyPoll::kAuto && HasRequests() &&
+  return busy_poll_ != BusyPoll::kOn && HasRequests() &&
          now_ >= cpu_wait_noted_at_ + kCpuWaitInterval;
 }
 
 void Scheduler::NoteCpuWait(Duration total) {
   const Duration interval = now_ - std::exchange(cpu_wait_noted_at_, now_);
-  const bool waited = total - std::exchange(cpu_wait_, total) > interval / kCpuWaitShareDivisor;
+  const Duration wait = total - std::exchange(cpu_wait_, total);
+  waiting_ += (std::min(Seconds(wait) / Seconds(interval), 1.0) - waiting_) / kIntervalsAveraged;
+  if (busy_poll_ != BusyPoll::kAuto) return;
+  const bool waited = wait > interval / kCpuWaitShareDivisor;
   waited_in_ = (waited_in_ << 1 | (waited ? 1 : 0)) & kLatestIntervals;
   if (std::popcount(waited_in_) < kIntervalsToBelieve) return;
   waited_in_ = 0;

@@ -80,10 +80,10 @@ class Scheduler {
   // When bulk work that has used its share up may go on.
   Instant NextDeadline() const;
 
-  // The share of the thread's time that bulk tasks may take together. It never reaches 0, and stays
-  // higher while they repair a tablet that lacks a copy.
+  // The share of the thread's time that bulk tasks may take together. It never reaches 0. While
+  // they are pressed, as by a tablet that has only one copy, it is all the spare time.
   double BulkShare() const;
-  void SetRepairing(bool repairing) { repairing_ = repairing; }
+  void SetBulkPressed(bool is_pressed) { is_bulk_pressed_ = is_pressed; }
 
   // When this is true, the caller should pass NoteCpuWait() the total time that the thread has ever
   // spent ready to run but waiting for a CPU.
@@ -132,13 +132,15 @@ class Scheduler {
   Duration debt_{};
   // What bulk slices have taken beyond their share. They wait while it is positive.
   Duration bulk_excess_{};
-  bool repairing_ = false;
+  bool is_bulk_pressed_ = false;
 
   Instant served_at_ = Instant::min();
   Instant contended_until_ = Instant::min();
   Instant crowded_until_ = Instant::min();
   Instant cpu_wait_noted_at_;
   Duration cpu_wait_{};
+  // The share of the last few intervals in which it waited for a CPU.
+  double waiting_ = 0;
   // A bit for each of the latest intervals, set if the thread waited for a CPU during it.
   uint32_t waited_in_ = 0;
 };

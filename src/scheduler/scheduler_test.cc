@@ -88,10 +88,10 @@ TEST(Scheduler, AShardThatIsNeverIdleStillGivesTheBackgroundAShare) {
 }
 
 // Of a second in which requests take that many microseconds of every hundred.
-double BulkTimeAt(int percent_busy, bool repairing = false) {
+double BulkTimeAt(int percent_busy, bool is_pressed = false) {
   Thread thread;
   const auto& bulk = thread.AddTask(1, 10us, /*is_bulk=*/true);
-  thread.scheduler.SetRepairing(repairing);
+  thread.scheduler.SetBulkPressed(is_pressed);
   for (const Instant end = thread.Now() + 1s; thread.Now() < end;) {
     const Instant next = thread.Now() + 100us;
     if (percent_busy > 0) thread.BusyTurn(1us * percent_busy);
@@ -107,10 +107,26 @@ TEST(Scheduler, BulkDataGetsLessOfTheSpareTimeAsThatShrinks) {
   EXPECT_NEAR(BulkTimeAt(90), 1.0 / 32, 0.002);
 }
 
-TEST(Scheduler, BulkDataNeverStopsAndARepairGetsMore) {
+TEST(Scheduler, BulkDataNeverStopsAndALastCopyGetsMore) {
   EXPECT_NEAR(BulkTimeAt(100), 1.0 / 32, 0.004);
-  EXPECT_GT(BulkTimeAt(100, /*repairing=*/true), 1.0 / 18);
-  EXPECT_GT(BulkTimeAt(85, /*repairing=*/true), 1.0 / 9);
+  EXPECT_GT(BulkTimeAt(100, /*is_pressed=*/true), 1.0 / 18);
+  EXPECT_GT(BulkTimeAt(85, /*is_pressed=*/true), 1.0 / 9);
+  EXPECT_GT(BulkTimeAt(60, /*is_pressed=*/true), 0.35);
+}
+
+TEST(Scheduler, TimeInWhichOthersHaveTheCpuIsNotSpare) {
+  for (const BusyPoll busy_poll : {BusyPoll::kAuto, BusyPoll::kOff}) {
+    Thread thread(busy_poll);
+    thread.Serve(200ms, 20);
+    EXPECT_NEAR(thread.scheduler.BulkShare(), 0.09, 0.02);
+    thread.Serve(50ms, 30);
+    EXPECT_EQ(thread.scheduler.BulkShare(), 1.0 / 32);
+    thread.scheduler.SetBulkPressed(true);
+    EXPECT_GT(thread.scheduler.BulkShare(), 0.4);
+    thread.scheduler.SetBulkPressed(false);
+    thread.IdleTurn(100ms);
+    EXPECT_GT(thread.scheduler.BulkShare(), 0.2);
+  }
 }
 
 TEST(Scheduler, AShardIsCrowdedOnlyWhileItWaitsForItsCpuWithoutPolling) {

@@ -327,7 +327,7 @@ void Shard::Advance() {
   served_a_peer_ |= forwarder_.Receive();
   if (inbox().HasTasks()) RunPostedTasks();
   const Instant now = context_.clock.Now();
-  scheduler_.SetRepairing(tablets_.IsRepairing());
+  scheduler_.SetBulkPressed(tablets_.IsBulkPressed());
   commands_.sweep_relay().Advance(now);
   if (!stopped_) tablets_.Advance(now);
   expiry_waits_.Advance(now);

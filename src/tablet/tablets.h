@@ -71,7 +71,7 @@ class Tablets {
   const Peers& peers() const { return peers_; }
   Fills& fills() { return fills_; }
   const Fills& fills() const { return fills_; }
-  bool IsRepairing() const { return bulk_puller_.IsRepairing() || donor_.IsRepairing(); }
+  bool IsBulkPressed() const { return bulk_puller_.IsPressed() || donor_.IsPressed(); }
   Duration PulledInVainFor() const { return bulk_puller_.AskedInVainFor(); }
   size_t WindowBytes() const { return bulk_puller_.WindowBytes(); }
   BulkPuller& bulk_puller() { return bulk_puller_; }

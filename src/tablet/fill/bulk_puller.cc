@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/marks.h"
+#include "tablet/fill/donor.h"
 #include "tablet/fill/tombstone_bound.h"
 #include "wire/timing.h"
 
@@ -193,7 +194,7 @@ void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) 
   }
   for (SlotTask& task : std::views::reverse(skipped)) fill.ready.push_front(std::move(task));
   fill.pulled_at = now;
-  repairing_ = fill.is_pressed || context_.map.IsRestoring(lineage);
+  is_pressed_ = fill.is_pressed || HasItsLastCopy(context_.map, lineage);
   // In advance, until the pull ends and what it brought is known.
   pull.is_capped = rate_max != 0;
   Spend(fill, pull, pull.bytes_due);

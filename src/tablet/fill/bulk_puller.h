@@ -36,8 +36,8 @@ class BulkPuller {
   bool HasWork() const;
   void Work();
 
-  // Its latest pull was for a tablet that lacks a copy.
-  bool IsRepairing() const { return repairing_ && !pulls_.empty(); }
+  // Its latest pull was for a tablet that has only one copy, or for a fill that is pressed.
+  bool IsPressed() const { return is_pressed_ && !pulls_.empty(); }
   // For how long it has gone on asking without getting a single chunk.
   Duration AskedInVainFor() const { return std::max(Duration{}, asked_at_ - answered_at_); }
   size_t WindowBytes() const { return window_.bytes(); }
@@ -102,7 +102,7 @@ class BulkPuller {
   Fills& fills_;
   DonorChoice donors_;
   PullWindow window_;
-  bool repairing_ = false;
+  bool is_pressed_ = false;
 
   // Each gets one pull, in this order. `bytes_to_come_` is as of when they were chosen.
   std::deque<TabletRef> next_fills_;

@@ -124,7 +124,7 @@ void Donor::OnSlotPull(NodeId from, const SlotPull& pull) {
   });
   if (sweeps_.size() < kSweepsMax) sweeps_.push_back({from, pull});
   const Tablet* tablet = context_.map.FindTablet(pull.asks.front().slot);
-  repairing_ = tablet == nullptr || context_.map.IsRestoring(*tablet);
+  is_pressed_ = tablet == nullptr || HasItsLastCopy(context_.map, *tablet);
 }
 
 bool Donor::GoesAsSegments(const SlotAsk& ask) {

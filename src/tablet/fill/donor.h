@@ -11,6 +11,10 @@
 
 namespace gimbal {
 
+inline bool HasItsLastCopy(const ClusterMap& map, const Tablet& tablet) {
+  return map.IsRestoring(tablet) && map.CountCompleteCopies(tablet) < 2;
+}
+
 // Answers pulls from whatever copies the shard has, as a member or as a former one. It shows only
 // committed records, and only from a copy that reaches the filler's `since`.
 class Donor {
@@ -24,8 +28,8 @@ class Donor {
   void OnSlotPull(NodeId from, const SlotPull& pull);
   bool HasWork() const { return !sweeps_.empty(); }
   void Work();
-  // The latest pull was for a tablet that lacks a copy.
-  bool IsRepairing() const { return repairing_ && HasWork(); }
+  // The latest pull was for a tablet that has only one copy.
+  bool IsPressed() const { return is_pressed_ && HasWork(); }
 
  private:
   struct Sweep {
@@ -45,7 +49,7 @@ class Donor {
   Context& context_;
   SlotTable& slots_;
   std::deque<Sweep> sweeps_;
-  bool repairing_ = false;
+  bool is_pressed_ = false;
   std::string scratch_;
 };
 

@@ -122,7 +122,7 @@ struct Fill {
 
   // These are kept by TombstoneBound.
   uint64_t tombstone_bytes = 0;
-  // They are filling the server, so the fill goes as fast as a repair.
+  // They are filling the server, so the fill goes as fast as it can.
   bool is_pressed = false;
   // For a stand-in: it asks for its size to judge them, and then they have made it begin.
   bool wants_its_size = false;
