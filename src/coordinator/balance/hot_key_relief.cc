@@ -11,6 +11,12 @@ namespace {
 constexpr Duration kLookInterval = 50ms;
 // By then the reports show what the last handovers did.
 constexpr Duration kReliefShowsWithin = 750ms;
+// A shard that is denied its CPU looks saturated too, and under uneven traffic it always has some
+// keys that are hotter than the rest. So only a key that is new, and no chance of the sampling, is
+// acted on at once: with this much work, and this many times what its slot has had.
+constexpr Duration kSaturatedFor = 3s;
+constexpr double kSuddenWorkMin = 1000;
+constexpr double kSuddenFactor = 3;
 // A costly key looks like little work to the other goals, which would soon give the slots back.
 constexpr Duration kKeptFreeFor = 1min;
 
@@ -159,6 +165,8 @@ std::map<ServerId, HotKeyRelief::Heat> HotKeyRelief::FindHeat() const {
     for (const auto& [slot, work] : heat.work) {
       if (work == hottest) heat.hottest = slot;
     }
+    const double usual = WorkAtOwner(context_.load.Of({*heat.hottest, *heat.hottest}).traffic);
+    heat.is_sudden = hottest >= std::max(kSuddenWorkMin, kSuddenFactor * usual);
     for (uint16_t i = 0; i < context_.Server(id).shards; ++i) {
       if (context_.latencies.IsSaturated({id, i})) heat.saturated_shards.insert(i);
     }
@@ -168,24 +176,23 @@ std::map<ServerId, HotKeyRelief::Heat> HotKeyRelief::FindHeat() const {
   return found;
 }
 
-bool HotKeyRelief::IsDue(ServerId id) const {
-  const auto tried = tried_at_.find(id);
-  return (heat_.at(id).excess > 0 || !heat_.at(id).saturated_shards.empty()) &&
-         context_.map().IsLive(id) &&
-         (tried == tried_at_.end() || context_.clock.Now() >= tried->second + kReliefShowsWithin);
-}
-
 bool HotKeyRelief::Observe() {
   const Instant now = context_.clock.Now();
   if (now < next_look_) return false;
   next_look_ = now + kLookInterval;
   heat_ = FindHeat();
-  std::erase_if(tried_at_, [&](const auto& entry) { return !heat_.contains(entry.first); });
+  const auto earlier = std::exchange(due_at_, {});
+  for (const auto& [id, heat] : heat_) {
+    if ((heat.excess == 0 && heat.saturated_shards.empty()) || !context_.map().IsLive(id)) continue;
+    const Instant due = earlier.contains(id) ? earlier.at(id) : now + kSaturatedFor;
+    const bool is_plain = heat.excess > 0 || heat.is_sudden;
+    due_at_[id] = is_plain && due > now + kReliefShowsWithin ? now : due;
+  }
   std::erase_if(relieved_at_, [&](const auto& entry) {
     return !heat_.contains(entry.first) || now >= entry.second + kKeptFreeFor;
   });
   std::erase_if(slow_at_, [&](const auto& entry) { return now >= entry.second + kKeptFreeFor; });
-  return std::ranges::any_of(heat_ | std::views::keys, [&](ServerId id) { return IsDue(id); });
+  return std::ranges::any_of(due_at_, [&](const auto& entry) { return entry.second <= now; });
 }
 
 void HotKeyRelief::KeepFreeIn(Plan& plan) const {
@@ -196,9 +203,10 @@ void HotKeyRelief::KeepFreeIn(Plan& plan) const {
 void HotKeyRelief::AddTo(Plan& plan) {
   KeepFreeIn(plan);
   std::map<ServerId, double> taken;
-  for (const auto& [id, heat] : heat_) {
-    if (!IsDue(id)) continue;
-    tried_at_[id] = context_.clock.Now();
+  for (auto& [id, due] : due_at_) {
+    if (due > context_.clock.Now()) continue;
+    due = context_.clock.Now() + kReliefShowsWithin;
+    const Heat& heat = heat_.at(id);
     if (!Shedding(plan, id, heat, taken).Run()) continue;
     (heat.excess > 0 ? slow_at_ : relieved_at_)[id] = context_.clock.Now();
     plan.KeepFree(id);

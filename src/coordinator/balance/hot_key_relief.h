@@ -31,19 +31,20 @@ class HotKeyRelief {
     // By slot, for the hottest and those that come near it.
     std::map<Slot, double> work;
     std::set<uint16_t> saturated_shards;
+    // The hottest has only just become so.
+    bool is_sudden = false;
     // The share of its work that it must give up even without them.
     double excess = 0;
   };
   class Shedding;
 
   std::map<ServerId, Heat> FindHeat() const;
-  bool IsDue(ServerId id) const;
 
   const Context& context_;
   Instant next_look_;
   std::map<ServerId, Heat> heat_;
-  // Both have only servers that are in `heat_`.
-  std::map<ServerId, Instant> tried_at_;
+  // These have only servers that are in `heat_`.
+  std::map<ServerId, Instant> due_at_;
   std::map<ServerId, Instant> relieved_at_;
   // One that was slow for its traffic looks well once it is relieved.
   std::map<ServerId, Instant> slow_at_;

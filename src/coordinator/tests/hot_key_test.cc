@@ -70,6 +70,18 @@ TEST_F(HotKey, OneThatSaturatesNothingIsLeftToTheOrdinaryPace) {
   EXPECT_EQ(map().version(), version);
 }
 
+TEST_F(HotKey, OneThatWasThereBeforeIsNotBlamedForASpellWithoutCpu) {
+  FormAtALoadOf(0.1);
+  clients_.hot_keys[kHot] = kReadsPerServer / 2;
+  Run(40s);
+  const uint32_t owned = SlotsOwned();
+  server(owner_).load = 1;
+  Run(2s);
+  EXPECT_EQ(SlotsOwned(), owned);
+  Run(2s);
+  EXPECT_LT(SlotsOwned(), owned);
+}
+
 TEST_F(HotKey, BusyBackupsAreNotSaturatedForItsSake) {
   FormAtALoadOf(0.75);
   const MapVersion version = map().version();
