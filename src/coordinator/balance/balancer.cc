@@ -32,8 +32,6 @@ constexpr Duration kCalmFor = 3s;
 
 // Clients that never stop scanning must not keep the cluster uneven for good.
 constexpr Duration kScanWaitMax = 10min;
-// A real shift of the load is not followed meanwhile.
-constexpr Duration kRatesHeldMax = 30s;
 
 // An empty server would be given slots at once, and two dials take at most 3 s.
 bool AwaitsADial(const Context& context) {
@@ -58,14 +56,6 @@ void Balancer::Trigger::Observe(const Levels& levels, Instant now,
   }
 }
 
-Context Balancer::ContextForPlans() {
-  if (!held_load_) return context_;
-  held_load_ = context_.load.WithRatesOf(*held_load_);
-  return {context_.clock,        context_.reports,   context_.detector, *held_load_,
-          context_.latencies,    context_.draft,     context_.events,   context_.survey,
-          context_.commit_notes, context_.operations};
-}
-
 // It copies nothing, and so need not yield to a repair.
 void Balancer::RelieveOfHotKeys() {
   if (!hot_key_relief_.Observe() || context_.detector.network() >= NetworkState::kDisrupted) {
@@ -83,7 +73,6 @@ void Balancer::Review() {
   RelieveOfHotKeys();
   const Instant now = context_.clock.Now();
   NoteRepairs();
-  if (now >= held_until_) held_load_.reset();
   const size_t moving = CountMoving();
   if (moving != std::exchange(moving_, moving)) {
     const Duration rest = kRestMin + kRestPerTablet * std::ssize(context_.map().tablets());
@@ -107,8 +96,7 @@ void Balancer::Review() {
     return;
   }
 
-  const Context planned = ContextForPlans();
-  Plan plan(planned, context_.operations->Pinned(), Plan::Pace::kLimited);
+  Plan plan(context_, context_.operations->Pinned(), Plan::Pace::kLimited);
   for (const auto& [server, until] : repairing_until_) plan.LeaveToRepairs(server);
   hot_key_relief_.KeepFreeIn(plan);
   if (makes_room) PlanRoomForRepairs(plan);
@@ -242,24 +230,17 @@ absl::StatusOr<std::vector<PlannedMove>> Balancer::Rebalance(bool dry_run) {
   if (context_.map().tablets().empty()) {
     return Refusal("there are no tablets before `gimbal init`");
   }
-  const Context planned = ContextForPlans();
-  Plan plan(planned, context_.operations->Pinned(), Plan::Pace::kUnlimited);
+  Plan plan(context_, context_.operations->Pinned(), Plan::Pace::kUnlimited);
   PlanParting(plan);
   PlanDrains(plan, roster_.forced()).IgnoreError();
   PlanSeparation(plan);
   const auto anyone = [](NodeId) { return true; };
   PlanServers(plan, kData, anyone);
-  const bool data_is_even = plan.steps().empty();
   PlanServers(plan, kWork, anyone);
   PlanServers(plan, kOwnersWork, anyone);
   PlanShards(plan, anyone);
   std::vector<PlannedMove> steps = plan.steps();
-  if (!dry_run && steps.empty()) held_load_.reset();
   if (!dry_run && !steps.empty()) {
-    if (data_is_even && !held_load_) {
-      held_load_ = context_.load;
-      held_until_ = context_.clock.Now() + kRatesHeldMax;
-    }
     context_.events.Add("balancer", "rebalancing: an operator asked");
     asked_ = true;
     next_round_ = context_.clock.Now();

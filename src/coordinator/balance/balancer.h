@@ -3,7 +3,6 @@
 #include <absl/status/statusor.h>
 
 #include <map>
-#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -49,7 +48,6 @@ class Balancer {
                  absl::FunctionRef<Duration(NodeId, double)> wait);
   };
 
-  Context ContextForPlans();
   void RelieveOfHotKeys();
   void NoteRepairs();
   void PlanUnpausedDrains(Plan& plan);
@@ -86,10 +84,6 @@ class Balancer {
   std::string drain_obstacle_;
   // An operator has asked for a rebalance, which is not yet finished.
   bool asked_ = false;
-  // Once its data is even, a rebalance goes by the requests of that moment. Otherwise it would
-  // never end while they waver.
-  std::optional<Load> held_load_;
-  Instant held_until_;
 };
 
 }  // namespace gimbal::coordination

@@ -23,9 +23,9 @@ double Load::Weigh(ServerId from, const LoadReport& report, size_t servers) {
   double expected = 0;
   double counted = 0;
   for (const SlotLoad& load : report.slots) {
-    const Rates& rates = slots_[load.slot].rates;
-    expected += (rates.owners_reads + rates.inserts + rates.overwrites) * seconds;
-    counted += static_cast<double>(load.reads) - load.free_reads + load.writes;
+    const auto& [inserts, overwrites, owners_reads, free_reads] = slots_[load.slot].rates;
+    expected += (inserts + overwrites + owners_reads + free_reads) * seconds;
+    counted += slots_[load.slot].ReadsAtBackups() * seconds + load.reads + load.writes;
   }
   // A shift of the load surprises in one direction, and chance by less than three deviations.
   const double scale = std::max({expected, counted, 1.0});
@@ -51,8 +51,8 @@ void Load::Take(NodeId from, const LoadReport& report, const ClusterMap& map) {
     const Tablet* tablet = map.FindTablet(first);
     if (tablet == nullptr || !Includes(tablet->members, from)) continue;
     const size_t place = std::ranges::find(tablet->members, from) - tablet->members.begin();
-    for (size_t i = 0; i < counts.size() && place <= kCopies; ++i) {
-      slots_[first + i].reads_at_backups[place] = counts[i] / seconds;
+    for (size_t i = 0; i < counts.size() && place < kCopies; ++i) {
+      slots_[first + i].reads_by_place[place] = counts[i] / seconds;
     }
   }
   if (report.slots.empty()) return;
@@ -86,11 +86,7 @@ void Load::Take(NodeId from, const LoadReport& report, const ClusterMap& map) {
         seconds;
     smooth(usage.traffic.reads, load.reads);
     smooth(usage.traffic.writes, load.writes);
-    double free_reads = load.free_reads;
-    for (size_t i = 1; tablet != nullptr && i < tablet->members.size() && i <= kCopies; ++i) {
-      free_reads += slot.reads_at_backups[i] * seconds;
-    }
-    smooth(slot.rates.free_reads, free_reads);
+    smooth(slot.rates.free_reads, load.free_reads + slot.ReadsAtBackups() * seconds);
     smooth(slot.rates.owners_reads, load.reads - std::min(load.reads, load.free_reads));
     const uint64_t added = usage.records - std::min(usage.records, before.records);
     const auto inserts = static_cast<double>(std::min<uint64_t>(added, load.writes));
@@ -101,17 +97,6 @@ void Load::Take(NodeId from, const LoadReport& report, const ClusterMap& map) {
 
 double Load::WaveringOf(ServerId id) const {
   return std::sqrt(std::max(typical_wavering_, wavering_.contains(id) ? wavering_.at(id) : 0));
-}
-
-Load Load::WithRatesOf(const Load& earlier) const {
-  Load mixed = *this;
-  mixed.all_ = earlier.all_;
-  mixed.wavering_ = earlier.wavering_;
-  mixed.typical_wavering_ = earlier.typical_wavering_;
-  for (size_t slot = 0; slot < std::min(slots_.size(), earlier.slots_.size()); ++slot) {
-    mixed.slots_[slot].rates = earlier.slots_[slot].rates;
-  }
-  return mixed;
 }
 
 bool Load::HasHeardOf(SlotRange slots) const {

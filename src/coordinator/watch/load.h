@@ -55,8 +55,6 @@ class Load {
   bool HasHeardOf(SlotRange slots) const;
   // By what share of it the server's work goes up and down, as when it is denied its CPU at times.
   double WaveringOf(ServerId id) const;
-  // The present sizes, with the rates of requests that `earlier` has.
-  Load WithRatesOf(const Load& earlier) const;
 
  private:
   // A second.
@@ -70,8 +68,9 @@ class Load {
     Usage usage;
     Rates rates;
     std::optional<NodeId> by;
-    // As last reported, by place among the members.
-    std::array<double, kCopies + 1> reads_at_backups{};
+    // As last reported, by place among the members. Any beyond the third are filling.
+    std::array<double, kCopies> reads_by_place{};
+    double ReadsAtBackups() const { return reads_by_place[1] + reads_by_place[2]; }
     // By what share the last report that began with this slot exceeded the smoothed rates.
     double surprise = 0;
   };
