@@ -160,7 +160,8 @@ void Balancer::PlanLevels(Plan& plan) {
   });
   const Instant now = context_.clock.Now();
   const bool links_are_full = context_.detector.paces().lacks_capacity();
-  if (links_are_full || context_.latencies.AreSwamped() || plan.awaits_a_zone()) {
+  if (links_are_full || context_.latencies.AreSwamped() || plan.awaits_a_zone() ||
+      context_.detector.paces().IsAnyZoneLossy()) {
     turmoil_until_ = now + kCalmFor;
   }
   const auto for_work = [&](NodeId id, double ratio) {

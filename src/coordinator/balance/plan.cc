@@ -55,8 +55,9 @@ Plan::Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pa
       placement_(context),
       willing_(context.Willing()),
       tablets_max_(TabletsMax(context.map())) {
-  std::erase_if(willing_,
-                [&](const ServerInfo* server) { return context.AnyLimps({{server->id}}); });
+  std::erase_if(willing_, [&](const ServerInfo* server) {
+    return context.AnyLimps({{server->id}}) || context.FitnessOf(server->id).loses_packets;
+  });
   for (const ServerInfo* server : willing_) {
     shards_ += server->shards;
     // Enough to fill one new server with all its shards.

@@ -325,7 +325,7 @@ void Absentees::RestoreOwners() {
     const std::optional<Nodes> members = InOrderOf(context_, layout, tablet.members);
     if (!members || tablet.Owner() == members->front()) return true;
     const ServerId owner = members->front().server;
-    if (!context_.FitnessOf(owner).MayReturn() || context_.detector.addresses().IsUnproven(owner))
+    if (!context_.FitnessOf(owner).MayOwn() || context_.detector.addresses().IsUnproven(owner))
       return false;
     Mark("coordinator.restored_an_owner");
     context_.events.Add("repair", "{} go back to their owner, {}", Describe(slots), layout.front());

@@ -28,6 +28,8 @@ constexpr Duration kGrantedWithin = 7s;
 // Healing a full cluster takes a tablet about half as many epochs.
 constexpr uint32_t kEpochsOfABounce = 16;
 constexpr int kHalvingsToFreeDonors = 4;
+// A lossy zone's heirs get half as much again to own, which must not saturate them.
+constexpr double kLoadOfAnHeirMax = 0.6;
 constexpr std::string_view kCopiesWereLost = "too many copies were lost";
 
 // The next epoch of some of a tablet's slots, with a server that would accept them for `member`.
@@ -364,7 +366,7 @@ void Repair::ReplaceLimpers() {
     return context_.detector.paces().Of(id) == Pace::kLimping;
   };
   if (std::ranges::none_of(context_.map().servers() | std::views::keys, is_limping) &&
-      !addresses.IsAnyUnreachable())
+      !addresses.IsAnyUnreachable() && !context_.detector.paces().IsAnyZoneLossy())
     return;
   const auto limps = [&](NodeId node) {
     return is_limping(node.server) || addresses.IsUnreachableNewcomer(node.server);
@@ -374,9 +376,20 @@ void Repair::ReplaceLimpers() {
   const auto must_not_own = [&](NodeId node) {
     return limps(node) || addresses.StaysUnreachable(node.server);
   };
+  const std::vector<SlotRange> pinned = context_.operations->Pinned();
+  const auto leaves_a_lossy_zone = [&](const Tablet& tablet) {
+    const auto is_ready = [&](NodeId heir) {
+      return !context_.FitnessOf(heir.server).loses_packets &&
+             context_.latencies.LoadOf(heir) <= kLoadOfAnHeirMax;
+    };
+    return context_.FitnessOf(tablet.Owner().server).loses_packets && context_.IsAtRest(tablet) &&
+           std::ranges::all_of(Without(tablet.members, tablet.Owner()), is_ready) &&
+           std::ranges::none_of(pinned, [&](SlotRange pin) { return pin.Overlaps(tablet.slots); });
+  };
   std::vector<Tablet> cases;
   for (const Tablet& tablet : context_.map().tablets()) {
     const bool is_affected = std::ranges::any_of(tablet.members, limps) ||
+                             leaves_a_lossy_zone(tablet) ||
                              (must_not_own(tablet.Owner()) && tablet.IsSettled());
     if (is_affected && MayChange(context_, tablet, Urgency::kOptional)) {
       cases.push_back(tablet);
@@ -408,8 +421,10 @@ void Repair::ReplaceLimpers() {
     Replace(placement, tablet,
             {may_return ? absentees_.ProposeAfterFault(tablet, *members)
                         : Propose(tablet, tablet.slots, *members)},
-            context_.Server(limper.server).name +
-                (is_limping(limper.server) ? " is limping" : " cannot be reached"),
+            context_.Server(limper.server).name + (is_limping(limper.server) ? " is limping"
+                                                   : must_not_own(limper)
+                                                       ? " cannot be reached"
+                                                       : " is in a zone that loses packets"),
             Urgency::kOptional);
   }
 }

@@ -45,6 +45,8 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     bool flushed = false;
     // Its pings take a hundred times as long as the others'. It takes `pings_` to show that.
     bool limps = false;
+    // Of a thousand segments, on each of its links. It takes `pings_` to show that.
+    uint32_t segments_lost = 0;
     // A second, at the slots that it owns.
     double reads = 0;
     double speed = 1;
@@ -143,6 +145,8 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
 
   // Whether servers report the round trips of their links.
   bool pings_ = false;
+  // As is so when every tablet is in three zones.
+  bool pings_only_other_zones_ = false;
   // How many of `requests_` fill a server's link, if any do. A queue then forms in front of it.
   double reads_per_link_ = 0;
   uint64_t bytes_per_slot_ = 1000;

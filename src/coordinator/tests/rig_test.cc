@@ -256,10 +256,15 @@ void Rig::SendLinks(Server& server) {
   LinkReport report{.sent_per_second = static_cast<uint64_t>(
                         kBytesPerRead * std::min(server.reads, reads_per_link_))};
   for (const auto& [id, peer] : servers_) {
-    if (!peer.running) continue;
+    if (!peer.running || (pings_only_other_zones_ && peer.info.zone == server.info.zone)) continue;
     const uint32_t queued_us = (queues(server) ? 30'000 : 0) + (queues(peer) ? 30'000 : 0);
+    const bool may_lose = peer.info.zone != server.info.zone;
     report.links.push_back(
-        {id, {.pings = 1, .ping_us = queued_us + (server.limps || peer.limps ? 20'000U : 200U)}});
+        {id,
+         {.pings = 1,
+          .ping_us = queued_us + (server.limps || peer.limps ? 20'000U : 200U),
+          .segments = 1000,
+          .segments_lost = may_lose ? server.segments_lost + peer.segments_lost : 0}});
   }
   Deliver(server, 0, report);
 }

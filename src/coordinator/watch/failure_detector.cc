@@ -338,7 +338,9 @@ void FailureDetector::ReviewLinks(const ClusterMap& map, SilentLinks links) {
 
 Fitness FailureDetector::FitnessOf(ServerId id) const {
   const bool is_heard = reports_.Hears(id);
-  Fitness fitness{.pace = paces_.Of(id), .is_reachable = !addresses_.IsUnreachable(id)};
+  Fitness fitness{.pace = paces_.Of(id),
+                  .loses_packets = paces_.LosesPackets(id),
+                  .is_reachable = !addresses_.IsUnreachable(id)};
   fitness.is_willing = is_heard && fitness.is_reachable;
   if (!is_heard || IsAccused(id)) {
     fitness.contact = is_heard && CountBroken(id) > 0 ? Contact::kCutOff : Contact::kSilent;

@@ -26,11 +26,13 @@ enum class Pace : uint8_t {
   kLimping,
 };
 
-// All that a planner knows of a server's health: see Context::FitnessOf(). Of the three tests, each
+// All that a planner knows of a server's health: see Context::FitnessOf(). Of the tests, each
 // asks for what the one before it does, and more.
 struct Fitness {
   Contact contact = Contact::kSteady;
   Pace pace = Pace::kBrisk;
+  // Its whole zone does. A copy there is still worth that, but an owner's clients need not bear it.
+  bool loses_packets = false;
   // Clients can use the address that it announces.
   bool is_reachable = true;
   // Up, not draining, heard and reachable: its memory and shards count as the cluster's.
@@ -40,8 +42,10 @@ struct Fitness {
   bool MayJoin() const { return is_willing && contact <= Contact::kShaky; }
   // It may have the seats back that a fault has taken from it.
   bool MayReturn() const { return MayJoin() && pace == Pace::kBrisk; }
+  // And its ownership.
+  bool MayOwn() const { return MayReturn() && !loses_packets; }
   // It is worth a change that nothing depends on.
-  bool IsSound() const { return MayReturn() && contact == Contact::kSteady; }
+  bool IsSound() const { return MayOwn() && contact == Contact::kSteady; }
 };
 
 }  // namespace gimbal::coordination

@@ -67,6 +67,7 @@ void Paces::Review() {
   std::map<ServerId, SpeedEvidence> period = link_quality_.EndPeriod();
   std::erase_if(period, is_gone);
   ReviewCapacity();
+  if (!lacks_capacity_) ReviewZones(period);
 
   excesses_.clear();
   size_t suspects = 0;
@@ -109,6 +110,40 @@ void Paces::ReviewCapacity() {
   events_.Add("network", "{}",
               lacks ? "the links are full, so no server that still answers is replaced"
                     : "the links are no longer full");
+}
+
+// A zone's losses are in the links of every server, and so raise the typical loss that each of its
+// own is judged by. But most servers elsewhere lose nothing on most of their links.
+void Paces::ReviewZones(const std::map<ServerId, SpeedEvidence>& period) {
+  std::map<std::string, std::vector<double>> losses;
+  for (const auto& [id, latest] : period)
+    losses[reports_.Find(id)->info.zone].push_back(latest.loss);
+  for (auto& [zone, own] : losses) {
+    std::vector<double> others;
+    for (const auto& [other, theirs] : losses) {
+      if (other != zone) others.insert(others.end(), theirs.begin(), theirs.end());
+    }
+    if (zone.empty() || own.size() < 2 || others.size() <= own.size()) continue;
+    std::ranges::sort(own);
+    std::ranges::sort(others);
+    const double loss = own[(own.size() - 1) / 3];
+    LimpEvidence& evidence = zones_[zone];
+    evidence.slow_periods <<= 1;
+    evidence.slow_periods |= coordination::LosesPackets(loss, others[(others.size() - 1) / 2]);
+    const bool was_lossy = evidence.limping_for.has_value();
+    if (was_lossy) *evidence.limping_for += kSpeedPeriod;
+    if (JudgeLimping(evidence, lossy_.empty() ? 1 : 2, 1) == was_lossy) continue;
+    evidence.limping_for = was_lossy ? std::nullopt : std::optional(Duration{});
+    events_.Add("network", "zone {} {}", zone,
+                was_lossy ? "no longer loses packets"
+                          : fmt::format("loses {:.1f}% of its packets", 100 * loss));
+    break;
+  }
+  lossy_.clear();
+  for (const auto& [id, server] : reports_.servers()) {
+    const auto zone = zones_.find(server.info.zone);
+    if (zone != zones_.end() && zone->second.limping_for) lossy_.insert(id);
+  }
 }
 
 void Paces::NotePeriod(ServerId id, SpeedEvidence& latest) {

@@ -23,6 +23,9 @@ class Paces {
   void Review();
 
   Pace Of(ServerId id) const;
+  // Its zone does, and no other.
+  bool LosesPackets(ServerId id) const { return lossy_.contains(id); }
+  bool IsAnyZoneLossy() const { return !lossy_.empty(); }
   // Links are full all over the cluster, and so every server counts as full.
   bool lacks_capacity() const { return lacks_capacity_; }
   // The servers that stay slow with more to do than the others, and the share of their work that
@@ -44,6 +47,7 @@ class Paces {
 
   void NoteFull(History& history);
   void ReviewCapacity();
+  void ReviewZones(const std::map<ServerId, SpeedEvidence>& period);
   void NotePeriod(ServerId id, SpeedEvidence& latest);
   void ReviewLimp(ServerId id, const SpeedEvidence& latest, size_t suspects, size_t servers);
 
@@ -56,10 +60,12 @@ class Paces {
   Instant period_ends_at_;
   uint32_t strained_periods_ = 0;
   std::map<ServerId, History> histories_;
+  std::map<std::string, LimpEvidence> zones_;
   ChangeBudget budget_;
 
   bool lacks_capacity_ = false;
   std::map<ServerId, double> excesses_;
+  std::set<ServerId> lossy_;
 };
 
 }  // namespace gimbal::coordination

@@ -192,10 +192,14 @@ bool HasSlowRoundTrips(const SpeedEvidence& evidence, bool limping) {
   return evidence.round_trip > kSlowFactor * evidence.typical_round_trip + margin;
 }
 
+bool LosesPackets(double loss, double typical_loss) {
+  return loss > kSlowFactor * typical_loss + kLossMargin;
+}
+
 Speed JudgeSpeed(const SpeedEvidence& evidence, bool limping) {
   const double loss = limping ? evidence.loss : evidence.sure_loss;
   if (!evidence.link_is_full && !HasSlowRoundTrips(evidence, limping) &&
-      loss <= kSlowFactor * evidence.typical_loss + kLossMargin) {
+      !LosesPackets(loss, evidence.typical_loss)) {
     return Speed::kNormal;
   }
   const bool flooded = evidence.bytes_per_second >

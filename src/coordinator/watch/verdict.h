@@ -168,6 +168,7 @@ double ExcessOf(const SpeedEvidence& evidence);
 
 // A server that is limping is held to a stricter standard, so that it does not flap.
 bool HasSlowRoundTrips(const SpeedEvidence& evidence, bool limping);
+bool LosesPackets(double loss, double typical_loss);
 Speed JudgeSpeed(const SpeedEvidence& evidence, bool limping);
 
 struct LimpEvidence {
