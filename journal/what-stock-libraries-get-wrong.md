@@ -35,7 +35,7 @@ The sweep then sends that primary nothing. A backup's `MOVED` while its owner is
 
 **ioredis with `scaleReads` (J105)** follows a write's `MOVED` to the primary, and that of the read behind it to a replica. The old owner could give the read an error instead. But nothing on that connection shows `scaleReads`, so every ioredis client would see errors in every move. Not built.
 
-**Never saying `MOVED`**, and passing each write on to its owner, would hide all of these but GLIDE's. Clients would then never learn the map, and would resend when a server that they still use stops. That is [the proxy](the-proxy.md), which exists; it was not built into the servers.
+**Never saying `MOVED`**, and passing each write on to its owner, would hide all of these but GLIDE's. Clients would then never learn the map, and would resend when a server that they still use stops. That is [the proxy](the-proxy.md), which exists; the servers now [pass only some requests on](passing-requests-on.md) to theirs.
 
 ## A resent write
 

@@ -84,7 +84,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [HSCAN no longer gives all fields at once](bug-hscan-no-longer-gives-all-fields.md) | open | none |
 |  | [ioredis runs commands on a key in reverse after a crash](bug-ioredis-reorders-commands-after-a-crash.md) | open | none yet |
 |  | [Libraries lose their watch with their connection to the proxy](bug-libraries-lose-their-watch-with-the-proxy.md) | partly fixed | a stop can take one timeout longer if a connection keeps a watch |
-|  | [ioredis and redis-py split a pipeline in a move](bug-libraries-split-a-pipeline-in-a-move.md) | open | none |
+|  | [ioredis and redis-py split a pipeline in a move](bug-libraries-split-a-pipeline-in-a-move.md) | partly fixed | a hop for such programs, until they reload their map |
 |  | [Two libraries' scans miss a primary that leaves](bug-library-scans-miss-a-primary-that-leaves.md) | partly fixed | node-redis's scans fail whenever a primary comes or goes, also where no key would have been missed |
 |  | [Keys are deleted early if half of the clocks are wrong](bug-most-clocks-being-wrong-ends-keys.md) | open | none |
 |  | [Nobody can tell a full member its changes](bug-nobody-can-tell-a-full-member-its-changes.md) | open | none yet |
@@ -94,12 +94,12 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [Parting copies can fill a machine's last server, and so stop all writes](bug-parting-fills-a-machines-last-server.md) | partly fixed | On three machines or more, a server that is 97% full passes copies to a neighbour on its machine, even with the balancer off, and whatever filled it. If no other copy can go, that moves ownership, or a tablet that an operator has just placed. |
 |  | [Random choices never settled in a move](bug-random-choices-never-settled-in-a-move.md) | partly fixed | a script that has waited for eight pulls may see a TIME from up to 1.5 s earlier |
 |  | [Recoveries and rebalancing crawl on starved cores](bug-recoveries-and-rebalancing-crawl-on-starved-cores.md) | partly fixed | between throttled servers a move now builds a queue on a slow link, which a tester saw peak at 86 to 316 ms on links of 8 to 16 Mbit/s, against 8 to 214 before; the effect on requests is unmeasured. In a recovery, a tablet whose decider has not finished gets its other copies after the other repairs; that is unmeasured too |
-|  | [redis-py's asyncio client counts twice in a move](bug-redis-py-asyncio-counts-twice-in-a-move.md) | open | none |
+|  | [redis-py's asyncio client counts twice in a move](bug-redis-py-asyncio-counts-twice-in-a-move.md) | fixed | a hop for such programs, until they reload their map |
 |  | [redis-py's asyncio client repeats a pipeline](bug-redis-py-asyncio-repeats-a-pipeline.md) | open, and no server can mend it | none |
 |  | [redis-py 4.3.4's pipelines fail for good after a server has gone](bug-redis-py-pipelines-fail-for-good.md) | open, and no server can mend it | none |
 |  | [redis-py 4.3 scans and flushes past a primary](bug-redis-py-sweeps-past-a-primary.md) | open | none |
 |  | [ruby-redis left its watch behind in a move](bug-ruby-left-its-watch-behind-in-a-move.md) | partly fixed | a second round trip for reads of a slot that has left, on a connection that still has such a watch there; a test for each request. Not measured |
-|  | [ruby-redis's pipelines count twice in a move](bug-ruby-redis-repeats-a-pipeline-in-a-move.md) | open | none |
+|  | [ruby-redis's pipelines count twice in a move](bug-ruby-redis-repeats-a-pipeline-in-a-move.md) | fixed | a hop for such programs, until they reload their map |
 |  | [On saturated cores the check sees outages of over 2 s with no fault near](bug-saturated-cores-give-outages-of-over-2-s.md) | open | none |
 |  | [Separate restores hid newer data](bug-separate-restores-hide-newer-data.md) | partly fixed | a hidden record for 30 days for each `SLOTLOAD NEWER` that stores anything, and a look-up when a large collection is deleted. Not measured |
 |  | [Stand-ins filled their servers with tombstones](bug-stand-ins-filled-with-tombstones.md) | partly fixed | such a tablet is copied, and the server that was away does not get that seat back |

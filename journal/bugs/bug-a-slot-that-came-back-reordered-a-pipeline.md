@@ -38,4 +38,4 @@ One misdirected pipeline also held bystanders for up to 1 s, in place of 0.03 s.
 
 ## What is left
 
-A pipeline is split whenever its slot comes to the server that is redirecting it, except by a quick cancel. `slot_that_comes_back_reorders_a_pipeline.py` shows it.
+A pipeline is split whenever its slot comes to the server that is redirecting it, except by a quick cancel. ioredis, with which that script showed it, is no longer redirected in such a pipeline: see [Passing requests on](../passing-requests-on.md).

@@ -19,7 +19,7 @@ The test is `test_a_read_does_not_lead_ruby_away_from_its_watch`.
 ## What is left
 
 A write or a second `WATCH` between the first and its `MULTI` still gets `MOVED`, since only reads can be relayed. By reading, the watch is also lost if another slot's `MOVED` names a server that the library does not know.
-`ruby_cluster_loses_its_watch_in_a_move.py` shows the write.
+[Passing requests on](../passing-requests-on.md) has since mended these, for writes and a second `WATCH` too.
 
 An independent model tester showed a price of the fix. The library cannot send `UNWATCH` in cluster mode, so after a watch with no transaction its reads of that slot are relayed for good. If that server is drained and stopped, one read fails.
 A lost watch is worse, so the fix stays. `ruby_reads_stay_at_a_drained_server_after_a_watch.py` shows it.

@@ -98,6 +98,13 @@ size_t ReadUsual(std::string_view input, RespValue& value) {
   return is_string ? at + number + 4 : at + 2;
 }
 
+// The tag of a value that is framed in the same way.
+char AsInResp2(char tag) {
+  if (tag == '%' || tag == '~') return '*';
+  if (tag == '=') return '$';
+  return tag == '_' || tag == ',' || tag == '#' || tag == '(' ? '+' : tag;
+}
+
 RespRead ReadFirst(std::string_view input, RespValue& value, bool keep) {
   std::string_view rest = input;
   const Status status = Read(rest, value, 0, keep);
@@ -116,7 +123,7 @@ bool RespScanner::HasWhole(size_t replies, std::string_view input) {
   for (; values_begun_ < replies + elements_; ++values_begun_) {
     const size_t end = input.find('\n', next_);
     if (end == std::string_view::npos) return false;
-    const char tag = input[next_];
+    const char tag = knows_resp3_ ? AsInResp2(input[next_]) : input[next_];
     int64_t length = -1;
     if (tag == '$' || tag == '*') {
       std::from_chars(input.data() + next_ + 1, input.data() + end, length);
@@ -124,6 +131,7 @@ bool RespScanner::HasWhole(size_t replies, std::string_view input) {
       return true;
     }
     if (length > kLengthMax) return true;
+    if (input[next_] == '%') length *= 2;
     next_ = end + 1;
     if (length >= 0 && tag == '$') next_ += static_cast<size_t>(length) + 2;
     if (length >= 0 && tag == '*') elements_ += static_cast<size_t>(length);

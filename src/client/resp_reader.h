@@ -28,11 +28,21 @@ RespRead MeasureResp(std::string_view input);
 // Reading a long array from its start after every piece would take quadratic time.
 class RespScanner {
  public:
+  // It also knows the types of RESP3 that Gimbal's replies have.
+  static RespScanner OfResp3() {
+    RespScanner scanner;
+    scanner.knows_resp3_ = true;
+    return scanner;
+  }
+
   // Whether `input` begins with `replies` whole replies, or is malformed. Each call must have the
   // same count, and input that begins with that of the last call.
   bool HasWhole(size_t replies, std::string_view input);
+  // Of those replies, once they are whole.
+  size_t size() const { return next_; }
 
  private:
+  bool knows_resp3_ = false;
   // Where the next value begins, which may be past the input so far.
   size_t next_ = 0;
   size_t values_begun_ = 0;

@@ -35,7 +35,7 @@ namespace gimbal {
 struct Command;
 
 // A connection's first request after its greeting, which tells something of its library.
-enum class Opening : uint8_t { kNoneYet, kReadyCheck, kMap, kOther };
+enum class Opening : uint8_t { kNoneYet, kReadyCheck, kMap, kInLowerCase, kOther };
 
 // What a connection has asked for.
 struct ClientState {
@@ -62,6 +62,8 @@ struct ClientState {
   // It has sent CLIENT CAPA KEEPS-WATCH.
   bool keeps_watch = false;
   Opening opening = Opening::kNoneYet;
+  // It sent its library's version without waiting for the reply to its name.
+  bool greets_in_one_go = false;
   // It goes where a MOVING push sends it. See CLIENT MAINT_NOTIFICATIONS.
   bool follows_moving = false;
   // It has sent CLIENT CAPA BATCH.
@@ -74,6 +76,8 @@ struct ClientState {
   bool multiplexed = false;
   // It is a gateway's client. A gateway splits the commands that can be by slot.
   bool may_span_slots = false;
+  // It is a shard, which passes one of its own clients' requests on to the gateway.
+  bool is_passed_on = false;
   // The reply of its procedure must be narrowed to the user's keys.
   bool hides_keys = false;
   // From GIMBAL DEADLINE, for the writes that follow it.

@@ -258,7 +258,7 @@ void Connection::TurnAway() {
 
 void Connection::HandOver(Instant now) {
   Handover& handover = *services_.handover;
-  if (is_moving_) return;
+  if (is_moving_ || session_->IsAPassage()) return;
   if (session_->FollowsMoving() && handover.HasSuccessors()) {
     is_moving_ = session_->TellToMove(handover.NextSuccessor());
     return;

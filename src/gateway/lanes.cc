@@ -27,8 +27,8 @@ std::shared_ptr<Lane> Lanes::With(const Lane::Key& key) {
   return open.lane;
 }
 
-void Lanes::CloseUnused() {
-  const std::shared_ptr<Lane> kept = passes_logins_on_ ? nullptr : With({});
+void Lanes::CloseUnused(bool keeps_one) {
+  const std::shared_ptr<Lane> kept = passes_logins_on_ || !keeps_one ? nullptr : With({});
   for (auto one = lanes_.begin(); one != lanes_.end();) {
     Open& open = one->second;
     const bool is_unused = open.lane.use_count() == 1;

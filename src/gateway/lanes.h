@@ -50,9 +50,9 @@ class Lanes {
 
   // Null for a connection that has not logged in.
   std::shared_ptr<Lane> For(const ClientState& client);
-  // Closes those that nobody has held since the last call. But it keeps one open for the users who
-  // have no limits, unless logins are passed on.
-  void CloseUnused();
+  // Closes those that nobody has held since the last call. But it may keep one open for the users
+  // who have no limits, unless logins are passed on.
+  void CloseUnused(bool keeps_one = true);
 
   // How much time the machine's clock has missed, as far as any lane has noticed.
   Duration time_missed() const { return time_missed_; }

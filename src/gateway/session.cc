@@ -153,11 +153,12 @@ void Session::ResendFirst() {
 }
 
 Duration Session::Dispatch(Args args) {
+  if (client_.is_passed_on && !header_) return NoteHeader(args);
   ++services_.traffic.commands;
   places_.Next();
   local_reply_.clear();
   Reply reply(local_reply_, client_.protocol);
-  const Route route = services_.commands.Resolve(args, client_, reply);
+  const Route route = Resolve(args, reply);
   route_ = route;
   is_over_its_rate_ = !MayRunForItsRate(route, args, client_, now_);
   Duration work = std::ssize(args) * 30ns + std::exchange(client_.matching_work, {});

@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "base/latency_counts.h"
+#include "base/passed_request.h"
 #include "base/time.h"
 #include "command/command.h"
 #include "gateway/catch_up.h"
@@ -148,7 +149,7 @@ class Session {
   };
   // Whether nothing else is left of its requests, so that another thread could take over.
   bool IsPortable() const {
-    return Idle() && stops_.empty() && !backlog_.IsBehind() && !client_.quit;
+    return Idle() && !header_ && stops_.empty() && !backlog_.IsBehind() && !client_.quit;
   }
   // Close it next.
   Belongings TakeBelongings() { return {std::move(client_), std::move(writes_)}; }
@@ -157,6 +158,8 @@ class Session {
   // It grows by about one for each key.
   uint64_t work_done() const { return work_done_; }
   bool IsBatch() const { return client_.IsBatch(); }
+  // Its client is a shard of the own server, which ends the connection when it can do without.
+  bool IsAPassage() const { return client_.is_passed_on; }
 
   // The client has closed the connection, or its sending half.
   void NoteEndOfInput();
@@ -205,6 +208,8 @@ class Session {
 
   // Returns an estimate of the work that it did here.
   Duration Dispatch(Args args);
+  Duration NoteHeader(Args words);
+  Route Resolve(Args& args, Reply& reply);
   Duration RunLocally(const Command& command, Args args, Duration budget);
   void GoOnSurveying();
   void ReviewTerms();
@@ -302,6 +307,8 @@ class Session {
   RequestParser parser_;
   // Of the request that was read last.
   Route route_;
+  // Of the next request, if the client is a shard.
+  std::optional<PassedRequest> header_;
   bool is_over_its_rate_ = false;
   uint64_t work_done_ = 0;
   bool survey_sleeps_ = false;

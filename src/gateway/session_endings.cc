@@ -45,6 +45,7 @@ bool Session::TellToMove(const ClientAddress& successor) {
 }
 
 void Session::TakeOver(Belongings belongings) {
+  if (belongings.client.id == 0) belongings.client.id = client_.id;
   TakeOverClient(services_.commands, client_, std::move(belongings.client));
   writes_ = std::move(belongings.writes);
   --services_.traffic.sessions_opened;

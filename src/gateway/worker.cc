@@ -50,6 +50,7 @@ Worker::Worker(const Setup& setup, const Team& team, MemoryPool& pool)
       index_(team.size()),
       lane_options_(setup.cluster),
       has_users_(!setup.users.empty()),
+      keeps_a_lane_(setup.keeps_a_lane),
       inside_(setup.inside),
       pool_(pool),
       map_(MapOfOneNode(self_)),
@@ -146,7 +147,7 @@ std::shared_ptr<Lane> Worker::OpenLane(const Lane::Key& key) {
 void Worker::PollLanes() {
   if (const Instant now = loop_.Now(); now >= close_lanes_at_) {
     close_lanes_at_ = now + kUnusedLaneTime;
-    lanes_.CloseUnused();
+    lanes_.CloseUnused(keeps_a_lane_);
   }
   for (SocketLane* lane : socket_lanes_) lane->Poll();
   lanes_.NoteTimeMissed();

@@ -45,6 +45,8 @@ class Worker final : private NodeView {
     // Then each is the guest of a shard's thread, and has none of its own. Two threads on one CPU
     // would wait for each other's time slices. See journal/one-loop-for-gateway-and-shard.md.
     bool are_guests = false;
+    // Otherwise it has no connection to any server while it has no client.
+    bool keeps_a_lane = true;
     // Each worker is assured of one of this many parts of the memory for clients.
     size_t memory_shares = 1;
     // Nothing in a proxy, all of whose lanes have the login in `cluster`.
@@ -134,6 +136,7 @@ class Worker final : private NodeView {
   const uint16_t index_;
   const client::Options lane_options_;
   const bool has_users_;
+  const bool keeps_a_lane_;
   std::optional<Inside> inside_;
   const MemoryPool& pool_;
   const ClusterMap map_;

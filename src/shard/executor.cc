@@ -138,7 +138,7 @@ Executor::Result Executor::Run(const Call& call, Args args, const Attempt& attem
   if (result.IsAnswered() || result.ordered) return result;
 
   if (HasNotRun(result.wait) || !attempt.may_wait) out.resize(begin);
-  if (!attempt.may_wait) result = ReplyOverloaded(reply);
+  if (!attempt.may_wait && result.wait.what != Wait::For::kPassage) result = ReplyOverloaded(reply);
   return result;
 }
 
@@ -474,6 +474,7 @@ Executor::Result Executor::RedirectTo(NodeId owner, const Call& call, Reply& rep
   const ServerInfo& server = *context_.map.FindServer(owner.server);
   if (IsPredecessor(server, self_)) return Hold(slot);
   if (call.may_be_relayed) return {{Wait::For::kRelay}};
+  if (call.may_be_passed_on) return {{Wait::For::kPassage}};
   const ClientAddress primary = server.AddressForClients();
   reply.Error(fmt::format("MOVED {} {}:{}", slot, primary.host, primary.port));
   return {};

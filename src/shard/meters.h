@@ -69,6 +69,9 @@ struct Meters {
   // The time spent in turns whose input was not dealt with within kBacklogAfter of its arrival.
   Duration backlog_time{};
 
+  // Requests that went through a Passage.
+  uint64_t passed_on = 0;
+
   Instant late_input_logged_at = Instant::min();
 
   // Of this turn.

@@ -40,6 +40,8 @@ struct Wait {
     kRoomForReplies,
     // Another server's reply to the read whose id is `value`: see ReadRelay.
     kRelay,
+    // Its connection's Passage, since another server owns the slot. The request has not run.
+    kPassage,
     // The commit of the entry whose version is `value`. The reply is ready.
     kCommit,
   };
@@ -64,6 +66,11 @@ struct Call {
   bool skips_filling = false;
   // It is a read that another server is asked for, where it would otherwise get MOVED.
   bool may_be_relayed = false;
+  // Where it would get MOVED it goes back to its session instead, which asks its RedirectGuard.
+  bool may_be_passed_on = false;
+  bool was_found_elsewhere = false;
+  // With `may_be_passed_on`: more input had come along with it.
+  bool has_successor = false;
   // It is refused if it turns out to be costly or to have a long reply.
   bool small_only = false;
   // It is a write whose client is in no hurry; see WritePace.

@@ -183,6 +183,10 @@ void RequestRunner::Execute(Request& request) {
     if (stands_for_earlier_writes) request.written = EarlierWrites(*call.route.slot);
     return Complete(request);
   }
+  if (result.wait.what == Wait::For::kPassage) {
+    request.call.was_found_elsewhere = true;
+    return SendBack(request);
+  }
   // An earlier read may have seen a pending entry, which the other server could read past.
   if (result.wait.what == Wait::For::kRelay && call.follows &&
       services_.waitlist.AnyAwaitsACommitIn(*call.route.slot) &&

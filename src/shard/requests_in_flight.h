@@ -40,6 +40,16 @@ class RequestsInFlight {
   Request& FirstUnsent() const { return *unsent_.begin()->second; }
   std::unique_ptr<Request> TakeFirstUnsent();
 
+  // These two are of the requests in flight for that slot.
+  std::optional<uint16_t> ShardOf(Slot slot) const {
+    const auto found = by_slot_.find(slot);
+    return found == by_slot_.end() ? std::nullopt : std::optional(found->second.shard);
+  }
+  bool HasAWriteIn(Slot slot) const {
+    const auto found = by_slot_.find(slot);
+    return found != by_slot_.end() && found->second.count > found->second.reads_of_keys;
+  }
+
   size_t size() const { return size_; }
   bool IsIdle() const { return size_ == 0 && unsent_.empty(); }
   // Nothing is sent behind such a request until it has run, so that large replies are made as they

@@ -54,8 +54,25 @@ class Client final : private ClientLink {
   size_t MemoryBytes() const { return session_->MemoryBytes(); }
 
   std::string output;
+  // The test plays the gateway, once that has been dialled.
+  bool has_a_gateway = false;
+  std::string passed_on;
+  GatewayLink::Listener* gateway = nullptr;
 
  private:
+  struct ToGateway final : GatewayLink {
+    explicit ToGateway(Client& of) : client(of) {}
+    std::string& Output() override { return client.passed_on; }
+    void Flush(bool /*takes_replies*/) override {}
+    Client& client;
+  };
+
+  std::unique_ptr<GatewayLink> DialGateway(ClientState&& /*client*/,
+                                           GatewayLink::Listener& listener) override {
+    if (!has_a_gateway) return nullptr;
+    gateway = &listener;
+    return std::make_unique<ToGateway>(*this);
+  }
   std::string& Output() override { return output; }
   void Wake() override {}
   void Reoffer() override { input_.erase(0, session_->Receive(input_)); }

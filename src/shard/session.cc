@@ -65,6 +65,7 @@ Session::~Session() {
     services_.requests_in_flight -= in_flight_.size();
     services_.forwarder.AnnounceClosing();
   }
+  if (passage_) services_.with_passages.erase(this);
   services_.run_queue.Remove(*this);
   services_.commands.clients().erase(client_.id);
   if (client_.id != 0) --services_.sessions;
@@ -100,6 +101,8 @@ size_t Session::Receive(std::string_view input, uint64_t requests_max) {
     deadlines_.NoteOffered(now);
   }
   if (offered > 0) {
+    // A request that has not run may safely be sent again elsewhere, and a MOVED may not be safe.
+    client_.quit |= services_.has_stopped && guard_.Applies(client_) && Idle();
     client_.heard_at = now;
     places_.BeginInput(services_.meters.input_arrived.value_or(now), replies_.replies());
     if (HasStops() && in_flight_.IsIdle()) address_->stops.ForgetBefore(places_.last());
@@ -130,6 +133,7 @@ size_t Session::Receive(std::string_view input, uint64_t requests_max) {
       client_.quit = true;
       input = {};
     } else {
+      has_more_input_ = !input.empty();
       Dispatch(parser_.args());
     }
   }
@@ -148,6 +152,7 @@ bool Session::MayBePutOff() const {
 void Session::NoteOutputTaken() {
   if (address_ == nullptr) return;
   const size_t unsent = link_.Output().size() + replies_.bytes();
+  if (passage_) passage_->Flush(/*takes_replies=*/unsent < kBufferedBytesMax);
   // Other threads read it for each request, so a small change is not worth a write.
   const size_t rounded = unsent - unsent % kLargeRequestBytes;
   if (std::exchange(published_bytes_, rounded) != rounded) {
@@ -191,6 +196,7 @@ void Session::Dispatch(Args args) {
   places_.Next();
   if (unhurried_slot_) HurryTheLastWrite();
   if (client_.multiplexed && !replies_.is_numbered()) replies_.BeginNumbering();
+  if (!has_named_a_key_) NoteGreeting();
   std::string& out = replies_.Begin(link_.Output());
   const size_t begin = out.size();
   Reply reply(out, client_.protocol);
@@ -202,10 +208,7 @@ void Session::Dispatch(Args args) {
             .keeps_order = !client_.multiplexed};
   ChargeMatching();
   call.may_be_relayed = services_.read_relay.IsExpected(client_, call.route);
-  if (const std::optional<Slot> watched = client_.multi.watch_follows_moved) {
-    call.may_be_relayed |= call.route.slot == watched && call.ReadsKeys() &&
-                           !redirects_.Reaches(*watched, places_.last());
-  }
+  if (call.route.slot) NoteForTheGuard(call, args);
   const bool is_stopped = IsStopped(call, args, out);
   if (call.route.command == nullptr || is_stopped || IsRefusedForItsRate(call.route, reply)) {
     services_.run_queue.Charge({});
@@ -217,6 +220,8 @@ void Session::Dispatch(Args args) {
     services_.run_queue.Charge({});
     reply.Error(fmt::format("ERR '{}' is not allowed on a multiplexed connection",
                             NameOf(*call.route.command)));
+  } else if (IsRefusedForWhatWasPassedOn(*call.route.command, reply)) {
+    services_.run_queue.Charge({});
   } else if (!StartOnNode(call, args, out)) {
     return;
   }
@@ -273,13 +278,9 @@ bool Session::RunOnNode(const Call& call, Args args, std::string& out) {
                                                       services_.run_queue.RequestBudget());
   services_.run_queue.Charge(run.work);
   services_.commands.counts().NoteWork(call.route.counted_as, run.work);
+  if (has_named_a_key_) guard_.Review(client_);
   if (client_.procedure) procedure_deadline_ = DeadlineAt(services_.clock.Now());
   return !run.stopped;
-}
-
-uint16_t Session::ShardOf(Slot slot) const {
-  const uint16_t self = services_.self.shard;
-  return client_.id == 0 ? self : services_.group.directory().ShardOf(slot, self);
 }
 
 bool Session::IsRefusedForLateness(const Call& call, std::string& out) {
@@ -297,10 +298,16 @@ bool Session::IsRefusedForLateness(const Call& call, std::string& out) {
 
 bool Session::StartOnSlot(Call& call, Args args, std::string& out) {
   if (IsRefusedForLateness(call, out)) return true;
-  const uint16_t shard = ShardOf(*call.route.slot);
-  if (!in_flight_.Prepare(call, shard)) {
+  const std::optional<uint16_t> destination = Destination(call, places_.last());
+  if (!destination || !in_flight_.Prepare(call, *destination)) {
     Mark("request.awaited_those_at_a_former_shard");
     in_flight_.KeepUnsent(ReserveUnrun(call, args));
+    return false;
+  }
+  const uint16_t shard = *destination;
+  if (shard == Passage::kShard) {
+    services_.run_queue.Charge({});
+    PassOn(ReserveUnrun(call, args));
     return false;
   }
   using Outcome = SharedReader::Outcome;
@@ -341,6 +348,11 @@ bool Session::StartHere(const Call& call, Args args, std::string& out) {
   std::unique_ptr<Request> request = result.wait.what == Wait::For::kCommit && !call.ReadsKeys()
                                          ? Reserve(call, args)
                                          : ReserveUnrun(call, args);
+  if (result.wait.what == Wait::For::kPassage) {
+    request->call.was_found_elsewhere = true;
+    in_flight_.KeepUnsent(std::move(request));
+    return false;
+  }
   request->reply = std::move(reply);
   if (result.costly && (call.keeps_order || !call.route.writes)) in_flight_.NoteCostly(*request);
   in_flight_.NoteSent(*request, services_.self.shard);
@@ -376,6 +388,7 @@ std::unique_ptr<Request> Session::ReserveUnrun(const Call& call, Args args) {
 }
 
 void Session::Send(uint16_t shard, std::unique_ptr<Request> request) {
+  if (shard == Passage::kShard) return PassOn(std::move(request));
   if (request->costly && !request->call.route.writes) in_flight_.NoteCostly(*request);
   in_flight_.NoteSent(*request, shard);
   ++services_.requests_in_flight;
@@ -404,14 +417,15 @@ void Session::Resend() {
     } else if (IsRefusedForLateness(call, request.reply)) {
       request.StopOthersIfRefused(services_.clock);
       Complete(*in_flight_.TakeFirstUnsent());
-    } else if (const uint16_t shard = ShardOf(*call.route.slot); in_flight_.Prepare(call, shard)) {
+    } else if (const std::optional<uint16_t> shard = Destination(call, request.place);
+               shard && in_flight_.Prepare(call, *shard)) {
       const Instant now = services_.clock.Now();
       request.at_connection.sent_at = now;
       request.deadline = request.at_connection.has_waited || call.route.procedure != nullptr
                              ? std::max(request.deadline, now + RequestDeadlines::kOrdinaryWaitMax)
                              : DeadlineAt(now);
       services_.run_queue.Charge({});
-      Send(shard, in_flight_.TakeFirstUnsent());
+      Send(*shard, in_flight_.TakeFirstUnsent());
     } else {
       return;
     }

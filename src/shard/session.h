@@ -7,6 +7,8 @@
 #include <string_view>
 
 #include "command/command.h"
+#include "shard/passage.h"
+#include "shard/redirect_guard.h"
 #include "shard/redirect_targets.h"
 #include "shard/reply_queue.h"
 #include "shard/request.h"
@@ -40,6 +42,11 @@ class ClientLink {
   virtual std::string DialledHost() { return {}; }
   // Ends the connection. Must only take note, like Wake().
   virtual void Disconnect() {}
+  // Null if there is no way to the server's gateway.
+  virtual std::unique_ptr<GatewayLink> DialGateway(ClientState&& /*client*/,
+                                                   GatewayLink::Listener& /*listener*/) {
+    return nullptr;
+  }
 };
 
 // One client connection, on the thread that reads it. It reaches every slot that the server holds.
@@ -48,7 +55,8 @@ class ClientLink {
 // A request runs on this thread if its slot is this shard's, or if the SharedReader answers it.
 // Any other is forwarded to the shard that holds its slot. One that waits does not stop later ones
 // from running; HeldOrder and RequestsInFlight keep the order of those that may share a key, and
-// PipelineStops keeps them from running behind one that was refused.
+// PipelineStops keeps them from running behind one that was refused. A request for another server's
+// slot gets MOVED, or goes through the Passage if the RedirectGuard says so.
 //
 // After GIMBAL MULTIPLEX, replies are numbered and requests keep no order. Those that would change
 // the connection's state are then refused.
@@ -81,6 +89,14 @@ class Session final : private Requester, private RunQueue::Task {
   size_t RequestsUnanswered() const { return in_flight_.size(); }
   // Of replies that wait for earlier ones.
   size_t BytesQueued() const { return replies_.bytes(); }
+
+  // Its reply should wait a moment, to show whether the library sends more without it.
+  bool IsProbingItsLibrary() const {
+    return !has_named_a_key_ && client_.library_version.empty() && client_.requests == named_at_ &&
+           LibraryOf(client_) == Library::kRedisPy;
+  }
+  // For one that has a passage. Returns whether it has none any more.
+  bool ClosePassageIfIdle(Instant now);
 
   bool HasNamedAKey() const { return has_named_a_key_; }
   // Another thread can take a connection over in two cases, in which no order of its requests
@@ -177,6 +193,16 @@ class Session final : private Requester, private RunQueue::Task {
   // Reserve(), with a copy of the arguments.
   std::unique_ptr<Request> ReserveUnrun(const Call& call, Args args);
   uint16_t ShardOf(Slot slot) const;
+  // Before each request, until one has named a key.
+  void NoteGreeting();
+  void NoteForTheGuard(Call& call, Args args);
+  bool IsElsewhere(const Call& call) const;
+  // A shard, or Passage::kShard. Nothing if the passage must first empty.
+  std::optional<uint16_t> Destination(Call& call, const InputPlace& place);
+  void OpenPassage(Protocol protocol);
+  void PassOn(std::unique_ptr<Request> request);
+  // For a command without keys.
+  bool IsRefusedForWhatWasPassedOn(const Command& command, Reply& reply);
   void Send(uint16_t shard, std::unique_ptr<Request> request);
   bool MayResend() const;
   void Resend();
@@ -203,6 +229,16 @@ class Session final : private Requester, private RunQueue::Task {
   RequestDeadlines deadlines_;
   InputPlaces places_;
   RedirectTargets redirects_;
+  RedirectGuard guard_{services_.group.hazards()};
+  std::unique_ptr<Passage> passage_;
+  std::optional<Instant> passing_since_;
+  const uint32_t owners_at_first_ = services_.group.directory().owners_seen();
+  // Since its last WAITAOF.
+  bool has_passed_a_write_ = false;
+  // Behind the request that is being dispatched.
+  bool has_more_input_ = false;
+  // The number of the last request before which its library had no name.
+  uint64_t named_at_ = 0;
   Instant received_at_;
   // How long that input had lain in the socket. Zero once the slow log has it.
   Duration input_waited_{};

@@ -34,6 +34,7 @@ void Session::TakeOver(Belongings belongings) {
   TakeOverClient(services_.commands, client_, std::move(belongings.client));
   if (belongings.next_number) replies_.BeginNumbering(*belongings.next_number);
   has_named_a_key_ = belongings.has_named_a_key;
+  guard_.Review(client_);
   --services_.sessions_opened;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cstddef>
 #include <cstdint>
 
@@ -15,6 +17,7 @@ class OverdueReads;
 class ReadRelay;
 class RequestRunner;
 class RunQueue;
+class Session;
 class ShardGroup;
 class SharedReader;
 class StandstillWatch;
@@ -42,6 +45,9 @@ struct SessionServices {
   // These two are of its own connections, whichever shards run them.
   uint64_t requests = 0;
   size_t requests_in_flight = 0;
+  absl::flat_hash_set<Session*> with_passages;
+  // The process is about to exit.
+  bool has_stopped = false;
 };
 
 }  // namespace gimbal

@@ -293,6 +293,7 @@ void Shard::NoteOrderToRestart() {
 
 void Shard::Stop() {
   if (std::exchange(stopped_, true)) return;
+  services_.has_stopped = true;
   tablets_.SealAll();
   if (disk_ != nullptr) disk_->Close();
 }
@@ -347,8 +348,19 @@ void Shard::Advance() {
   reporter_.Advance(now);
   expirer_.Advance(now);
   change_log_.Advance(now);
-  if (departure_) departure_->Advance(now, /*has_clients=*/services_.sessions > 0);
+  if (!services_.with_passages.empty()) CloseIdlePassages(now);
+  // A client whose write was passed on would send it again if it got no reply.
+  if (departure_ && (!stopped_ || services_.with_passages.empty())) {
+    departure_->Advance(now, /*has_clients=*/services_.sessions > 0);
+  }
   forwarder_.Flush();
+}
+
+void Shard::CloseIdlePassages(Instant now) {
+  if (now < passages_reviewed_at_ + 1s && !stopped_) return;
+  passages_reviewed_at_ = now;
+  absl::erase_if(services_.with_passages,
+                 [&](Session* session) { return session->ClosePassageIfIdle(now); });
 }
 
 void Shard::RunPostedTasks() {

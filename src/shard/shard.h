@@ -135,6 +135,7 @@ class Shard : private TabletEvents, private NodeView {
   void AddBackgroundTasks();
   void Advance();
   void RunPostedTasks();
+  void CloseIdlePassages(Instant now);
   bool IsInALoss(const MapUpdate& update) const;
   void NoteOrderToRestart();
 
@@ -231,6 +232,7 @@ class Shard : private TabletEvents, private NodeView {
   SweepResponder sweep_responder_{services_, *this, context_.outbox};
   uint64_t requests_noted_ = 0;
   std::optional<Departure> departure_;
+  Instant passages_reviewed_at_;
   // See Vitals::ready.
   bool has_seen_full_replication_ = false;
   // Finding out looks at every tablet, so it is done only when asked, and once for each map.

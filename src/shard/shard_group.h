@@ -12,6 +12,7 @@
 
 #include "command/command.h"
 #include "shard/hot_keys.h"
+#include "shard/redirect_guard.h"
 #include "shard/request.h"
 #include "shard/slot_directory.h"
 #include "tablet/slots/slot_table.h"
@@ -68,6 +69,7 @@ class ShardGroup {
   Inbox& inbox(uint16_t shard) { return members_[shard].inbox; }
   HotKeys& hot_keys(uint16_t shard) { return members_[shard].hot_keys; }
   SlotDirectory& directory() { return directory_; }
+  HazardsOfHosts& hazards() { return hazards_; }
   const std::shared_ptr<SharedNodeState>& node_state() const { return node_state_; }
 
   // Null until the shard has been made. Other threads may use only each slot's `shared`, and no
@@ -84,6 +86,7 @@ class ShardGroup {
 
   std::vector<Member> members_;
   SlotDirectory directory_{members_.size()};
+  HazardsOfHosts hazards_;
   const std::shared_ptr<SharedNodeState> node_state_ = std::make_shared<SharedNodeState>();
 };
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <array>
 #include <atomic>
@@ -31,6 +33,10 @@ class SlotDirectory {
   // How often the server has become the slot's owner, or ceased to be. It wraps around.
   uint16_t Handovers(Slot slot) const { return handovers_[slot].load(std::memory_order_relaxed); }
 
+  bool IsOwner(Slot slot) const { return Handovers(slot) % 2 == 1; }
+  // How many servers have owned a slot in any of the maps.
+  uint32_t owners_seen() const { return owners_seen_.load(std::memory_order_relaxed); }
+
   // `changed` has at least the tablets that differ from the caller's last map.
   void Follow(MapVersion version, std::span<const Tablet> changed, ServerId server) {
     const std::lock_guard lock(mutex_);
@@ -39,6 +45,7 @@ class SlotDirectory {
     for (const Tablet& tablet : changed) {
       const auto* member = std::ranges::find(tablet.members, server, &NodeId::server);
       CountHandovers(tablet.slots, tablet.Owner().server == server);
+      owners_seen_ += owners_.insert(tablet.Owner().server).second ? 1 : 0;
       if (member == tablet.members.end() || member->shard >= shards_) continue;
       for (const Slot slot : tablet.slots.Each()) {
         mapped_[slot] = member->shard + 1;
@@ -58,8 +65,7 @@ class SlotDirectory {
  private:
   void CountHandovers(SlotRange slots, bool is_owner) {
     for (const Slot slot : slots.Each()) {
-      const bool was_owner = Handovers(slot) % 2 == 1;
-      if (was_owner != is_owner) handovers_[slot].fetch_add(1, std::memory_order_relaxed);
+      if (IsOwner(slot) != is_owner) handovers_[slot].fetch_add(1, std::memory_order_relaxed);
     }
   }
 
@@ -73,6 +79,9 @@ class SlotDirectory {
   std::array<uint16_t, kSlotCount> mapped_{};
   std::array<uint16_t, kSlotCount> installed_{};
   std::array<std::atomic<uint16_t>, kSlotCount> handovers_{};
+  // It grows by eight bytes for each start of a server.
+  absl::flat_hash_set<ServerId> owners_;
+  std::atomic<uint32_t> owners_seen_ = 0;
   const size_t shards_;
   std::mutex mutex_;
   MapVersion version_ = 0;

@@ -25,8 +25,8 @@ struct MultiState {
   std::vector<Slot> failed_slots;
   // It would fail again, so EXEC gets an error: nil would have the client start over for ever.
   bool watch_refused = false;
-  // The library would take its transaction to wherever a MOVED for this slot points.
-  std::optional<Slot> watch_follows_moved;
+  // The library would take its transaction to wherever a MOVED points.
+  bool watch_follows_moved = false;
 
   // Of the keys watched and queued.
   std::optional<Slot> slot;

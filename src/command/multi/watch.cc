@@ -29,6 +29,12 @@ class WatchKeys final : public Procedure {
       reply.Error(refusal);
       return {};
     }
+    if (last.error.starts_with("-MOVED") && multi_.watch_follows_moved) {
+      // The library would go on at the new owner, without its earlier watches.
+      multi_.NoteFailedWatch(slot);
+      reply.Ok();
+      return {};
+    }
     if (!last.error.empty()) {
       reply.Raw(last.error);
       // After a redirect the client watches elsewhere.
@@ -36,7 +42,7 @@ class WatchKeys final : public Procedure {
       return {};
     }
     multi_.AddSlot(slot);
-    if (may_follow_moved_) multi_.watch_follows_moved = slot;
+    if (may_follow_moved_) multi_.watch_follows_moved = true;
     for (size_t i = 0; i < keys_.size(); ++i) {
       multi_.watched.push_back(std::move(keys_[i]));
       multi_.watched.push_back(std::to_string(stamps_[i]));

@@ -1,5 +1,6 @@
 #include "command/node/libraries.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
 namespace gimbal {
@@ -15,12 +16,14 @@ void NoteOpening(const Command& command, Args args, ClientState& client) {
   } else if (name == "cluster|slots") {
     client.opening = Opening::kMap;
   } else {
-    client.opening = Opening::kOther;
+    const bool is_lower_case = absl::ascii_islower(args[0].front());
+    client.opening = is_lower_case ? Opening::kInLowerCase : Opening::kOther;
   }
 }
 
 Library LibraryOf(const ClientState& client) {
   if (client.library_name.empty()) {
+    if (client.opening == Opening::kInLowerCase) return Library::kRuby;
     return client.opening == Opening::kReadyCheck ? Library::kIoredis : Library::kOther;
   }
   const auto is = [&](const char* name) {

@@ -52,6 +52,8 @@ void AddShard(Metrics& out, size_t index, const Vitals& shard) {
       shard.input.requests_shed);
   add("overloaded_seconds_total", "Time in which it had to choose among its clients.",
       shard.input.overloaded_time);
+  add("requests_passed_on_total", "Requests for other servers' slots that got no MOVED.",
+      shard.meters.passed_on);
   add("requests_waiting", "Requests that have been read and not answered.", shard.requests_waiting);
   add("change_log_bytes", "Memory of the writes that it keeps for the change feed.",
       shard.change_log_bytes);

@@ -73,6 +73,7 @@ class ClientPort::Connection final : private Watcher,
   std::optional<Instant> HeldUntil(bool gathers, Instant now) {
     const bool is_short = !stream_.Output().empty() && stream_.Unsent() < HeldReplies::kBytesMax;
     if (!is_short || input_.stalled || broken_) return std::nullopt;
+    if (session_->IsProbingItsLibrary()) return held_.Probes(now);
     if (gathers && session_->ExpectsRepliesSoon() && held_.Gathers(bursts_.put_off(), now))
       return Instant{};
     const bool reads_on = session_->Ready() && !input_.ended && !IsQueued() && !bursts_.has_more();
@@ -160,6 +161,10 @@ class ClientPort::Connection final : private Watcher,
     return stream_.tls() == nullptr ? "" : stream_.tls()->DialledHost();
   }
   void Disconnect() override { TurnAway(); }
+  std::unique_ptr<GatewayLink> DialGateway(ClientState&& client,
+                                           GatewayLink::Listener& listener) override {
+    return GatewayDuct::Dial(port_.loop_, port_.gateway_, std::move(client), listener);
+  }
 
   void AskForFlush() {
     if (!std::exchange(woken_, true)) port_.woken_.push_back(this);

@@ -19,6 +19,7 @@ ClientPort::ClientPort(EventLoop& loop, Listeners listeners, Handshaker& handsha
     : loop_(loop),
       shard_(shard),
       spread_(std::move(listeners.spread)),
+      gateway_(std::move(listeners.gateway)),
       on_peer_(std::move(on_peer)),
       primary_(loop, std::move(listeners.primary),
                Greeting(handshaker,

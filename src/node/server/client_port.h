@@ -12,6 +12,7 @@
 #include "io/net/strangers.h"
 #include "io/net/stream.h"
 #include "node/server/client_spread.h"
+#include "node/server/gateway_duct.h"
 #include "node/server/handshaker.h"
 #include "scheduler/beat.h"
 #include "scheduler/input_queue.h"
@@ -34,6 +35,7 @@ class ClientPort {
     Socket backup;
     // The server's. Connections to `primary` go to whichever thread it chooses.
     std::shared_ptr<ClientSpread> spread;
+    GatewayDuct::Door gateway;
   };
 
   ClientPort(EventLoop& loop, Listeners listeners, Handshaker& handshaker, Shard& shard,
@@ -81,6 +83,7 @@ class ClientPort {
   EventLoop& loop_;
   Shard& shard_;
   const std::shared_ptr<ClientSpread> spread_;
+  const GatewayDuct::Door gateway_;
   const std::function<void(Stream, Instant accepted_at)> on_peer_;
   const size_t descriptor_limit_ = DescriptorLimit();
   std::vector<Connection*> woken_;

@@ -94,6 +94,11 @@ void GatewayPort::Deal(Newcomer newcomer) {
   workers_[next_worker_++ % workers_.size()]->Adopt({std::move(newcomer)});
 }
 
+void GatewayPort::Serve(Socket duct, ClientState client) {
+  workers_[next_worker_++ % workers_.size()]->Adopt(
+      {{std::move(duct), nullptr, SystemClock().Now()}, {{.client = std::move(client)}}});
+}
+
 void GatewayPort::SetUsers(const Users& users) {
   for (const auto& worker : workers_) worker->SetUsers(users);
 }

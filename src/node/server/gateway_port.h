@@ -32,6 +32,8 @@ class GatewayPort {
 
   // `listener` must be listening. A Unix socket gets no TLS.
   void AcceptFrom(Socket listener, bool is_unix);
+  // For a shard's passage.
+  void Serve(Socket duct, ClientState client);
   void SetUsers(const Users& users);
   void SetPeers(const gateway::Peers& peers);
 

@@ -31,6 +31,12 @@ class HeldReplies {
     return now < *send_by_ - gap / 6 ? send_by_ : std::nullopt;
   }
 
+  // Long enough for a library to send a second request that needs no reply to the first.
+  std::optional<Instant> Probes(Instant now) {
+    if (!send_by_) send_by_ = now + kProbingTime;
+    return now < *send_by_ ? send_by_ : std::nullopt;
+  }
+
   void NoteInput() { has_input_ = true; }
   void NoteFlush() {
     has_input_ = false;
@@ -39,6 +45,7 @@ class HeldReplies {
 
  private:
   static constexpr Duration kGatheringTimeMax = 2ms;
+  static constexpr Duration kProbingTime = 2ms;
 
   std::optional<Instant> send_by_;
   bool has_input_ = false;

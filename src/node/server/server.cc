@@ -227,14 +227,19 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   if (absl::Status opened = server->OpenDisks(options.data_dir, setups); !opened.ok()) {
     return opened;
   }
+  std::optional<Socket> gateway_port;
   if (options.gateway.port != 0) {
     auto bound = Socket::Bind(options.identity.Bound(options.gateway.port));
     if (!bound.ok()) return bound.status();
-    server->gateway_ = std::make_unique<ServerGateway>(
-        options.gateway, spare, *std::move(bound), info, options.identity.credentials,
-        *group->node_state(), spread, server->pool_, server->handshaker_);
-    setups.front().on_map = std::bind_front(&ServerGateway::FollowMap, server->gateway_.get());
-    for (auto& setup : setups) setup.gateway = server->gateway_->GuestOf(setup.shard.index);
+    gateway_port = *std::move(bound);
+  }
+  server->gateway_ = std::make_unique<ServerGateway>(
+      options.gateway, spare, std::move(gateway_port), info, options.identity.credentials,
+      *group->node_state(), spread, server->pool_, server->handshaker_);
+  setups.front().on_map = std::bind_front(&ServerGateway::FollowMap, server->gateway_.get());
+  for (ShardThread::Setup& setup : setups) {
+    setup.gateway = server->gateway_->GuestOf(setup.shard.index);
+    setup.listeners.gateway = std::bind_front(&GatewayPort::Serve, &server->gateway_->port());
   }
   server->credentials_ = options.identity.credentials;
   server->host_ = info.AddressForClients().host;
@@ -306,7 +311,7 @@ absl::StatusOr<Checkup> Server::CheckUp(const std::string& name) const {
   }
   Checkup checkup = CheckUpServer(name, pool_, vitals);
   handshaker_.AddMetrics(checkup.metrics);
-  if (std::optional<std::string> trouble; gateway_ != nullptr) {
+  if (std::optional<std::string> trouble; gateway_->has_a_port()) {
     const absl::Status added = gateway_->port().AddMetrics("gateway", checkup.metrics, trouble);
     if (!added.ok()) return added;
   }

@@ -80,7 +80,6 @@ class Server {
   Resolver resolver_{[](const std::string& why) { spdlog::warn("{}", why); }};
   BulkRelay relay_;
   std::vector<std::unique_ptr<ShardThread>> shards_;
-  // Null without --gateway-port.
   std::unique_ptr<ServerGateway> gateway_;
   // It calls the shards and the gateway, so it must end before they are destroyed.
   Handshaker handshaker_;

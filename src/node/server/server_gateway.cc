@@ -19,7 +19,7 @@ gateway::Worker::Setup SetupFor(const GatewayFlags& flags, bool are_guests,
                                 const MemoryPool& pool) {
   const size_t usual_threads =
       are_guests ? server.shards : (server.shards + kShardsPerThread - 1) / kShardsPerThread;
-  const size_t threads = flags.threads != 0 ? flags.threads : usual_threads;
+  const size_t threads = flags.threads != 0 ? flags.threads : flags.port != 0 ? usual_threads : 1;
   const ClientAddress own = server.AddressForClients();
   // Clients in cluster mode must not take it for the server's own node.
   gateway::Worker::Setup setup = GatewayPort::SetupFor({.id = ServerId{DrawIncarnation()},
@@ -42,6 +42,7 @@ gateway::Worker::Setup SetupFor(const GatewayFlags& flags, bool are_guests,
                   }};
   setup.shared->rate_limits = node.rate_limits;
   setup.shared->delay_notes = node.delay_notes;
+  setup.keeps_a_lane = flags.port != 0;
   setup.memory_shares = 3 * threads;
   setup.are_guests = are_guests;
   return setup;
@@ -72,13 +73,14 @@ absl::Status GatewayFlags::Check(const Identity& identity, int ports_used) const
   return absl::OkStatus();
 }
 
-ServerGateway::ServerGateway(const GatewayFlags& flags, SpareCore spare, Socket bound,
-                             const ServerInfo& server, const Credentials& credentials,
-                             const SharedNodeState& node, std::shared_ptr<ClientSpread> shards,
-                             MemoryPool& pool, Handshaker& handshaker)
+ServerGateway::ServerGateway(const GatewayFlags& flags, SpareCore spare,
+                             std::optional<Socket> bound, const ServerInfo& server,
+                             const Credentials& credentials, const SharedNodeState& node,
+                             std::shared_ptr<ClientSpread> shards, MemoryPool& pool,
+                             Handshaker& handshaker)
     : server_(server),
       names_successors_(flags.announced || IsLoopback(server.gateway)),
-      are_guests_(flags.threads == 0 && spare == SpareCore::kNone),
+      are_guests_(flags.port != 0 && flags.threads == 0 && spare == SpareCore::kNone),
       port_(SetupFor(flags, are_guests_, server, credentials, node, std::move(shards), pool), pool,
             handshaker),
       bound_(std::move(bound)) {}
@@ -86,9 +88,9 @@ ServerGateway::ServerGateway(const GatewayFlags& flags, SpareCore spare, Socket 
 void ServerGateway::FollowMap(const ClusterMap& map) {
   gateway::Peers peers = gateway::Peers::Of(map, server_);
   if (!names_successors_) peers.successors.clear();
-  if (!bound_ && peers == peers_) return;
+  if (peers == peers_) return;
   peers_ = std::move(peers);
-  port_.SetPeers(peers_);
+  port_.SetPeers(*peers_);
   if (!bound_) return;
   Socket listener = *std::exchange(bound_, std::nullopt);
   if (!listener.StartListening()) {

@@ -13,7 +13,7 @@
 namespace gimbal {
 
 struct GatewayFlags {
-  // Zero for no gateway.
+  // With zero, the gateway takes only the requests that the shards pass on.
   uint16_t port = 0;
   // What clients are told, if not that port on the host that the server announces.
   std::optional<Endpoint> announced;
@@ -33,12 +33,14 @@ class ServerGateway {
   static constexpr size_t MemorySharesOfShards(size_t shards) { return (3 * shards + 1) / 2; }
 
   // `bound` does not listen yet. `node` is what the server's shards share.
-  ServerGateway(const GatewayFlags& flags, SpareCore spare, Socket bound, const ServerInfo& server,
-                const Credentials& credentials, const SharedNodeState& node,
-                std::shared_ptr<ClientSpread> shards, MemoryPool& pool, Handshaker& handshaker);
+  ServerGateway(const GatewayFlags& flags, SpareCore spare, std::optional<Socket> bound,
+                const ServerInfo& server, const Credentials& credentials,
+                const SharedNodeState& node, std::shared_ptr<ClientSpread> shards, MemoryPool& pool,
+                Handshaker& handshaker);
 
   // For one of the shards, with each new map.
   void FollowMap(const ClusterMap& map);
+  bool has_a_port() const { return server_.gateway.port != 0; }
   GatewayPort& port() { return port_; }
   // What that shard's thread must run. Null if the gateway has threads of its own.
   gateway::Worker* GuestOf(uint16_t shard) { return are_guests_ ? &port_.worker(shard) : nullptr; }
@@ -51,7 +53,7 @@ class ServerGateway {
   GatewayPort port_;
   // Until it listens.
   std::optional<Socket> bound_;
-  gateway::Peers peers_;
+  std::optional<gateway::Peers> peers_;
 };
 
 }  // namespace gimbal
