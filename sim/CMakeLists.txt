@@ -46,6 +46,8 @@ else()
            swarm-feed-lists:40
            swarm-feed-waves:100
            swarm-feed-with-disks:30
+           swarm-latecomers:100
+           swarm-latecomers-on-three-machines:60
            swarm-limping:840
            swarm-lists-and-sets:400
            swarm-memory:840

@@ -53,6 +53,9 @@ std::vector<Case> AllCases() {
   all.push_back(SwarmCase("swarm-sigterm-with-disks", {.disks = true, .sigterms = true}));
   all.push_back(SwarmCase("swarm-planned-restarts",
                           {.disks = true, .sigterms = true, .planned_restarts = true}));
+  all.push_back(SwarmCase("swarm-latecomers", {.disks = true, .latecomers = true}));
+  all.push_back(SwarmCase("swarm-latecomers-on-three-machines",
+                          {.disks = true, .latecomers = true, .three_machines = true}));
   all.push_back(SwarmCase("swarm-sigterm-memory", {.memory = true, .sigterms = true}));
   all.push_back(
       SwarmCase("swarm-three-machines", {.waves = true, .sigterms = true, .three_machines = true}));

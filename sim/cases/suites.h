@@ -34,6 +34,8 @@ struct SwarmOptions {
   bool proxies = false;
   // Planned restarts take the place of the SIGTERMs that come with the faults.
   bool planned_restarts = false;
+  // Crashed servers are started again, during their repair or after it, with the balancer on.
+  bool latecomers = false;
   // A reader follows the change feed, and is killed and started again.
   bool feed = false;
   // The servers are on three machines, of which the last has only one or two.

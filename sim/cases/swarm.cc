@@ -28,6 +28,7 @@ class Swarm {
         hot_(traffic.workload.slots),
         sigterms_(options.sigterms),
         limps_(options.limps),
+        latecomers_(options.latecomers),
         scale_(options.collections ? kCollectionScale : 1),
         scenario_(world, DrawShape(random_, options), traffic),
         nemesis_(scenario_, hot_) {}
@@ -102,6 +103,7 @@ class Swarm {
 
     do {
       if (sigterms_ && random_.Chance(0.4)) Roll();
+      if (latecomers_) CrashAndComeBack();
       if (random_.Chance(0.3)) {
         Storm();
       } else {
@@ -363,6 +365,23 @@ class Swarm {
     }
   }
 
+  // The next faults come while it catches up.
+  void CrashAndComeBack() {
+    const Tablet& tablet = scenario_.cluster.TabletOf(hot_.first);
+    scenario_.faults.CrashBeforeAWitness(
+        scenario_.ServerOf(tablet.members[random_.Below(kCopies)]));
+    scenario_.traffic.Burst(100, 1s);
+    scenario_.RunFor(random_.Between(100ms, 4s));
+    const bool is_late = random_.Chance(0.7);
+    if (is_late) scenario_.AwaitSettled();
+    upkeep_running_ = true;
+    scenario_.Order([](Admin& admin) { admin.SetBalancer(true, [](const auto&) {}); });
+    scenario_.RunFor(20ms);
+    scenario_.faults.EndAll();
+    // Until it is repaired or has caught up, its crash is one of the two.
+    is_late ? Dawdle() : scenario_.AwaitSettled();
+  }
+
   // Any two faults, which then stay: healing would hide a recovery that never comes.
   void TolerableRound() {
     scenario_.world.network.weather.loss = random_.OneOf({0.0, 0.0, 0.002, 0.01});
@@ -439,6 +458,7 @@ class Swarm {
   const SlotRange hot_;
   const bool sigterms_;
   const bool limps_;
+  const bool latecomers_;
   const size_t scale_;
   // How likely each kind of order is in this run.
   const double new_backups_ = random_.OneOf({0.0, 0.4, 1.0});

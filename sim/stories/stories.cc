@@ -44,6 +44,7 @@ std::vector<Script> PlannedAbsenceStories();
 std::vector<Script> SegmentStories();
 std::vector<Script> StandInStories();
 std::vector<Script> StoppedMachineStories();
+std::vector<Script> SuccessorStories();
 std::vector<Script> SweepStories();
 std::vector<Script> ThreadStories();
 std::vector<Script> CatchUpStories();
@@ -73,6 +74,7 @@ std::vector<Case> Stories() {
                               InheritanceStories(), StoppedMachineStories()}) {
     for (const Script& script : scripts) cases.push_back(CaseOf("story", script));
   }
+  for (const Script& script : SuccessorStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : ClaimStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : GoalStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : RerunStories()) cases.push_back(CaseOf("story", script));

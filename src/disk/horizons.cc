@@ -34,9 +34,26 @@ bool Horizons::IsMemoryShort() const {
   return pool.Room() < pool.Budget() / kShortOfMemoryShare || pool.Awaited() > 0;
 }
 
+void Horizons::NoteAbsentees(Instant now) {
+  const ClusterMap& map = context_.map;
+  for (const Tablet& tablet : map.tablets()) {
+    if (tablet.absentees.empty() || !Includes(tablet.members, context_.self)) continue;
+    for (const NodeId node : tablet.absentees) {
+      Absentee& absentee = absentees_[node.server];
+      for (const Slot slot : tablet.slots.Each()) absentee.slots[slot] = true;
+      absentee.awaited_until = now + kChangesAreKeptFor;
+    }
+  }
+  std::erase_if(absentees_, [&](const auto& entry) {
+    return map.FindServer(entry.first) == nullptr || map.IsLive(entry.first) ||
+           now >= entry.second.awaited_until;
+  });
+}
+
 void Horizons::Advance(Instant now) {
   if (now - granted_at_ < kHorizonAge / kGrantsPerRound) return;
   granted_at_ = now;
+  NoteAbsentees(now);
   const size_t grants = IsMemoryShort() ? kHurriedGrantsPerRound : kGrantsPerRound;
   slots_due_ = std::min(slots_due_ + kSlotCount / grants, kSlotCount);
 }
@@ -65,6 +82,12 @@ bool Horizons::MoveOn(Slot slot, Copy& copy) {
     return true;
   }
   const bool had_none = copy.horizon == Version{};
+  const auto awaits = [slot](const auto& entry) { return entry.second.slots[slot]; };
+  if (!had_none && std::ranges::any_of(absentees_, awaits)) {
+    // This leaves a successor one round in which to take its seat.
+    seen_[slot] = copy.horizon;
+    return true;
+  }
   const Version horizon = had_none ? commit : std::max(copy.horizon, std::min(seen_[slot], commit));
   if (!had_none && !Planted("disk.horizon_stays_behind_its_tombstones")) copy.horizon = horizon;
   if (!copy.records->EraseTombstones(horizon)) return false;

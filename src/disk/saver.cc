@@ -164,6 +164,13 @@ void Saver::OnAdvanced(const Copy& copy) {
 
 void Saver::OnCompleted(const Copy& copy, bool by_pulling) {
   if (Planted("disk.forgets_pulled_records")) return;
+  // The changes were folded in as an entry, so a member that comes back need not write all it has.
+  if (!by_pulling && HasImageInThisRun(copy) && copy.saved.since == Version{} &&
+      copy.older == nullptr && !abandoned_.contains(copy.slot)) {
+    Mark("disk.kept_the_image_of_a_folded_copy");
+    complete_from_[copy.slot] = stream_.position();
+    return;
+  }
   completed_.push_back({NameOf(copy), context_.clock.Now(), by_pulling});
 }
 

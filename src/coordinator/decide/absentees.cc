@@ -53,9 +53,11 @@ Nodes MembersAndDonors(const Tablet& tablet) {
   return holders;
 }
 
-Nodes Replacing(NodeId old, NodeId with, Nodes nodes) {
-  std::ranges::replace(nodes, old, with);
-  return nodes;
+// If it has crashed, a supervisor may start it again in a moment, and it will then lack little.
+bool HadAWorkingDisk(const Context& context, NodeId node) {
+  const Report* last = context.reports.Latest(node);
+  return last != nullptr && last->disk.state == DiskState::kOpen &&
+         !last->disk.trouble.starts_with(kDiskIsFailing);
 }
 
 // `members` in the order that their servers' names have in `layout`, if those are the same names.
@@ -90,8 +92,10 @@ Tablet Absentees::ProposeAfterFault(const Tablet& old, const Nodes& members) {
     if (std::exchange(absence.recalled_at, std::nullopt)) ++absence.relapses;
   }
   // This is asked only now, because connections are also reset when a cut heals.
-  const auto has_ended = [&](NodeId node) { return context_.reports.HasHungUp(node.server); };
-  next.awaits_absentee = IsWorthAwaiting(next) && std::ranges::none_of(next.absentees, has_ended);
+  const auto is_gone = [&](NodeId node) {
+    return context_.reports.HasHungUp(node.server) && !MayHaveASuccessor(next, node);
+  };
+  next.awaits_absentee = IsWorthAwaiting(next) && std::ranges::none_of(next.absentees, is_gone);
   return next;
 }
 
@@ -174,12 +178,21 @@ void Absentees::GiveUpTheOverdue() {
   }
 }
 
+// A tablet that is down to one copy waits for no process that has yet to start.
+bool Absentees::MayHaveASuccessor(const Tablet& tablet, NodeId absentee) const {
+  if (context_.map().CountCompleteCopies(tablet) < kCopies - 1) return false;
+  const ServerInfo& server = context_.Server(absentee.server);
+  return context_.reports.HasHeardRival(server)
+             ? HolderOn(context_, context_.FindByName(server.name)->id, tablet.slots).has_value()
+             : HadAWorkingDisk(context_, absentee);
+}
+
 bool Absentees::IsWorthAwaiting(const Tablet& tablet) {
   const auto may_return = [&](NodeId absentee) {
     const ServerInfo& server = context_.Server(absentee.server);
-    return server.state != ServerState::kDraining && !server.has_died &&
-           server.absence == PlannedAbsence::kNone && !context_.reports.HasHeardRival(server) &&
-           !AbsenceOf(server.id).is_given_up;
+    const bool has_ended = server.has_died || context_.reports.HasHeardRival(server);
+    return server.state != ServerState::kDraining && server.absence == PlannedAbsence::kNone &&
+           !AbsenceOf(server.id).is_given_up && (!has_ended || MayHaveASuccessor(tablet, absentee));
   };
   const size_t complete = context_.map().CountCompleteCopies(tablet);
   if (complete == kCopies - 1) return std::ranges::any_of(tablet.absentees, may_return);
@@ -261,17 +274,19 @@ std::optional<Tablet> Absentees::ReviewWaits(const Tablet& tablet) {
 std::optional<NodeId> Absentees::FindClaimant(const Tablet& tablet, NodeId absentee) {
   const ServerId id = absentee.server;
   const Absence& absence = AbsenceOf(id);
-  // A new process has no fault to outgrow, and the tablet is being copied meanwhile.
-  if (absence.successor && context_.FitnessOf(*absence.successor).MayJoin() &&
-      !context_.AnyLimps({{*absence.successor}})) {
-    for (const Holder& holder : HoldersOf(context_, tablet.slots)) {
-      const bool is_recent = holder.holding.complete && holder.holding.epoch >= tablet.settled;
-      if (holder.node.server == absence.successor && is_recent) return holder.node;
+  // A new process has no fault to outgrow. An heir has already been put in the absentee's place.
+  const ServerId present = absence.successor.value_or(id);
+  if ((absence.successor || absence.relapses == 0) && context_.FitnessOf(present).MayJoin() &&
+      !context_.AnyLimps({{present}})) {
+    for (const auto& [node, holding, saved_at] : HoldersOn(context_, present, tablet.slots)) {
+      if (holding.complete && holding.epoch >= tablet.settled) {
+        return absence.successor ? node : absentee;
+      }
     }
     // Its seats have been kept for it, and a copy to them need not be moved back later.
-    if (context_.Server(id).absence == PlannedAbsence::kMaintenance) {
-      const ServerInfo& next = context_.Server(*absence.successor);
-      return NodeId{next.id, static_cast<uint16_t>(absentee.shard % next.shards)};
+    if (absence.successor && context_.Server(id).absence == PlannedAbsence::kMaintenance) {
+      return NodeId{present,
+                    static_cast<uint16_t>(absentee.shard % context_.Server(present).shards)};
     }
   }
   if (!context_.FitnessOf(id).MayReturn()) return std::nullopt;
@@ -306,11 +321,7 @@ std::optional<Tablet> Absentees::Recall(const Tablet& tablet) {
     next.absentees = Without(next.absentees, absentee);
     next.awaits_absentee = tablet.awaits_absentee && !next.absentees.empty();
     if (claimant != absentee && !HolderOn(context_, claimant->server, tablet.slots)) return next;
-    // A donor keeps what it has loaded.
-    for (Nodes* nodes : {&next.returned, &next.donors}) {
-      if (!Includes(*nodes, *claimant)) nodes->push_back(*claimant);
-    }
-    return next;
+    return WithReturned(*claimant, std::move(next));
   }
   return std::nullopt;
 }

@@ -16,7 +16,8 @@ namespace gimbal::coordination {
 //
 // - While an absentee is in reach or excused, its replacement is a stand-in, which only follows the
 // log.
-// - While it is silent and two copies are left, the replacement copies nothing for a few seconds.
+// - While it is silent, or has crashed with a disk, and two copies are left, the replacement copies
+//   nothing for a few seconds.
 // - Once it is fit it gets its seat again, if the replacement has much to copy. So does its next
 //   incarnation, if that has loaded the tablet. Each relapse doubles the wait for that.
 // - Once a tablet has its earlier servers again, it gets its earlier owner. Only this coordinator
@@ -53,6 +54,7 @@ class Absentees {
   void GiveUpTheOverdue();
   void RecordTheWaits();
 
+  bool MayHaveASuccessor(const Tablet& tablet, NodeId absentee) const;
   bool IsWorthAwaiting(const Tablet& tablet);
   // The filler whose seat `claimant` would get, other than those that are `taken`.
   std::optional<NodeId> FindReplacement(const Tablet& tablet, NodeId claimant,

@@ -1,18 +1,18 @@
 #include "coordinator/decide/holders.h"
 
 #include <algorithm>
+#include <iterator>
 #include <span>
 #include <tuple>
 
 #include "coordinator/decide/proposal.h"
 
 namespace gimbal::coordination {
-namespace {
 
-void AddHolders(const Context& context, ServerId id, SlotRange slots,
-                std::vector<Holder>& holders) {
+std::vector<Holder> HoldersOn(const Context& context, ServerId id, SlotRange slots) {
+  std::vector<Holder> holders;
   const Reports::Server* server = context.reports.Find(id);
-  if (server == nullptr || !context.map().IsLive(id)) return;
+  if (server == nullptr || !context.map().IsLive(id)) return holders;
   for (uint16_t shard = 0; shard < server->shards.size(); ++shard) {
     const DiskStatus& disk = server->shards[shard].report.disk;
     if (disk.cluster != context.map().cluster() && !context.map().tablets().empty()) continue;
@@ -25,27 +25,30 @@ void AddHolders(const Context& context, ServerId id, SlotRange slots,
       holders.push_back({{id, shard}, holding, disk.saved_at});
     }
   }
+  return holders;
 }
-
-void SortNewestFirst(std::vector<Holder>& holders) {
-  std::ranges::stable_sort(holders, std::greater(), [](const Holder& holder) {
-    return std::tuple(holder.holding.epoch, holder.holding.complete, holder.saved_at);
-  });
-}
-
-}  // namespace
 
 std::vector<Holder> HoldersOf(const Context& context, SlotRange slots) {
   std::vector<Holder> holders;
-  for (const auto& [id, server] : context.map().servers()) AddHolders(context, id, slots, holders);
-  SortNewestFirst(holders);
+  for (const auto& [id, server] : context.map().servers()) {
+    std::ranges::copy(HoldersOn(context, id, slots), std::back_inserter(holders));
+  }
+  std::ranges::stable_sort(holders, std::greater(), [](const Holder& holder) {
+    return std::tuple(holder.holding.epoch, holder.holding.complete, holder.saved_at);
+  });
   return holders;
 }
 
 std::optional<NodeId> HolderOn(const Context& context, ServerId server, SlotRange slots) {
-  std::vector<Holder> holders;
-  AddHolders(context, server, slots, holders);
+  const std::vector<Holder> holders = HoldersOn(context, server, slots);
   return holders.empty() ? std::nullopt : std::optional(holders.front().node);
+}
+
+Tablet WithReturned(NodeId member, Tablet tablet) {
+  for (Nodes* nodes : {&tablet.returned, &tablet.donors}) {
+    if (!Includes(*nodes, member)) nodes->push_back(member);
+  }
+  return tablet;
 }
 
 Nodes WithHolders(const Context& context, Nodes members, const std::vector<Holder>& holders) {

@@ -20,8 +20,13 @@ struct Holder {
 // cluster's disks count.
 std::vector<Holder> HoldersOf(const Context& context, SlotRange slots);
 
+// Those of one server, by shard and slot.
+std::vector<Holder> HoldersOn(const Context& context, ServerId id, SlotRange slots);
 // The shard of that server that has loaded some of the slots.
 std::optional<NodeId> HolderOn(const Context& context, ServerId server, SlotRange slots);
+
+// That member is to fetch only what it lacks. It is also a donor, so that it keeps what it has.
+Tablet WithReturned(NodeId member, Tablet tablet);
 
 // Adds holders to `members`, as far as they are needed and can be members together.
 Nodes WithHolders(const Context& context, Nodes members, const std::vector<Holder>& holders);

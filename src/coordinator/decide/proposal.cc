@@ -28,6 +28,11 @@ Nodes NotIn(const Nodes& others, Nodes nodes) {
   return nodes;
 }
 
+Nodes Replacing(NodeId old, NodeId with, Nodes nodes) {
+  std::ranges::replace(nodes, old, with);
+  return nodes;
+}
+
 Nodes OwnedBy(NodeId owner, const Nodes& nodes) {
   Nodes result = Without(nodes, owner);
   result.insert(result.begin(), owner);

@@ -19,6 +19,7 @@ size_t TabletsMax(const ClusterMap& map);
 std::optional<NodeId> NodeOn(const Nodes& nodes, ServerId server);
 Nodes Without(Nodes nodes, NodeId node);
 Nodes NotIn(const Nodes& others, Nodes nodes);
+Nodes Replacing(NodeId old, NodeId with, Nodes nodes);
 // Puts `owner` first, adding it if need be.
 Nodes OwnedBy(NodeId owner, const Nodes& nodes);
 

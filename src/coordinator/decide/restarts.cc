@@ -2,16 +2,25 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "base/marks.h"
+#include "coordinator/decide/holders.h"
 #include "coordinator/decide/operations.h"
+#include "coordinator/decide/placement.h"
 #include "coordinator/decide/proposal.h"
 #include "coordinator/decide/refusal.h"
+#include "disk/horizons.h"
 
 namespace gimbal::coordination {
 namespace {
 
 using Heirs = std::map<NodeId, NodeId>;
+
+// From its start. One that then finds no room must not be seated again and again.
+constexpr Duration kSeatedWithin = 1s;
+// A fill that the crash has cut short leaves scattered slots, which are not worth a tablet each.
+constexpr size_t kPartsMax = 8;
 
 std::string WhyCannotSave(const Context& context, ServerId id) {
   if (!context.reports.Hears(id)) return "is not heard";
@@ -111,6 +120,50 @@ bool AreLoadedCopiesServed(const Context& context, const Reports::Server& server
   return holds_any;
 }
 
+// The members once `holder` has the seat of a backup, if that leaves the copies no less apart.
+// Recruits come last, and unlike those that stayed they cannot tell what has changed.
+std::optional<Nodes> WithASeatFor(const Context& context, const Tablet& tablet, NodeId holder) {
+  std::optional<Nodes> best;
+  for (const NodeId backup : tablet.members | std::views::drop(1)) {
+    const Nodes members = Replacing(backup, holder, tablet.members);
+    if (Crowding(context, members) <= Crowding(context, best.value_or(tablet.members)) &&
+        !context.detector.AnyBroken(members)) {
+      best = members;
+    }
+  }
+  return best;
+}
+
+// A server that is back after its tablets were repaired is about to be filled again, by the
+// balancer or to part copies that share a machine. It needs only the changes to what it has loaded.
+void SeatWithItsLoadedCopies(const Context& context, ServerId id) {
+  const ClusterMap& map = context.map();
+  if (!HolderOn(context, id, kAllSlots) || !context.FitnessOf(id).IsSound()) return;
+  std::vector<Tablet> changed;
+  for (const Tablet& tablet : map.tablets()) {
+    if (NodeOn(AllInTheLog(tablet), id) || !context.IsAtRest(tablet)) continue;
+    if (map.tablets().size() + changed.size() >= TabletsMax(map) * 7 / 8) break;
+    // It may have been merged meanwhile. Other parts may follow in a later round.
+    for (const auto& [node, holding, saved_at] : HoldersOn(context, id, tablet.slots)) {
+      const std::optional<Nodes> members = WithASeatFor(context, tablet, node);
+      if (!members || !holding.complete || holding.slots.Size() * kPartsMax < tablet.slots.Size() ||
+          context.clock.WallNow() - saved_at > kChangesAreKeptFor / 1ms ||
+          !(map.balancer_on() || IsOnFewerMachines(context, tablet.members, *members))) {
+        continue;
+      }
+      const Tablet part = WithReturned(node, Propose(tablet, holding.slots, *members));
+      std::ranges::move(WithRemainders(tablet, {part}), std::back_inserter(changed));
+      break;
+    }
+  }
+  if (changed.empty()) return;
+  Mark("coordinator.seated_a_latecomer");
+  context.events.Add("repair", "{} is back, and takes seats where it still has copies",
+                     context.Server(id).name);
+  context.operations->Write(
+      {std::move(changed), Urgency::kOptional, Cause::kRepair, "a server is back"});
+}
+
 }  // namespace
 
 absl::Status ShutDown(const Context& context, bool force) {
@@ -169,6 +222,8 @@ void ReleaseLoadedCopies(const Context& context) {
   if (map.tablets().empty()) return;
   for (const auto& [id, server] : context.reports.servers()) {
     if (!map.IsLive(id) || context.Server(id).may_free_loaded) continue;
+    if (context.clock.Now() - server.steady_since < kSeatedWithin)
+      SeatWithItsLoadedCopies(context, id);
     if (!AreLoadedCopiesServed(context, server)) continue;
     ServerInfo released = context.Server(id);
     released.may_free_loaded = true;

@@ -15,7 +15,8 @@ absl::Status ShutDown(const Context& context, bool force);
 // This loses nothing, and so needs no operator.
 void SeatHeirs(const Context& context);
 
-// Lets a server free what it loaded, once all of that is served without it.
+// Gives a server that has just started seats for what it has loaded, if it would be given copies
+// anyway. Lets it free the rest, once all of that is served without it.
 void ReleaseLoadedCopies(const Context& context);
 
 }  // namespace gimbal::coordination

@@ -66,6 +66,13 @@ bool IsMissing(const Context& context, ServerId id) {
          !context.reports.Hears(id) && context.detector.VerdictOn(id) == ServerVerdict::kMissing;
 }
 
+// It has stopped for good, so its successor need not wait for its silence.
+bool HasMadeWay(const Context& context, const ServerInfo& server) {
+  return context.HasStopped(server.id) && context.map().FindServer(server.id) != nullptr &&
+         (context.HasSaved(server.id) || context.reports.HasHungUp(server.id, 0ms)) &&
+         context.reports.HasHeardRival(server);
+}
+
 using Verdicts = std::map<ServerId, std::string_view>;
 
 // Whether these have only just ended, and so has another, whose verdict is a moment away. If they
@@ -202,8 +209,8 @@ std::string_view Roster::WhyDown(const ServerInfo& server) const {
   if (stopping && restarting_since_ && context_.clock.Now() - *restarting_since_ >= kRestartTime) {
     return "it has not been started again";
   }
-  const Duration unheard = context_.reports.Unheard(server.id);
-  if (server.state == ServerState::kDown || unheard < kUnheard) return "";
+  if (server.state == ServerState::kDown) return "";
+  if (context_.reports.Unheard(server.id) < kUnheard && !HasMadeWay(context_, server)) return "";
 
   const bool restarted = context_.reports.HasHeardRival(server);
   if (stopping && !restarted) return "";
@@ -263,6 +270,7 @@ void Roster::AdmitTheHeard() {
   for (const auto& [id, server] : context_.reports.servers()) {
     if (context_.map().IsLive(id) || !context_.reports.Hears(id)) continue;
     if (context_.map().HasDied(id) && !Planted("roster.revives_the_dead")) continue;
+    if (HasMadeWay(context_, server.info)) continue;
     if (IsForeign(server, context_.map())) {
       if (refused_.insert(id).second) {
         context_.events.Add("server", "{} is not admitted: it belongs to another cluster",
