@@ -3,7 +3,8 @@
   restart       `gimbal restart`
   maintenance   `gimbal maintenance`, SIGTERM, and a start 10 s later
   sigterm       SIGTERM, a start and `gimbal rebalance`
-  crash         SIGKILL, a start at once and `gimbal rebalance`
+  crash         SIGKILL, a start 1.5 s later and `gimbal rebalance`
+  reboot        SIGKILL, a start once the repair has ended, and `gimbal rebalance`
   slow          a tenth of its CPU time for 6 s
   pause         no CPU time for 1.5 s
 
@@ -11,13 +12,17 @@ Each case gets a fresh cluster.
 """
 
 import argparse
+import mmap
+import os
+import re
 import signal
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from harness import COPIES, Cluster, members, starving
+from harness import COPIES, Cluster, members, starving, wait_until
 
 from .rig.cores import Cores, confined_to
 from .rig.generator import RECORD_BYTES, Generator, size
@@ -46,10 +51,18 @@ def maintenance(cluster: Cluster) -> None:
     cluster[VICTIM].start()
 
 
-def stop_and_start(how: signal.Signals) -> Callable[[Cluster], None]:
+def await_repair(cluster: Cluster) -> None:
+    wait_until(lambda: all(VICTIM not in members(tablet) and tablet["state"] == "ok"
+                           for tablet in cluster.status()["tablets"]), "the repair", timeout=3600)
+    cluster.admin("balancer", "on")
+
+
+def stop_and_start(how: signal.Signals,
+                   meanwhile: Callable[[Cluster], None]) -> Callable[[Cluster], None]:
     def event(cluster: Cluster) -> None:
         cluster[VICTIM].signal(how, spares_the_witness=True)
         cluster[VICTIM].wait(timeout=3600)
+        meanwhile(cluster)
         cluster[VICTIM].start()
         cluster.wait_admitted()
         cluster.wait_healthy()
@@ -68,8 +81,10 @@ def pause(cluster: Cluster) -> None:
     cluster[VICTIM].resume()
 
 
-EVENTS = {"restart": restart, "maintenance": maintenance, "sigterm": stop_and_start(signal.SIGTERM),
-          "crash": stop_and_start(signal.SIGKILL), "slow": slow, "pause": pause}
+EVENTS = {"restart": restart, "maintenance": maintenance,
+          "sigterm": stop_and_start(signal.SIGTERM, lambda cluster: None),
+          "crash": stop_and_start(signal.SIGKILL, lambda cluster: time.sleep(1.5)),
+          "reboot": stop_and_start(signal.SIGKILL, await_repair), "slow": slow, "pause": pause}
 
 
 def copied_bytes(cluster: Cluster) -> float:
@@ -78,6 +93,27 @@ def copied_bytes(cluster: Cluster) -> float:
     pages = (cluster.request(address, "GET", "/metrics")[1] for address in addresses)
     return sum(float(line.split()[-1]) for page in pages for line in page.splitlines()
                if line.startswith("gimbal_filled_bytes_total"))
+
+
+def load_seconds(cluster: Cluster) -> float:
+    """Of the victim's slowest shard, the last time that it started."""
+    loads = re.findall(r"loaded \d+ records in ([\d.]+) s", cluster[VICTIM].log())
+    return max(map(float, loads[-cluster.threads:]), default=0.0)
+
+
+def read_seconds(folder: Path) -> float:
+    """For only reading its files past the cache, four at a time."""
+    def read(paths: list[Path]) -> None:
+        with mmap.mmap(-1, 32 << 20, flags=mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS) as buffer:
+            buffer.madvise(mmap.MADV_HUGEPAGE)
+            for path in paths:
+                with open(os.open(path, os.O_RDONLY | os.O_DIRECT), "rb", buffering=0) as file:
+                    file.readinto(buffer)
+
+    files, began = sorted(folder.glob("*/*.log")), time.monotonic()
+    with ThreadPoolExecutor(4) as readers:
+        list(readers.map(read, (files[first::4] for first in range(4))))
+    return time.monotonic() - began
 
 
 def held_bytes(cluster: Cluster) -> int:
@@ -100,7 +136,7 @@ def measure(name: str, cluster: Cluster, cores: Cores, generator: Generator,
         cluster.wait_healthy()
     phases = generator.summary(name)["phases"]
     before, during = phases["before"], phases["during"]
-    return {
+    row = {
         "case": name,
         "MB held: before / after": (held / 1e6, held_bytes(cluster) / 1e6),
         "copied, over what it held": copied_bytes(cluster) / held,
@@ -108,6 +144,9 @@ def measure(name: str, cluster: Cluster, cores: Cores, generator: Generator,
         "p99 us: before / during": (before["all"]["p99_us"], during["all"]["p99_us"]),
         "failed requests": during["all"]["failed"],
     }
+    cluster[VICTIM].kill()
+    seconds = (load_seconds(cluster), read_seconds(cluster.folder / VICTIM))
+    return {**row, "seconds to load / to read": seconds}
 
 
 def run(args: argparse.Namespace, folder: Path) -> list[dict[str, Any]]:

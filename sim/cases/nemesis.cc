@@ -44,6 +44,20 @@ void Nemesis::Terminate() {
     scenario_.RunUntil([&] { return !server.alive() || server.MayStop(); }, 6s);
 }
 
+bool Nemesis::CrashAndComeBack() {
+  const NodeId member = scenario_.cluster.TabletOf(hot_.first).members[random_.Below(kCopies)];
+  scenario_.faults.CrashBeforeAWitness(scenario_.ServerOf(member));
+  scenario_.traffic.Burst(100, 1s);
+  scenario_.RunFor(random_.Between(100ms, 4s));
+  const bool is_late = random_.Chance(0.7);
+  if (is_late) scenario_.AwaitSettled();
+  scenario_.Order([](Admin& admin) { admin.SetBalancer(true, [](const auto&) {}); });
+  scenario_.RunFor(20ms);
+  scenario_.faults.EndAll();
+  if (!is_late) scenario_.AwaitSettled();
+  return is_late;
+}
+
 void Nemesis::Limp() {
   ServerProcess& server = DrawServer();
   if (random_.Chance(0.5)) return scenario_.faults.Slow(server.host(), random_.Scale(10ms, 40ms));

@@ -29,6 +29,9 @@ class Nemesis {
   void Terminate();
   // From now on that is a planned restart, which must cost no copy either.
   void PlanRestarts() { plans_restarts_ = true; }
+  // Crashes a member, and starts it again with the balancer on. Returns true if it had been
+  // repaired by then. Otherwise its crash counts until it has caught up, so this waits for that.
+  bool CrashAndComeBack();
   // Gives a server slow links, or a small part of its CPU.
   void Limp();
   // From now on one server's wall clock is stepped again and again, and strikes include freezes.

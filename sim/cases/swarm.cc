@@ -103,7 +103,9 @@ class Swarm {
 
     do {
       if (sigterms_ && random_.Chance(0.4)) Roll();
-      if (latecomers_) CrashAndComeBack();
+      // The next faults come while it catches up.
+      if (latecomers_ && nemesis_.CrashAndComeBack()) Dawdle();
+      upkeep_running_ |= latecomers_;
       if (random_.Chance(0.3)) {
         Storm();
       } else {
@@ -363,23 +365,6 @@ class Swarm {
       faults.EndAll();
       AwaitHealing();
     }
-  }
-
-  // The next faults come while it catches up.
-  void CrashAndComeBack() {
-    const Tablet& tablet = scenario_.cluster.TabletOf(hot_.first);
-    scenario_.faults.CrashBeforeAWitness(
-        scenario_.ServerOf(tablet.members[random_.Below(kCopies)]));
-    scenario_.traffic.Burst(100, 1s);
-    scenario_.RunFor(random_.Between(100ms, 4s));
-    const bool is_late = random_.Chance(0.7);
-    if (is_late) scenario_.AwaitSettled();
-    upkeep_running_ = true;
-    scenario_.Order([](Admin& admin) { admin.SetBalancer(true, [](const auto&) {}); });
-    scenario_.RunFor(20ms);
-    scenario_.faults.EndAll();
-    // Until it is repaired or has caught up, its crash is one of the two.
-    is_late ? Dawdle() : scenario_.AwaitSettled();
   }
 
   // Any two faults, which then stay: healing would hide a recovery that never comes.

@@ -80,6 +80,38 @@ void ARestartWaitsForNoTimer(Story& s) {
   data.ExpectUncopied();
 }
 
+enum class Moment { kStop, kStart, kRecall };
+
+// It is away for a second, which is longer than a server takes that adopts its memory.
+template <Moment kMoment>
+void TwoCrashesInAQuickRestartCostUnder2s(Story& s) {
+  RestingData data(s);
+  const Nodes members = s.tablet().members;
+  ServerProcess& server = s.ServerOf(members[1]);
+  s.faults.Terminate(server, /*to_restart=*/true);
+  AwaitRemoval(s, members[1]);
+  data.ChangeOthers();
+  s.Await("the server to exit", [&] { return !server.alive(); });
+  s.losses = Losses::kBeyondPromise;
+  Instant crashed_at;
+  const auto crash_if_it_is = [&](Moment now) {
+    if (now != kMoment) return;
+    crashed_at = s.world.now();
+    for (const size_t other : {0, 2}) s.Crash(members[other]);
+  };
+  crash_if_it_is(Moment::kStop);
+  s.RunFor(1s);
+  crash_if_it_is(Moment::kStart);
+  s.cluster.StartServer(NumberOf(members[1]));
+  s.RunUntil([&] { return !s.tablet().returned.empty(); }, 100ms);
+  crash_if_it_is(Moment::kRecall);
+  s.RunFor(crashed_at + 1500ms - s.world.now());
+  data.ExpectAllAt(s.tablet().Owner());
+  s.See("SET after 1", "+OK");
+  const Duration outage = s.world.now() - crashed_at;
+  Expect(outage < kRecoveryBound, "the slot was not served for {} ms", outage / 1ms);
+}
+
 // The deletion is older than the tombstones that a disk keeps in any case.
 void ALatecomerFetchesOnlyWhatItMissed(Story& s) {
   s.traffic.Hush();
@@ -146,6 +178,12 @@ std::vector<Script> SuccessorStories() {
       {"a-successor-with-an-empty-disk-ends-the-wait", ASuccessorWithAnEmptyDiskEndsTheWait,
        kDisks},
       {"a-restart-waits-for-no-timer", ARestartWaitsForNoTimer, kDisks},
+      {"two-crashes-as-a-restart-begins-cost-under-2-s",
+       TwoCrashesInAQuickRestartCostUnder2s<Moment::kStop>, kDisks},
+      {"two-crashes-as-a-restart-ends-cost-under-2-s",
+       TwoCrashesInAQuickRestartCostUnder2s<Moment::kStart>, kDisks},
+      {"two-crashes-at-a-recall-cost-under-2-s",
+       TwoCrashesInAQuickRestartCostUnder2s<Moment::kRecall>, kDisks},
       {"a-latecomer-fetches-only-what-it-missed", ALatecomerFetchesOnlyWhatItMissed, kDisks},
       {"a-latecomer-in-a-zone-fetches-only-what-it-missed",
        ALatecomerFetchesOnlyWhatItMissed,
