@@ -35,6 +35,9 @@ P99_US_MAX = 3000
 LOAD_SHARE = 0.7
 FIRST_RATE, RATE_STEP, RATE_TRIES = 100_000, 1.5, 8
 TRIAL_UNIT_SECONDS = 1.5
+# The kernel gives even the idle class a turn now and then, and lets that last until its next tick,
+# 4 ms later. So this offers the CPU back every few tens of microseconds.
+SPINNER = "import os\nwhile True: os.sched_yield(); sum(range(2000))"
 
 
 def _pinned(plan: Plan, cpus: list[int]) -> list[list[int]]:
@@ -85,7 +88,7 @@ class Stage:
                 with confined_to([cpu]):
                     spinner = spinners.enter_context(subprocess.Popen([
                         "setpriv", "--pdeathsig", "KILL", "chrt", "--idle", "0",
-                        "sh", "-c", "while :; do :; done"]))
+                        sys.executable, "-c", SPINNER]))
                 spinners.callback(spinner.kill)
             yield
 
