@@ -48,12 +48,15 @@ else()
            swarm-feed-with-disks:30
            swarm-latecomers:100
            swarm-latecomers-on-three-machines:60
+           swarm-kept-memory:200
+           swarm-kept-memory-with-disks:60
            swarm-limping:840
            swarm-lists-and-sets:400
            swarm-memory:840
            swarm-of-disasters:160
            swarm-of-full-clusters:40
            swarm-of-full-machines:100
+           swarm-of-kept-restarts:60
            swarm-of-losses:160
            swarm-of-power-cuts:12
            swarm-of-power-cuts-strict:12

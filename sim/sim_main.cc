@@ -56,6 +56,11 @@ std::vector<Case> AllCases() {
   all.push_back(SwarmCase("swarm-latecomers", {.disks = true, .latecomers = true}));
   all.push_back(SwarmCase("swarm-latecomers-on-three-machines",
                           {.disks = true, .latecomers = true, .three_machines = true}));
+  all.push_back(SwarmCase("swarm-kept-memory",
+                          {.sigterms = true, .planned_restarts = true, .keeps_memory = true}));
+  all.push_back(
+      SwarmCase("swarm-kept-memory-with-disks",
+                {.disks = true, .sigterms = true, .planned_restarts = true, .keeps_memory = true}));
   all.push_back(SwarmCase("swarm-sigterm-memory", {.memory = true, .sigterms = true}));
   all.push_back(
       SwarmCase("swarm-three-machines", {.waves = true, .sigterms = true, .three_machines = true}));
@@ -89,6 +94,7 @@ std::vector<Case> AllCases() {
                  [](World& w) { return RunMachineSwarm(w, Memory::kTight); }});
   all.push_back({"swarm-of-sweeps", RunSweepSwarm});
   all.push_back({"swarm-of-restarts", RunRestartSwarm});
+  all.push_back({"swarm-of-kept-restarts", RunKeptRestartSwarm});
   all.push_back({"swarm-of-waits", RunWaitAofSwarm});
   all.push_back({"swarm-of-returns", RunReturnSwarm});
   all.push_back(

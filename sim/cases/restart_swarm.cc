@@ -8,16 +8,18 @@ namespace {
 
 class RestartSwarm {
  public:
-  explicit RestartSwarm(World& world)
+  RestartSwarm(World& world, bool keeps_memory)
       : random_(world.random),
         scenario_(world, {.servers = random_.OneOf<size_t>({3, 4, 7}),
-                          .shards = random_.OneOf<uint16_t>({1, 1, 2})}) {}
+                          .shards = random_.OneOf<uint16_t>({1, 1, 2}),
+                          .keeps_memory = keeps_memory}) {}
 
   Tally Run() {
     const bool cuts_power = random_.Chance(0.6);
     if (!cuts_power) scenario_.traffic.Start();
     for (int64_t steps = random_.Between(3, 6); steps > 0; --steps) {
       scenario_.WriteSome(20, random_.OneOf<size_t>({100, 30'000}));
+      while (scenario_.cluster.shape().keeps_memory && random_.Chance(0.6)) RestartFromMemory();
       Strike(cuts_power);
       scenario_.AwaitSettled();
       // One that the fault has set back goes on once its tablets have settled.
@@ -88,6 +90,18 @@ class RestartSwarm {
     scenario_.faults.EndAll();
   }
 
+  void RestartFromMemory() {
+    MaybeMove();
+    ServerProcess& server = scenario_.cluster.server(AnyServer());
+    scenario_.faults.Terminate(server, /*to_restart=*/true);
+    scenario_.Await("the server to exit", [&] { return !server.alive(); });
+    if (random_.Chance(0.3)) MaybeSpoilDisk(server.host());
+    scenario_.faults.EndAll();
+    scenario_.AwaitSettled();
+    scenario_.Await("every move to arrive", [&] { return scenario_.ActiveMoves().empty(); });
+    scenario_.WriteSome(10);
+  }
+
   void StartOneByOne() {
     for (size_t i = 0; i < scenario_.cluster.shape().servers; ++i) {
       scenario_.cluster.StartServer(AnyServer());
@@ -139,6 +153,7 @@ class RestartSwarm {
 
 }  // namespace
 
-Tally RunRestartSwarm(World& world) { return RestartSwarm(world).Run(); }
+Tally RunRestartSwarm(World& world) { return RestartSwarm(world, /*keeps_memory=*/false).Run(); }
+Tally RunKeptRestartSwarm(World& world) { return RestartSwarm(world, /*keeps_memory=*/true).Run(); }
 
 }  // namespace gimbal::sim

@@ -40,6 +40,8 @@ struct SwarmOptions {
   bool feed = false;
   // The servers are on three machines, of which the last has only one or two.
   bool three_machines = false;
+  // Servers pass their memory on in a planned restart.
+  bool keeps_memory = false;
 };
 
 // A run whose cluster, load, moves and faults are all drawn from its seed.
@@ -47,6 +49,8 @@ Tally RunSwarm(World& world, SwarmOptions options);
 
 // Like RunSwarm(), with shutdowns, losses of power and recoveries of the whole cluster.
 Tally RunRestartSwarm(World& world);
+// The same, but before each of those some servers are restarted from kept memory.
+Tally RunKeptRestartSwarm(World& world);
 
 // WAITAOF through moves, crashes and troubled disks, and then a loss of power.
 Tally RunWaitAofSwarm(World& world);

@@ -11,7 +11,8 @@ Shape DrawShape(Random& random, const SwarmOptions& options) {
               .zones = random.OneOf<size_t>({1, 1, 3}),
               .tablets_per_shard = random.OneOf<size_t>({1, 1, 1, 2}),
               .chunk_bytes = random.OneOf<size_t>({64, 256, 2048, 32 * 1024}),
-              .disks = options.disks};
+              .disks = options.disks,
+              .keeps_memory = options.keeps_memory};
   // One cluster in six fills its copies as nearly full servers do.
   shape.builds_slots = shape.servers != 8;
   if (options.collections)

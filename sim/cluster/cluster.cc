@@ -66,7 +66,7 @@ void Cluster::StartServer(ServerNumber number) {
 }
 
 ServerProcess& Cluster::StartNamesake(ServerNumber number) {
-  const ServerProcess* last = servers_[number];
+  ServerProcess* last = servers_[number];
   // Real ids are random, so nothing may rely on a later incarnation's being higher.
   constexpr uint64_t kStride = 617;
   const uint64_t incarnation =
@@ -85,8 +85,10 @@ ServerProcess& Cluster::StartNamesake(ServerNumber number) {
       ShardOptions{
           .server = info,
           .coordinators = shape_.coordinators,
-          .chunk_bytes = {shape_.chunk_bytes, shape_.builds_slots ? shape_.chunk_bytes : 0}},
-      disks_[number], shape_.backlog_bytes);
+          .chunk_bytes = {shape_.chunk_bytes, shape_.builds_slots ? shape_.chunk_bytes : 0},
+          .keeps_memory = shape_.keeps_memory},
+      disks_[number], shape_.backlog_bytes,
+      last == nullptr ? KeptMemory() : std::exchange(last->kept(), {}));
   ServerProcess& started = *process;
   every_process_.push_back(std::move(process));
   return started;

@@ -32,6 +32,8 @@ struct Shape {
   bool auto_recover = false;
   // If not, every server merges the records of a fill as they come, as a nearly full one does.
   bool builds_slots = true;
+  // Servers pass their memory on in a restart.
+  bool keeps_memory = false;
 };
 
 // Servers are numbered from 0, and server n runs on host n under the name "sn".

@@ -99,12 +99,13 @@ void ShardLoop::OnCrash() {
 }
 
 ServerProcess::ServerProcess(World& world, Host host, ShardOptions options, Disk& disk,
-                             size_t backlog_bytes)
+                             size_t backlog_bytes, KeptMemory inherited)
     : Process(world, host, options.server.name),
       info_(options.server),
       pool_(info_.memory_budget, MemoryPool::Backing::kHeap) {
   options.group = std::make_shared<ShardGroup>(info_.shards);
   for (options.index = 0; options.index < info_.shards; ++options.index) {
+    if (!inherited.empty()) options.kept = std::move(inherited[options.index]);
     FakeFolder* folder = disk.empty() ? nullptr : &disk[options.index];
     loops_.push_back(std::make_unique<ShardLoop>(*this, options, pool_, folder, backlog_bytes));
   }
@@ -160,9 +161,17 @@ void ServerProcess::ExitWhenEveryShard(bool (*is_done)(Shard&)) {
   if (std::ranges::all_of(loops_, [&](const auto& loop) { return is_done(loop->shard()); })) {
     if (!restarts_ && !loops_.front()->shard().IsToldToRestart()) return Crash();
     // As ShardThread::CloseDisk() does. The coordinator waits for a restart only on that report.
-    return world().scheduler.After(2 * kReportInterval, [this] { Crash(); });
+    return world().scheduler.After(2 * kReportInterval, [this] { ExitToRestart(); });
   }
   world().scheduler.After(5ms, [this, is_done] { ExitWhenEveryShard(is_done); });
+}
+
+void ServerProcess::ExitToRestart() {
+  if (!alive()) return;
+  for (const auto& loop : loops_) {
+    if (loop->shard().keeps_memory()) kept_.push_back(loop->shard().LeaveInMemory());
+  }
+  Crash();
 }
 
 }  // namespace gimbal::sim

@@ -57,11 +57,15 @@ class ShardLoop : public Loop {
   bool flush_wanted_ = false;
 };
 
+// One for each shard, or none.
+using KeptMemory = std::vector<KeptPages>;
+
 // One incarnation of a server.
 class ServerProcess : public Process {
  public:
   // `options.index` is ignored.
-  ServerProcess(World& world, Host host, ShardOptions options, Disk& disk, size_t backlog_bytes);
+  ServerProcess(World& world, Host host, ShardOptions options, Disk& disk, size_t backlog_bytes,
+                KeptMemory inherited);
 
   // As on SIGTERM, or SIGUSR2. It goes on serving; the caller calls StopToLeave() once MayStop()
   // holds.
@@ -79,16 +83,21 @@ class ServerProcess : public Process {
   // given up on.
   void Stop();
 
+  // What it has left to the next incarnation.
+  KeptMemory& kept() { return kept_; }
+
   const ServerInfo& info() const { return info_; }
   const MemoryPool& pool() const { return pool_; }
   ShardLoop& loop(uint16_t shard) { return *loops_[shard]; }
 
  private:
   void ExitWhenEveryShard(bool (*is_done)(Shard&));
+  void ExitToRestart();
 
   const ServerInfo info_;
   MemoryPool pool_;
   std::vector<std::unique_ptr<ShardLoop>> loops_;
+  KeptMemory kept_;
   bool terminated_ = false;
   bool restarts_ = false;
   bool left_with_tablets_ = false;

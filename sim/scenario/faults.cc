@@ -21,6 +21,7 @@ void Faults::Crash(Process& process) {
   NoteOutage(process.host());
   process.Crash();
   if (process.host() >= cluster_.shape().servers) return;
+  cluster_.server(process.host()).kept().clear();
   for (FakeFolder& folder : cluster_.disk(process.host())) folder.LosePower(world_.random);
 }
 
@@ -87,7 +88,8 @@ void Faults::StopWhenItMay(ServerProcess& server) {
   // A disk keeps the copies, and the end of the run shows whether they came back.
   const ServerInfo* known = cluster_.map().FindServer(server.info().id);
   const bool counts_as_a_crash = known != nullptr && known->absence == PlannedAbsence::kMaintenance;
-  if (!cluster_.shape().disks && !counts_as_a_crash) ExpectNoNeededCopy(server);
+  const bool keeps = cluster_.shape().keeps_memory && server.loop(0).shard().IsToldToRestart();
+  if (!cluster_.shape().disks && !counts_as_a_crash && !keeps) ExpectNoNeededCopy(server);
   StopToLeave(server);
 }
 

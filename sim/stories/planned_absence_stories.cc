@@ -160,6 +160,87 @@ void AMachineThatIsLostInARestartIsRepaired(Story& s) {
   ExpectTwoCrashesLoseNothing(s, data, members);
 }
 
+template <void (*kStory)(Story&)>
+void FromKeptMemory(Story& s) {
+  kStory(s);
+  s.Saw("memory.was_adopted");
+}
+
+void TwoCrashesBesideKeptMemoryCostUnder2s(Story& s) {
+  RestingData data(s);
+  const Nodes members = s.tablet().members;
+  StopFor(PlannedAbsence::kRestart, s, members[1]);
+  data.ChangeOthers();
+  s.losses = Losses::kBeyondPromise;
+  s.Crash(members[0]);
+  s.Crash(members[2]);
+  const Instant crashed_at = s.world.now();
+  s.RunFor(1s);
+  s.cluster.StartServer(NumberOf(members[1]));
+  s.RunFor(crashed_at + 1900ms - s.world.now());
+  data.ExpectAllAt(s.tablet().Owner());
+  Expect(s.world.now() < crashed_at + 2s, "the slot was not served within 2 s");
+}
+
+void KeptMemoryThatIsLostIsRepaired(Story& s) {
+  RestingData data(s);
+  const Nodes members = s.tablet().members;
+  StopFor(PlannedAbsence::kRestart, s, members[1]);
+  s.Crash(members[1]);
+  data.ChangeOthers();
+  s.RunFor(10s + kRecoveryBound);
+  ExpectTwoCrashesLoseNothing(s, data, members);
+}
+
+void AnHeirOfKeptMemoryHandsItOver(Story& s) {
+  RestingData data(s);
+  const Nodes members = s.tablet().members;
+  StopFor(PlannedAbsence::kRestart, s, members[1]);
+  data.ChangeOthers();
+  s.faults.CrashEveryCoordinator();
+  s.cluster.StartServer(NumberOf(members[1]));
+  ServerProcess& heir = s.cluster.server(NumberOf(members[1]));
+  s.faults.Terminate(heir);
+  s.RunFor(3s);
+  Expect(heir.alive(), "it has left with a copy that is needed");
+  ReplaceEveryCoordinator(s);
+  AwaitExitOf(s, heir);
+  ExpectTwoCrashesLoseNothing(s, data, members);
+}
+
+// The stream must go on from the kept copies, or begin anew if the folder has been emptied.
+template <bool kIsEmptied>
+void ADiskHasWhatWasKeptBesideIt(Story& s) {
+  RestingData data(s);
+  const Nodes members = s.tablet().members;
+  const ServerNumber restarted = NumberOf(members[1]);
+  StopFor(PlannedAbsence::kRestart, s, members[1]);
+  if (kIsEmptied) {
+    for (FakeFolder& folder : s.cluster.disk(restarted)) {
+      const std::vector<std::string> names = *folder.List();
+      for (const std::string& name : names) folder.Remove(name).IgnoreError();
+      folder.Create("lost+found").IgnoreError();
+    }
+  }
+  s.faults.EndAll();
+  s.AwaitSettled();
+  s.RunFor(5s);
+  data.ChangeOthers();
+  s.RunFor(2s);
+  s.Saw(kIsEmptied ? "memory.did_not_match_the_disk" : "memory.was_adopted");
+  const Copy* held =
+      s.cluster.server(restarted).loop(0).shard().tablets().slots()[Story::kSlot].copy.get();
+  const uint64_t digest = held == nullptr ? 0 : held->records->Digest();
+  MemoryPool pool(s.cluster.shape().memory_budget, MemoryPool::Backing::kHeap);
+  Store store(pool);
+  uint64_t saved = 0;
+  for (const auto& copy :
+       LoadFolder(s.cluster.disk(restarted)[0], {NameOf(restarted)}, store).copies) {
+    if (copy->slot == Story::kSlot && copy->IsComplete()) saved = copy->records->Digest();
+  }
+  Expect(saved == digest && (kIsEmptied || digest != 0), "the disk lacks what the memory has");
+}
+
 // The slot does not fit twice, and so much of it is deleted that the others cannot tell the
 // changes.
 template <bool kOthersHaveRoom>
@@ -243,10 +324,25 @@ void AZoneInMaintenanceCopiesNothing(Story& s) {
 std::vector<Script> PlannedAbsenceStories() {
   using enum PlannedAbsence;
   constexpr Shape kDisks{.disks = true};
+  constexpr Shape kKeeps{.keeps_memory = true};
+  constexpr Shape kBoth{.disks = true, .keeps_memory = true};
   return {
       {"a-restart-copies-nothing",
        APlannedAbsenceCopiesNothing<kRestart>,
        {.shards = 2, .disks = true}},
+      {"a-restart-without-a-disk-copies-nothing",
+       FromKeptMemory<APlannedAbsenceCopiesNothing<kRestart>>,
+       {.shards = 2, .keeps_memory = true}},
+      {"a-restart-with-a-disk-keeps-its-memory",
+       FromKeptMemory<APlannedAbsenceCopiesNothing<kRestart>>, kBoth},
+      {"two-crashes-beside-kept-memory-cost-under-2-s", TwoCrashesBesideKeptMemoryCostUnder2s,
+       kKeeps},
+      {"two-crashes-beside-kept-memory-and-a-disk-cost-under-2-s",
+       TwoCrashesBesideKeptMemoryCostUnder2s, kBoth},
+      {"kept-memory-that-is-lost-is-repaired", KeptMemoryThatIsLostIsRepaired, kKeeps},
+      {"an-heir-of-kept-memory-hands-it-over", AnHeirOfKeptMemoryHandsItOver, kKeeps},
+      {"a-disk-goes-on-from-kept-memory", ADiskHasWhatWasKeptBesideIt<false>, kBoth},
+      {"kept-memory-is-dropped-with-its-disk", ADiskHasWhatWasKeptBesideIt<true>, kBoth},
       {"maintenance-copies-nothing", APlannedAbsenceCopiesNothing<kMaintenance>, kDisks},
       {"a-restart-outlives-its-coordinator", APlannedAbsenceCopiesNothing<kRestart, true>, kDisks},
       {"a-restart-with-a-hung-disk-hands-its-copies-over", ARestartWithAHungDiskHandsItsCopiesOver,

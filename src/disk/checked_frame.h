@@ -14,8 +14,8 @@
 
 namespace gimbal {
 
-// "GMLG" and "GMBK", as they appear in a file.
-enum class FileKind : uint32_t { kLog = 0x474c4d47, kBackup = 0x4b424d47 };
+// "GMLG", "GMBK" and "GMKM", as they appear in a file.
+enum class FileKind : uint32_t { kLog = 0x474c4d47, kBackup = 0x4b424d47, kMemory = 0x4d4b4d47 };
 
 inline constexpr size_t kFrameHeadBytes = 20;
 inline constexpr size_t kFramePayloadMax = 256 * 1024 * 1024;

@@ -34,6 +34,8 @@ class History {
     while (!peaks_.empty() && peaks_.front().until <= position) peaks_.pop_front();
   }
 
+  size_t PeakBytes() const { return peaks_.empty() ? 0 : peaks_.front().bytes; }
+
   void Publish() {
     const size_t excess = Excess();
     if (excess != published_) pool_.AddHistoryBytes(excess - std::exchange(published_, excess));
@@ -58,10 +60,7 @@ class History {
   static constexpr size_t kNegligibleShare = 64;
   static constexpr size_t kNegligibleBytes = 64 * kKiB;
 
-  size_t Excess() const {
-    const size_t peak = peaks_.empty() ? 0 : peaks_.front().bytes;
-    return peak - std::min(peak, store_.NeededBytes());
-  }
+  size_t Excess() const { return PeakBytes() - std::min(PeakBytes(), store_.NeededBytes()); }
 
   MemoryPool& pool_;
   const Store& store_;

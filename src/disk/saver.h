@@ -48,6 +48,7 @@ class Saver final : public CopyWatcher {
 
   // Lets the server's other shards know what a load of this stream needs. Call it now and then.
   void PublishHistory() { history_.Publish(); }
+  size_t PeakBytes() const { return history_.PeakBytes(); }
   // Data that has gone must be swept out of the stream, or the server might not start on it.
   bool HasTooMuchHistory() const { return !images_.empty() && history_.IsTooLarge(); }
   // The stream is far longer than its data calls for, and some of it is from before `position`.

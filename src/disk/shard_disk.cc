@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/marks.h"
-#include "wire/timing.h"
 
 namespace gimbal {
 namespace {
@@ -26,12 +25,18 @@ constexpr int kUrgentSlicesMax = 32;
 constexpr Duration kClosingPatience = 20s;
 constexpr int kClosingFailuresMax = 3;
 
-// These keep a report small.
+// It keeps a report small.
 constexpr size_t kComplaintsMax = 8;
-constexpr size_t kAncestorsMax = 8;
-constexpr size_t kAncestorsWithoutMapMax = 2 * kAncestorsMax;
 
-Loaded Load(const Context& context, const std::string& server, const ShardDisk::Setup& setup) {
+Loaded Load(const Context& context, const std::string& server, const ShardDisk::Setup& setup,
+            std::optional<Loaded> kept) {
+  if (kept && IsAsItWasLeft(setup.folder, *kept)) {
+    if (setup.joint_load)
+      setup.joint_load->Finish(context.store, kept->copies, [] { return true; });
+    return *std::move(kept);
+  }
+  if (kept) Mark("memory.did_not_match_the_disk");
+  kept.reset();
   const StreamOwner owner{server, context.self.shard};
   Loaded loaded = LoadFolder(setup.folder, owner, context.store, setup.joint_load.get());
   loaded.end.owner = owner;
@@ -43,55 +48,6 @@ Loaded Load(const Context& context, const std::string& server, const ShardDisk::
 absl::Status StatusOf(const Loaded& loaded) {
   if (!loaded.refusal.empty()) return absl::FailedPreconditionError(loaded.refusal);
   return loaded.fits ? absl::OkStatus() : absl::ResourceExhaustedError("the data does not fit");
-}
-
-std::vector<Copy*> PutInTable(const Context& context, Loaded& loaded, SlotTable& slots) {
-  // The last incarnation may have given promises just before it stopped. It cannot be sealed, so
-  // one in its name makes the next epoch wait them all out.
-  const auto promises = std::make_shared<GivenPromises>();
-  if (!loaded.heir_of.empty()) {
-    promises->push_back(
-        PromiseTo({loaded.heir_of.front(), context.self.shard}, context.clock.Now(), kPromise));
-  }
-  std::vector<Copy*> images;
-  for (auto& copy : loaded.copies) {
-    copy->promises = promises;
-    images.push_back(copy.get());
-    slots.AddLoaded(std::move(copy));
-  }
-  return images;
-}
-
-// The last epochs of a slot's loaded copies, and of those of them that are complete.
-struct LoadedEpochs {
-  Epoch any{};
-  Epoch complete{};
-  bool operator==(const LoadedEpochs&) const = default;
-};
-
-LoadedEpochs EpochsOf(const Copy* copy) {
-  LoadedEpochs last;
-  for (; copy != nullptr; copy = copy->older.get()) {
-    if (!copy->loaded) continue;
-    last.any = std::max(last.any, copy->installed);
-    if (copy->IsComplete()) last.complete = std::max(last.complete, copy->installed);
-  }
-  return last;
-}
-
-// A partial copy and an older complete one are listed apart, with the same range, since the writes
-// between the two may be only on other disks.
-std::vector<Holding> ListHoldings(const SlotTable& slots) {
-  std::vector<Holding> holdings;
-  Slot first = 0;
-  for (const Slot slot : kAllSlots.Each()) {
-    const LoadedEpochs last = EpochsOf(slots[slot].copy.get());
-    if (slot != kAllSlots.last && EpochsOf(slots[slot + 1].copy.get()) == last) continue;
-    if (last.any > last.complete) holdings.push_back({{first, slot}, last.any, false});
-    if (last.complete != Epoch{}) holdings.push_back({{first, slot}, last.complete, true});
-    first = slot + 1;
-  }
-  return holdings;
 }
 
 // One whose name is taken must leave no files, which would bar it from starting under the right
@@ -109,30 +65,24 @@ bool MayGetCopies(const ServerInfo& self, const ClusterMap& map) {
 }  // namespace
 
 ShardDisk::ShardDisk(Context& context, Tablets& tablets, const std::string& server,
-                     const Setup& setup)
-    : ShardDisk(context, tablets, setup, Load(context, server, setup)) {}
+                     const Setup& setup, std::optional<Loaded> kept)
+    : ShardDisk(context, tablets, setup, Load(context, server, setup, std::move(kept))) {}
 
 ShardDisk::ShardDisk(Context& context, Tablets& tablets, const Setup& setup, Loaded loaded)
     : context_(context),
       tablets_(tablets),
       path_(setup.folder.PathOf("")),
-      status_{.complaints = loaded.complaints,
-              .cluster = loaded.end.cluster,
-              .map_version = loaded.end.map_version,
-              .saved_at = loaded.end.written_at,
-              .records_loaded = context.store.RecordCount(),
-              .heir_of = loaded.heir_of,
-              .failed_after = loaded.failed_after},
+      complaints_(loaded.complaints),
       missing_files_(loaded),
+      inheritance_(context, tablets.slots(), loaded),
       stream_(context, tablets.replicas(), setup.queue, setup.limits, loaded.end),
       bases_(context, tablets.slots(), stream_),
-      saver_(context, tablets.slots(), stream_, bases_, setup.limits,
-             PutInTable(context, loaded, tablets.slots()), loaded.peak_bytes),
+      saver_(context, tablets.slots(), stream_, bases_, setup.limits, inheritance_.copies(),
+             loaded.peak_bytes),
       sync_answers_(context, tablets, saver_, stream_),
       horizons_(context, tablets.slots()),
       load_status_(StatusOf(loaded)),
       format1_ends_at_(loaded.ends_in_format1 ? std::optional(loaded.end.position) : std::nullopt),
-      awaits_map_(!loaded.copies.empty() || !load_status_.ok()),
       next_beat_(context.clock.Now()),
       flushed_at_(next_beat_),
       next_look_for_stalls_(next_beat_) {
@@ -143,27 +93,14 @@ ShardDisk::ShardDisk(Context& context, Tablets& tablets, const Setup& setup, Loa
 void ShardDisk::OnMapChanged(const ServerInfo& self) {
   const ClusterMap& map = context_.map;
   if (stream_.position() == 0 && IsWriting() && MayGetCopies(self, map)) stream_.SyncAFirstBlock();
-  if (!awaits_map_ || !load_status_.ok() || map.tablets().empty()) return;
-  if (map.cluster() != status_.cluster && !Planted("disk.donates_foreign_files")) {
-    DisownLoadedCopies();
-  } else if (IsAheadOf(Status(), map)) {
-    return;
-  }
-  status_.cluster = map.cluster();
-  status_.map_version = 0;
-  awaits_map_ = false;
-}
-
-void ShardDisk::DisownLoadedCopies() {
-  Mark("disk.was_another_clusters");
-  status_.complaints.push_back(path_ + " has files of another cluster, which are set aside");
-  status_.heir_of.clear();
-  stream_.BeginNewStream();
-  tablets_.slots().FreeAllLoaded();
+  inheritance_.OnMapChanged([this] {
+    complaints_.push_back(path_ + " has files of another cluster, which are set aside");
+    stream_.BeginNewStream();
+  });
 }
 
 void ShardDisk::On(NodeId from, const SyncQuery& query) {
-  if (!awaits_map_) sync_answers_.OnQuery(from, query);
+  if (!AwaitsMap()) sync_answers_.OnQuery(from, query);
 }
 
 void ShardDisk::On(NodeId from, const SyncReply& reply) {
@@ -202,11 +139,11 @@ void ShardDisk::PollStream(Instant now) {
 
 void ShardDisk::Beat(Instant now) {
   saver_.PublishHistory();
-  if (!awaits_map_) {
+  if (!AwaitsMap()) {
     missing_files_.Review(context_.map, context_.self.server, tablets_.slots().loaded_count() > 0);
     stream_.KeepAllFiles(missing_files_.MayMatter());
   }
-  if (closing_ && IsWriting() && saver_.IsExact() && (awaits_map_ || !SweepsBeforeClosing()))
+  if (closing_ && IsWriting() && saver_.IsExact() && (AwaitsMap() || !SweepsBeforeClosing()))
     WriteClosed();
   const bool would_fit_afresh = !closing_ && stream_.room_if_afresh() > saver_.RoomForItsOwnRound();
   if (!would_fit_afresh) fresh_start_.Forget();
@@ -245,16 +182,13 @@ void ShardDisk::Close() {
   closing_from_ = stream_.position();
   failures_while_closing_ = 0;
   progressed_at_ = next_beat_ = context_.clock.Now();
-  if (!awaits_map_) return;
+  if (!AwaitsMap()) return;
   // Nothing has changed since the load. But a map that has not come yet may already have this
   // incarnation in its ancestor's place, so the next must be the heir of both.
   closed_at_ = 0;
   // Until some coordinator has taken this program on, the old one must be able to start again.
   if (format1_ends_at_ == stream_.position() && context_.map.version() == 0) return;
-  if (status_.heir_of.empty() || status_.heir_of.size() >= kAncestorsWithoutMapMax ||
-      Planted("disk.forgets_a_short_life")) {
-    return;
-  }
+  if (!inheritance_.CanPassOnLineage() || Planted("disk.forgets_a_short_life")) return;
   stream_.KeepLoadedStamp();
   WriteClosed();
 }
@@ -270,11 +204,8 @@ bool ShardDisk::HasGivenUp() const {
 }
 
 void ShardDisk::WriteClosed() {
-  const size_t ancestors_max = awaits_map_ ? kAncestorsWithoutMapMax : kAncestorsMax;
   std::vector<Item> items;
-  item::Closed closed{.incarnations = status_.heir_of};
-  closed.incarnations.insert(closed.incarnations.begin(), context_.self.server);
-  closed.incarnations.resize(std::min(closed.incarnations.size(), ancestors_max));
+  item::Closed closed{.incarnations = inheritance_.Lineage()};
   for (const Slot slot : kAllSlots.Each()) {
     const Copy* copy = tablets_.slots()[slot].copy.get();
     for (; copy != nullptr; copy = copy->older.get()) {
@@ -291,6 +222,15 @@ void ShardDisk::WriteClosed() {
   closed_at_ = stream_.position();
 }
 
+// In the other cases the files tell a load more than the copies do.
+std::optional<ClosedStream> ShardDisk::AsClosed() const {
+  if (!IsClosed() || AwaitsMap() || missing_files_.MayMatter() ||
+      stream_.position() != *closed_at_ || stream_.end().position != *closed_at_) {
+    return std::nullopt;
+  }
+  return ClosedStream{stream_.end(), saver_.PeakBytes()};
+}
+
 std::string ShardDisk::Trouble() const {
   std::string trouble = stream_.Trouble(context_.clock.Now());
   if (trouble.empty() && IsWriting() && saver_.IsBehindOnDisk()) {
@@ -300,16 +240,13 @@ std::string ShardDisk::Trouble() const {
 }
 
 DiskStatus ShardDisk::Status() {
-  const size_t loaded = tablets_.slots().loaded_count();
-  if (std::exchange(copies_listed_, loaded) != loaded) {
-    status_.holdings = ListHoldings(tablets_.slots());
-  }
-  status_.trouble = Trouble();
-  status_.state = IsClosed() ? DiskState::kClosed : DiskState::kOpen;
-  status_.is_blank = stream_.done() == 0 && status_.trouble.empty();
-  status_.bytes = saver_.StreamBytes();
-  DiskStatus status = status_;
-  if (status.failed_after != 0 && loaded > 0) {
+  DiskStatus status = inheritance_.Status();
+  status.complaints = complaints_;
+  status.trouble = Trouble();
+  status.state = IsClosed() ? DiskState::kClosed : DiskState::kOpen;
+  status.is_blank = stream_.done() == 0 && status.trouble.empty();
+  status.bytes = saver_.StreamBytes();
+  if (status.failed_after != 0 && tablets_.slots().loaded_count() > 0) {
     status.complaints.emplace_back(
         "the disk was failing when the server last served, and lacks its last writes");
   }

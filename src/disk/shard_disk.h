@@ -8,6 +8,8 @@
 #include "disk/bases.h"
 #include "disk/fresh_start.h"
 #include "disk/horizons.h"
+#include "disk/inheritance.h"
+#include "disk/kept_shard.h"
 #include "disk/loader.h"
 #include "disk/missing_files.h"
 #include "disk/saver.h"
@@ -29,11 +31,13 @@ class ShardDisk {
     std::shared_ptr<JointLoad> joint_load{};
   };
 
-  ShardDisk(Context& context, Tablets& tablets, const std::string& server, const Setup& setup);
+  // It takes the `kept` copies instead of loading the folder, if that is as they left it.
+  ShardDisk(Context& context, Tablets& tablets, const std::string& server, const Setup& setup,
+            std::optional<Loaded> kept = std::nullopt);
 
-  // Until the map shows that the loaded copies belong to this cluster and are not from its future,
-  // the shard must take no part in the protocol, and the folder is left as it is.
-  bool AwaitsMap() const { return awaits_map_; }
+  Inheritance& inheritance() { return inheritance_; }
+  // See there. Meanwhile the folder is left as it is.
+  bool AwaitsMap() const { return inheritance_.AwaitsMap() || !load_status_.ok(); }
   void OnMapChanged(const ServerInfo& self);
   // An error if the server must not start: RESOURCE_EXHAUSTED if the folder holds more than it has
   // memory for. Then nothing has been loaded, and the shard awaits a map for ever.
@@ -52,6 +56,8 @@ class ShardDisk {
   // The shard has been sealed for good: saves what is missing, and marks the stream as exact.
   void Close();
   bool IsClosed() const { return closed_at_ && stream_.done() >= *closed_at_; }
+  // Empty unless the copies in memory can stand for a load of the stream.
+  std::optional<ClosedStream> AsClosed() const;
   // It is neither failing nor far behind, so Close() can be expected to save everything.
   bool IsWorking() const { return stream_.Trouble(context_.clock.Now()).empty(); }
   // The disk has hung, or failed again and again, since Close().
@@ -64,20 +70,19 @@ class ShardDisk {
   ShardDisk(Context& context, Tablets& tablets, const Setup& setup, Loaded loaded);
 
   // Without a map it writes only to make up for a failed attempt at closing the stream.
-  bool IsWriting() const { return (!awaits_map_ || closing_) && !closed_at_; }
+  bool IsWriting() const { return (!AwaitsMap() || closing_) && !closed_at_; }
   std::string Trouble() const;
   void PollStream(Instant now);
   void Beat(Instant now);
-  void DisownLoadedCopies();
   bool SweepsBeforeClosing() const;
   void WriteClosed();
 
   Context& context_;
   Tablets& tablets_;
   const std::string path_;
-  // What is known of the load; the rest is filled in when it is asked for.
-  DiskStatus status_;
+  std::vector<std::string> complaints_;
   MissingFiles missing_files_;
+  Inheritance inheritance_;
   StreamWriter stream_;
   Bases bases_;
   Saver saver_;
@@ -86,8 +91,6 @@ class ShardDisk {
   FreshStart fresh_start_{context_, tablets_};
   const absl::Status load_status_;
   const std::optional<StreamPosition> format1_ends_at_;
-  bool awaits_map_;
-  size_t copies_listed_ = 0;
 
   Instant next_beat_;
   Instant flushed_at_;

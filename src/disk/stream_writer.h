@@ -42,6 +42,8 @@ class StreamWriter {
   // 0 between runs.
   uint64_t run() const { return run_; }
   StreamPosition position() const { return next_.position + payload_.size(); }
+  // Of the last block that has ended, but with the position of the next.
+  const BlockHead& end() const { return next_; }
   // Everything before this is synced or given up, as of the last Poll().
   StreamPosition done() const { return done_; }
   size_t Backlog() const { return position() - done_; }

@@ -1,6 +1,7 @@
 #include "shard/departure.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/marks.h"
 
@@ -18,6 +19,9 @@ constexpr Duration kAnswerTimeout = 15s;
 constexpr Duration kRedirectingMax = 5s;
 // For the clients that are about to connect.
 constexpr Duration kLinger = 300ms;
+// A server that resumes at once keeps its sockets. It stays only while clients are still learning
+// that their slots have gone, since those that come later have to wait for the next process.
+constexpr Duration kQuiet = 100ms;
 // A review looks at every tablet, and a departure can last for minutes.
 constexpr Duration kReviewInterval = 20ms;
 
@@ -28,10 +32,13 @@ void Departure::OnCoordinatorHeard(Instant now) {
   heard_at_ = now;
 }
 
-void Departure::Advance(Instant now, bool has_clients) {
+void Departure::Advance(Instant now, Clients clients) {
+  if (std::exchange(redirections_, clients.redirections) != clients.redirections)
+    redirected_at_ = now;
   if (MayExit() || (now < next_review_ && (!MayStop() || stage_ == Stage::kCannotSave))) return;
   next_review_ = now + kReviewInterval;
-  stage_ = stage_ < Stage::kSaving ? FindServingStage(now, has_clients) : FindStoppedStage();
+  stage_ =
+      stage_ < Stage::kSaving ? FindServingStage(now, clients.connected > 0) : FindStoppedStage();
 }
 
 Departure::Stage Departure::FindStoppedStage() const {
@@ -46,7 +53,8 @@ Departure::Stage Departure::FindStoppedStage() const {
 
 Departure::Stage Departure::FindServingStage(Instant now, bool has_clients) {
   if (!IsNeeded()) {
-    if (now - needed_at_ < kLinger) return Stage::kHandingOver;
+    if (now - needed_at_ < (Resumes() ? kQuiet : kLinger)) return Stage::kHandingOver;
+    if (Resumes()) has_clients = now - redirected_at_ < kQuiet;
     const bool redirects = has_clients && now - member_at_ < kRedirectingMax &&
                            !Planted("departure.leaves_its_clients");
     return redirects ? Stage::kRedirecting : Stage::kHandedOver;
@@ -65,6 +73,11 @@ Departure::Stage Departure::FindServingStage(Instant now, bool has_clients) {
     return saves ? Stage::kSavesForLackOfCoordinator : Stage::kLacksCoordinator;
   }
   return Stage::kHandingOver;
+}
+
+bool Departure::Resumes() const {
+  const ServerInfo* self = map_.FindServer(self_);
+  return keeps_memory_ && self != nullptr && self->absence == PlannedAbsence::kRestart;
 }
 
 bool Departure::IsAMember() const {
@@ -92,16 +105,19 @@ bool Departure::IsExcusedFrom(const Tablet& tablet) const {
   const ServerInfo* self = map_.FindServer(self_);
   const PlannedAbsence absence = self == nullptr ? PlannedAbsence::kNone : self->absence;
   // Once it has stopped, this is asked only because the disk has failed.
-  const bool saves = (stage_ < Stage::kSaving && disk_ != nullptr && disk_->IsWorking()) ||
-                     Planted("departure.restarts_without_a_disk");
+  const bool saves =
+      (disk_ == nullptr ? keeps_memory_ : stage_ < Stage::kSaving && disk_->IsWorking()) ||
+      Planted("departure.restarts_without_a_disk");
   return absence == PlannedAbsence::kMaintenance || (absence == PlannedAbsence::kRestart && saves);
 }
 
-// An owner can install this shard in an epoch that its map does not have yet.
+// An owner can install this shard in an epoch that its map does not have yet. And a copy that it
+// has inherited may be needed in its ancestor's name.
 bool Departure::HoldsACopy() const {
   return std::ranges::any_of(kAllSlots.Each(), [this](Slot slot) {
     const Copy* copy = slots_[slot].copy.get();
-    if (copy == nullptr || copy->loaded) return false;
+    if (copy == nullptr) return false;
+    if (copy->loaded && (disk_ != nullptr || Planted("departure.drops_kept_memory"))) return false;
     const Tablet* tablet = map_.FindTablet(slot);
     return tablet == nullptr ||
            copy->installed >= (IsExcusedFrom(*tablet) ? tablet->epoch : tablet->settled);

@@ -17,8 +17,8 @@ namespace gimbal {
 // A copy is needed for as long as a tablet names the server as a member or a donor, even if the map
 // has the server down. No timeout ever gives up a needed copy. The server exits with one only if
 // nothing can take it, as when the whole cluster or a third machine is stopped, or if a stand-in
-// keeps its seat for a restart; and only once its disk has saved it. In maintenance a stand-in is
-// enough.
+// keeps its seat for a restart; and only once its disk has saved it. For a restart without a disk
+// it is enough that it keeps its memory, and in maintenance a stand-in is.
 class Departure {
  public:
   enum class Stage : uint8_t {
@@ -39,13 +39,20 @@ class Departure {
     kMayExit,
   };
 
-  // `disk` is null on a server without one.
+  struct Clients {
+    size_t connected = 0;
+    // In all.
+    uint64_t redirections = 0;
+  };
+
+  // `disk` is null on a server without one. `keeps_memory` may yet become false.
   Departure(ServerId self, const ClusterMap& map, const SlotTable& slots, const ShardDisk* disk,
-            Instant now)
+            const bool& keeps_memory, Instant now)
       : self_(self),
         map_(map),
         slots_(slots),
         disk_(disk),
+        keeps_memory_(keeps_memory),
         heard_at_(now),
         member_at_(now),
         needed_at_(now) {}
@@ -56,7 +63,7 @@ class Departure {
   void OnStopped() { stage_ = std::max(stage_, Stage::kSaving); }
   // The operator would rather lose what the disk cannot save than have the server stay.
   void OnForced() { forced_ = true; }
-  void Advance(Instant now, bool has_clients);
+  void Advance(Instant now, Clients clients);
 
   // It can change back, if the server is given a tablet again before it has stopped.
   bool MayStop() const { return stage_ >= Stage::kHandedOver; }
@@ -66,6 +73,8 @@ class Departure {
  private:
   Stage FindServingStage(Instant now, bool has_clients);
   Stage FindStoppedStage() const;
+  // Its next process will have its memory and its sockets.
+  bool Resumes() const;
   bool IsAMember() const;
   bool IsNeeded() const;
   // The tablet can do without this server's copy until it is back.
@@ -80,12 +89,15 @@ class Departure {
   const ClusterMap& map_;
   const SlotTable& slots_;
   const ShardDisk* const disk_;
+  const bool& keeps_memory_;
   Stage stage_ = Stage::kHandingOver;
   bool answered_ = false;
   bool forced_ = false;
   Instant heard_at_;
   Instant member_at_;
   Instant needed_at_;
+  uint64_t redirections_ = 0;
+  Instant redirected_at_;
   Instant next_review_;
 };
 

@@ -60,8 +60,8 @@ void AddPoint(const CommitPoint& next, std::vector<CommitPoint>& points) {
 
 Reporter::Reporter(Context& context, Tablets& tablets, const Meters& meters,
                    const Scheduler& scheduler, HotKeys& hot_keys, DelayNotes& delay_notes,
-                   ShardDisk* disk, const ServerInfo& server, uint16_t coordinators,
-                   KernelCounts* kernel)
+                   ShardDisk* disk, Inheritance& inheritance, const ServerInfo& server,
+                   uint16_t coordinators, KernelCounts* kernel)
     : context_(context),
       tablets_(tablets),
       meters_(meters),
@@ -69,6 +69,7 @@ Reporter::Reporter(Context& context, Tablets& tablets, const Meters& meters,
       hot_keys_(hot_keys),
       delay_notes_(delay_notes),
       disk_(disk),
+      inheritance_(inheritance),
       server_(server),
       coordinators_(coordinators),
       kernel_(kernel),
@@ -161,7 +162,8 @@ void Reporter::SendReport(Instant now) {
   for (const Sweep sweep : kSweeps) {
     if (swept_at_[sweep] != Instant::min()) report.swept_ago[sweep] = now - swept_at_[sweep];
   }
-  if (disk_ != nullptr) report.disk = disk_->Status();
+  report.keeps_memory = keeps_memory_;
+  report.disk = disk_ != nullptr ? disk_->Status() : inheritance_.Status();
   if (now >= next_lists_at_) {
     AddLists(report);
     lists_as_of_ = sequence_;

@@ -20,8 +20,8 @@ namespace gimbal {
 class Reporter {
  public:
   Reporter(Context& context, Tablets& tablets, const Meters& meters, const Scheduler& scheduler,
-           HotKeys& hot_keys, DelayNotes& delay_notes, ShardDisk* disk, const ServerInfo& server,
-           uint16_t coordinators, KernelCounts* kernel);
+           HotKeys& hot_keys, DelayNotes& delay_notes, ShardDisk* disk, Inheritance& inheritance,
+           const ServerInfo& server, uint16_t coordinators, KernelCounts* kernel);
 
   void OnNews() { has_news_ = true; }
   void OnSweep(Sweep sweep);
@@ -30,6 +30,7 @@ class Reporter {
     restarting_ = to_restart;
     leaving_ = has_news_ = true;
   }
+  void SayKeepsMemory(bool keeps) { keeps_memory_ = keeps; }
   void SayStopped() { has_stopped_ = has_news_ = true; }
   void Advance(Instant now);
   Instant NextDeadline() const;
@@ -55,6 +56,7 @@ class Reporter {
   DelayNotes& delay_notes_;
   // Null without one.
   ShardDisk* disk_;
+  Inheritance& inheritance_;
   const ServerInfo& server_;
   uint16_t coordinators_;
   // Null in the simulator.
@@ -64,6 +66,7 @@ class Reporter {
   bool has_news_ = true;
   bool leaving_ = false;
   bool restarting_ = false;
+  bool keeps_memory_ = false;
   bool has_stopped_ = false;
   bool said_freeing_ = false;
   Instant reported_at_;

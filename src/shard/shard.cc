@@ -26,6 +26,12 @@ bool IsForADonor(const Message& message) {
          std::holds_alternative<SizeQuery>(message) || std::holds_alternative<SpanQuery>(message);
 }
 
+std::unique_ptr<Inheritance> InheritFrom(const KeptPages& kept, Context& context,
+                                         SlotTable& slots) {
+  Loaded loaded = AdoptFromMemory(kept, context.store).value_or(Loaded{});
+  return std::make_unique<Inheritance>(context, slots, loaded);
+}
+
 }  // namespace
 
 Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPool& pool,
@@ -34,7 +40,7 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
       group_(options.group ? options.group : std::make_shared<ShardGroup>(options.server.shards)),
       started_at_(clock.Now()),
       map_follower_({options.server.id, options.index}, clock, outbox, options.coordinators),
-      store_(pool),
+      store_(pool, options.kept),
       context_{{options.server.id, options.index}, clock, outbox, pool, store_, map(), *this},
       client_memory_(pool, options.client_memory_shares.value_or(options.server.shards)),
       waitlist_(client_memory_, runner_),
@@ -42,11 +48,14 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
       tablets_(context_, options.server.shards),
       disk_(disk == nullptr
                 ? nullptr
-                : std::make_unique<ShardDisk>(context_, tablets_, options.server.name, *disk)),
+                : std::make_unique<ShardDisk>(context_, tablets_, options.server.name, *disk,
+                                              AdoptFromMemory(options.kept, store_))),
+      inheritance_(disk == nullptr ? InheritFrom(options.kept, context_, tablets_.slots())
+                                   : nullptr),
       disk_counts_(context_, disk != nullptr),
       scheduler_(clock, options.busy_poll),
       reporter_(context_, tablets_, meters_, scheduler_, group_->hot_keys(options.index),
-                *group_->node_state()->delay_notes, disk_.get(), options_.server,
+                *group_->node_state()->delay_notes, disk_.get(), inheritance(), options_.server,
                 options.coordinators, options.kernel),
       standstills_(clock,
                    [this, in_all = Duration{}](Duration length) mutable {
@@ -70,6 +79,7 @@ Shard::Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPo
   context_.deadline_now = [this] { return DeadlineNow(); };
   context_.next_page = collection::Tree::NextPage;
   if (options.scripts_are_off) commands_.TurnScriptsOff();
+  reporter_.SayKeepsMemory(options.keeps_memory);
   AddBackgroundTasks();
   group_->SetSlots(options.index, &tablets_.slots());
 }
@@ -172,7 +182,7 @@ void Shard::On(NodeId from, const MapUpdate& update) {
   }
   if (IsToldToRestart()) AskToLeave(/*to_restart=*/true);
   const bool took_part = TakesPart();
-  if (disk_ != nullptr) disk_->OnMapChanged(options_.server);
+  disk_ != nullptr ? disk_->OnMapChanged(options_.server) : inheritance_->OnMapChanged([] {});
   if (!TakesPart()) return;
   tablets_.OnMapChanged(took_part ? update.tablets : map().tablets());
   reporter_.OnMapChanged(update.tablets);
@@ -269,7 +279,20 @@ void Shard::AskToLeave(bool to_restart) {
   if (departure_) return;
   reporter_.SayLeaving(to_restart);
   departure_.emplace(options_.server.id, map(), tablets_.slots(), disk_.get(),
-                     context_.clock.Now());
+                     options_.keeps_memory, context_.clock.Now());
+}
+
+void Shard::ForgoMemory() {
+  options_.keeps_memory = false;
+  reporter_.SayKeepsMemory(false);
+  reporter_.OnNews();
+}
+
+KeptPages Shard::LeaveInMemory() {
+  CHECK(stopped_);
+  const std::optional<ClosedStream> stream = disk_ == nullptr ? std::nullopt : disk_->AsClosed();
+  if (disk_ != nullptr && !stream) return {};
+  return gimbal::LeaveInMemory(context_, tablets_.slots(), inheritance(), stream);
 }
 
 void Shard::StopToLeave() {
@@ -341,7 +364,12 @@ void Shard::Advance() {
   overdue_reads_.Advance(now);
   tablets_.key_puller().EndGlimpses(/*requests_are_queued=*/run_queue_.HasAny());
   disk_counts_.Flush();
-  if (disk_ != nullptr) disk_->Advance(now);
+  if (disk_ != nullptr) {
+    const bool was_closed = disk_->IsClosed();
+    disk_->Advance(now);
+    // It will not stay for the next report.
+    if (keeps_memory() && IsToldToRestart() && disk_->IsClosed() && !was_closed) reporter_.OnNews();
+  }
   sweep_responder_.Advance(now);
   map_follower_.Advance(now);
   map_confirmer_.Advance(now);
@@ -351,7 +379,9 @@ void Shard::Advance() {
   if (!services_.with_passages.empty()) CloseIdlePassages(now);
   // A client whose write was passed on would send it again if it got no reply.
   if (departure_ && (!stopped_ || services_.with_passages.empty())) {
-    departure_->Advance(now, /*has_clients=*/services_.sessions > 0);
+    const RequestCounts::Errors& errors = commands_.counts().errors();
+    const auto moved = errors.find("MOVED");
+    departure_->Advance(now, {services_.sessions, moved == errors.end() ? 0 : moved->second});
   }
   forwarder_.Flush();
 }

@@ -58,6 +58,10 @@ struct ShardOptions {
   KernelCounts* kernel = nullptr;
   // It is assured of one of this many parts of the memory for clients; by default, the shards.
   std::optional<size_t> client_memory_shares;
+  // What the last process left to this shard, if anything.
+  KeptPages kept;
+  // If it is restarted, the driver will pass on what LeaveInMemory() returns.
+  bool keeps_memory = false;
 };
 
 // Everything that one thread of a server does, without the I/O. A turn of its loop is
@@ -66,7 +70,7 @@ struct ShardOptions {
 // NextDeadline(). Other threads may read its records at any time: see SharedReader.
 class Shard : private TabletEvents, private NodeView {
  public:
-  // With a disk, this loads it.
+  // This adopts the memory that was kept, or else loads the disk if there is one.
   Shard(const ShardOptions& options, Clock& clock, Outbox& outbox, MemoryPool& pool,
         const ShardDisk::Setup* disk = nullptr);
   Shard(const Shard&) = delete;
@@ -106,6 +110,12 @@ class Shard : private TabletEvents, private NodeView {
   bool IsShuttingDown() const;
   // The map says so. It leaves by itself then, and its process should start again.
   bool IsToldToRestart() const { return is_told_to_restart_; }
+  // Takes back ShardOptions::keeps_memory, so its departure may no longer let it stop.
+  void ForgoMemory();
+  bool keeps_memory() const { return options_.keeps_memory; }
+  // Once it has stopped, and its disk is closed. Afterwards it may only be destroyed.
+  KeptPages LeaveInMemory();
+  Inheritance& inheritance() { return disk_ != nullptr ? disk_->inheritance() : *inheritance_; }
   // Null without one.
   ShardDisk* disk() { return disk_.get(); }
 
@@ -127,7 +137,9 @@ class Shard : private TabletEvents, private NodeView {
 
  private:
   bool IsReady() const;
-  bool TakesPart() const { return !stopped_ && (disk_ == nullptr || !disk_->AwaitsMap()); }
+  bool TakesPart() const {
+    return !stopped_ && !(disk_ != nullptr ? disk_->AwaitsMap() : inheritance_->AwaitsMap());
+  }
   // It has stopped for good, but its disk has failed. Others may still copy from it.
   bool CannotSave() const;
   bool FollowsTheMap() const;
@@ -214,6 +226,8 @@ class Shard : private TabletEvents, private NodeView {
   Tablets tablets_;
   feed::ChangeLog change_log_{context_, tablets_.slots(), options_.server.shards};
   std::unique_ptr<ShardDisk> disk_;
+  // Null with a disk, which has its own.
+  std::unique_ptr<Inheritance> inheritance_;
   DiskCounts disk_counts_;
   Meters meters_;
   Scheduler scheduler_;

@@ -39,7 +39,7 @@ SlotStore::SlotStore(Store& store, Account account, SlotLatch& latch)
 
 SlotStore::~SlotStore() {
   if (store_ != nullptr) store_->Forget(*this);
-  while (FreeSome()) {
+  while (!account_.arena().HasLeft() && FreeSome()) {
   }
 }
 

@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "store/index/slot_index.h"
+#include "store/kept_slot.h"
 #include "store/log/gather_list.h"
 #include "store/log/slot_log.h"
 #include "store/memory/account.h"
@@ -145,12 +146,19 @@ class SlotStore {
   // Of the records that Scan() would visit. The parts add up to the whole.
   DigestPart DigestOfPart(uint32_t hash_from, size_t count) const;
 
+  // For Store::Leave(). No other thread may be reading its records.
+  KeptSlot Describe(Slot slot);
+
  private:
   friend class SlotBuilder;
   friend class SlotSnapshots;
   friend class Store;
 
   SlotStore(Store& store, Account account, SlotLatch& latch);
+
+  void Adopt(const KeptSlot& kept);
+  bool HashesAsItsIndexDid() const;
+  void RebuildIndex(const KeptSlot& kept);
 
   IndexEntry* Lookup(const Key& key, uint32_t hash) const;
   bool ListByHash(uint64_t& position, size_t bytes_max, GatherList& list) const;

@@ -56,10 +56,10 @@ constexpr size_t kCostOfCleaningASlot = 16;
 
 }  // namespace
 
-Store::Store(MemoryPool& pool)
+Store::Store(MemoryPool& pool, const KeptPages& kept)
     : pool_(pool),
       negligible_bytes_(std::min(pool.Budget() / kNegligibleBudgetShare, kNegligibleBytesMax)),
-      arena_(pool) {}
+      arena_(pool, kept) {}
 
 std::unique_ptr<SlotStore> Store::Create(Slot of) {
   std::unique_ptr<SlotStore> slot = CreateUnlisted(of);

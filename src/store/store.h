@@ -21,7 +21,8 @@ namespace gimbal {
 // It must outlive them.
 class Store {
  public:
-  explicit Store(MemoryPool& pool);
+  // With kept pages, Adopt() must come before anything is stored.
+  explicit Store(MemoryPool& pool, const KeptPages& kept = {});
   ~Store() { pool_.garbage_ -= garbage_published_; }
 
   // Slots that are made from now on hash their keys with that cluster's secret. The secret is
@@ -39,6 +40,13 @@ class Store {
   void SetLatches(std::function<SlotLatch&(Slot)> latch_of) {
     arena_.SetLatches(std::move(latch_of));
   }
+
+  // Leaves its pages to the next process, with `notes` that describe the slots to keep. From then
+  // on it and its slots may only be destroyed, which changes none of their bytes.
+  KeptPages Leave(std::string_view notes);
+  // Takes those slots over, in that order, and frees the rest of the pages, the notes included.
+  // Returns none if they cannot have been described from these pages.
+  std::vector<std::unique_ptr<SlotStore>> Adopt(std::span<const KeptSlot* const> kept);
 
   // Frees the slot a little at a time, in Work().
   void Discard(std::unique_ptr<SlotStore> slot);

@@ -118,10 +118,12 @@ struct Report {
   bool has_stopped = false;
   // In the last second it has sent some of a handover's log, or of what queues ahead of one.
   bool carries_a_handover = false;
+  // If it is restarted, its next process will find its copies in memory.
+  bool keeps_memory = false;
   GIMBAL_FIELDS(sequence, server, cluster, map_version, silent, replicas, memory_used, records,
                 freeing, disk, leaving, interval, swept_ago, memory_committed, copy_sizes,
                 ahead_of_its_map, lists_as_of, apart, clock_ahead, coordinators_reached, restarting,
-                memory_overhead, pulled_in_vain_for, has_stopped, carries_a_handover)
+                memory_overhead, pulled_in_vain_for, has_stopped, carries_a_handover, keeps_memory)
 };
 
 struct SlotLoad {

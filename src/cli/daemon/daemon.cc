@@ -5,6 +5,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <systemd/sd-daemon.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <utility>
@@ -104,25 +105,24 @@ bool HandleSignals(const SignalHandlers& handlers) {
   const sigset_t signals = HandledSignals();
   const timespec gap{.tv_nsec = Duration(5ms).count()};
   bool signalled = false;
-  const auto starts_again = [&] { return !signalled && handlers.is_told_to_restart(); };
   sd_notify(0, "READY=1");
   for (bool leaving = false; !leaving || !handlers.has_left();) {
-    if (leaving && !starts_again()) AskForTimeToStop();
+    if (leaving && !handlers.starts_again()) AskForTimeToStop();
     siginfo_t details{};
     const int signal = sigtimedwait(&signals, &details, leaving ? &gap : nullptr);
     if (signal == SIGHUP) {
       LogReload(handlers.reload());
     } else if (signal > 0) {
-      if (details.si_code != SI_QUEUE && std::exchange(signalled, true)) {
+      const LeaveOrder order{signal, details.si_code == SI_QUEUE, details.si_pid == getppid()};
+      if (!order.is_own && std::exchange(signalled, true)) {
         spdlog::warn("stopping at once");
-        break;
+        return false;
       }
-      if (std::exchange(leaving, true)) continue;
-      spdlog::info("stopping on SIG{}", sigabbrev_np(signal));
-      handlers.leave(signal == SIGUSR2);
+      if (!leaving) spdlog::info("stopping on SIG{}", sigabbrev_np(signal));
+      if (!std::exchange(leaving, true) || !order.is_own) handlers.leave(order);
     }
   }
-  return starts_again();
+  return true;
 }
 
 }  // namespace gimbal

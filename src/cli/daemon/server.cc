@@ -6,6 +6,7 @@
 #include "cli/credential_flags.h"
 #include "cli/daemon/daemon.h"
 #include "cli/daemon/invocation.h"
+#include "cli/daemon/succession.h"
 #include "cli/flags.h"
 #include "cli/subcommand.h"
 #include "node/server/cpus.h"
@@ -27,20 +28,9 @@ Endpoint GatewayAddressIn(const std::string& text) {
   return *endpoint;
 }
 
-// Returns whether the process must start itself again.
-absl::StatusOr<bool> Serve(const ServerOptions& options) {
-  BeginDaemon(options.identity.name);
-  const auto started = Server::Start(options);
-  if (!started.ok()) return started.status();
-  Server& server = **started;
-  return HandleSignals({.reload = [&] { return server.ReloadCredentials(); },
-                        .leave = [&](bool to_restart) { server.Leave(to_restart); },
-                        .has_left = [&] { return server.HasLeft(); },
-                        .is_told_to_restart = [&] { return server.IsToldToRestart(); }});
-}
-
-absl::Status Run(ServerOptions options) {
+absl::Status Run(ServerOptions options, const std::optional<std::string>& terms) {
   Invocation invocation;
+  PassedFiles files = Invocation::TakePassedFiles();
   const auto budget = ChooseMemoryBudget(options.memory_bytes, MachineMemory::Read());
   if (!budget.ok()) return budget.status();
   options.memory_bytes = *budget;
@@ -48,12 +38,18 @@ absl::Status Run(ServerOptions options) {
     options.threads = options.cpus.empty() ? DefaultThreads() : options.cpus.size();
   }
   if (absl::Status fits = CheckAddressSpace(*budget, options.threads); !fits.ok()) return fits;
+  if (terms) {
+    const bool accepts = AcceptsTerms(*terms, options.OwnerOfMemory(), *budget);
+    return accepts ? options.Check() : absl::FailedPreconditionError("it would not");
+  }
   auto witness = Witness::Start(options.threads, options.CoordinatorsPeerPorts(),
-                                options.identity.credentials);
+                                options.identity.credentials, [&] { files = {}; });
   if (!witness.ok()) return witness.status();
   options.witness = *std::move(witness);
-  const absl::StatusOr<bool> starts_again = Serve(options);
-  return starts_again.value_or(false) ? invocation.Repeat() : starts_again.status();
+  BeginDaemon(options.identity.name);
+  auto server = Server::Start(options, std::move(files));
+  if (!server.ok()) return server.status();
+  return ServeAndPassOn(*std::move(server), options, invocation);
 }
 
 Action Define(CLI::App& app) {
@@ -110,17 +106,21 @@ Action Define(CLI::App& app) {
                                                                           {"off", BusyPoll::kOff}})
                       .description(""))
       ->type_name("auto|on|off");
+  // Only a server that is about to restart runs this.
+  auto terms = std::make_shared<std::optional<std::string>>();
+  app.add_option(kWouldAdoptFlag, *terms)->group("");
   app.footer(
       "It uses the ports from --port to --port + 2 * threads + 1. Cluster clients start at\n"
       "--port, and plain ones use --gateway-port.\n"
       "/metrics, /healthz, /servingz and /readyz are at --port + 2 * threads.\n\n"
       "On SIGTERM it serves until other servers have its data, and then exits. A second signal\n"
       "stops it at once. If you will start it again at once, send SIGUSR2: its data then stays\n"
-      "in its --data-dir. SIGHUP reloads its users, token and certificates.\n\n"
+      "in its --data-dir or, under systemd, in memory. SIGHUP reloads its users, token and\n"
+      "certificates.\n\n"
       "Examples:\n"
       "  gimbal server --name s1 --port 7000 --coordinators 127.0.0.1:7400 --memory 8G\n"
       "  gimbal server --config /etc/gimbal/server.conf");
-  return [options] { return Run(*options); };
+  return [options, terms] { return Run(*options, *terms); };
 }
 
 const Subcommand kServer("server", "Run a server, which holds data and answers clients", Define);

@@ -14,18 +14,21 @@ namespace {
 
 // From the last one until the server has joined.
 constexpr Duration kLoadNoticeLasts = 1s;
+// Memory is gone if the machine is, so it is waited for only about as long as a repair takes.
+constexpr Duration kKeptMemoryWait = 10s;
 
 WallMs TimeToRestart(const Context& context, ServerId id) {
   const Reports::Server* server = context.reports.Find(id);
   return static_cast<WallMs>(TimeToRestartWith(server == nullptr ? 0 : server->memory_used) / 1ms);
 }
 
-// Its disk has its last state, or may yet get it. One that this coordinator has never heard is
-// judged by FellSilentUnsaved().
+// Its disk or its memory has its last state, or may yet get it. One that this coordinator has never
+// heard is judged by FellSilentUnsaved().
 bool KeepsItsState(const Context& context, ServerId id) {
   const auto saves = [&](const Reports::Shard& shard) {
     const DiskStatus& disk = shard.report.disk;
-    if (disk.state != DiskState::kOpen) return disk.state == DiskState::kClosed;
+    if (disk.state == DiskState::kNone) return shard.report.keeps_memory;
+    if (disk.state == DiskState::kClosed) return true;
     return context.map().IsLive(id) ? !disk.trouble.starts_with(kDiskIsFailing)
                                     : disk.trouble.empty();
   };
@@ -35,8 +38,9 @@ bool KeepsItsState(const Context& context, ServerId id) {
 
 // A machine that loses its power leaves no witness.
 bool FellSilentUnsaved(const Context& context, ServerId id) {
-  const auto is_open = [](const Reports::Shard& shard) {
-    return shard.report.disk.state == DiskState::kOpen;
+  const auto is_open = [&](const Reports::Shard& shard) {
+    return shard.report.disk.state == DiskState::kOpen ||
+           (shard.report.keeps_memory && context.reports.Unheard(id) > kKeptMemoryWait);
   };
   const Reports::Server* server = context.reports.Find(id);
   return !context.reports.Hears(id) && !context.HasSaved(id) &&
@@ -231,7 +235,7 @@ bool IsExcused(const Context& context, ServerId id) {
   if (server.absence == PlannedAbsence::kNone && !is_reloading) return false;
   const ServerInfo& present = *context.FindByName(server.name);
   if (present.id != id && present.state != ServerState::kDown) return false;
-  // A restart is none of the two crashes only if a disk will have the server's exact last state.
+  // A restart is none of the two crashes only if the server's exact last state is kept.
   return is_reloading || server.absence == PlannedAbsence::kMaintenance ||
          ((!server.has_died || Planted("absence.excuses_a_crash")) &&
           (KeepsItsState(context, id) || Planted("departure.restarts_without_a_disk")));

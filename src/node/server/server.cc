@@ -24,11 +24,13 @@ namespace {
 constexpr size_t kHttpThreads = 4;
 
 // A server that was killed may keep its ports until it has given all its memory back.
-absl::Status AwaitPredecessor(const ServerOptions& options) {
+absl::Status AwaitPredecessor(const ServerOptions& options, const PassedFiles& inherited) {
   const auto deadline = std::chrono::steady_clock::now() + 5s;
   std::vector<uint16_t> ports(ServerPortCount(options.threads));
   std::iota(ports.begin(), ports.end(), options.identity.port);
   if (options.gateway.port != 0) ports.push_back(options.gateway.port);
+  std::erase_if(ports,
+                [&](uint16_t port) { return inherited.HasListener(options.identity.Bound(port)); });
   for (size_t i = 0; i < ports.size();) {
     absl::Status status = Socket::Listen(options.identity.Bound(ports[i])).status();
     if (!absl::IsAlreadyExists(status)) {
@@ -81,11 +83,50 @@ void MoveToCpu(int cpu) {
   sched_setaffinity(0, sizeof only, &only);
 }
 
+// Takes the ports at which clients and probes come, over from the last process if that passed them
+// on.
+struct Ports {
+  absl::StatusOr<Socket> Bind(uint16_t port) {
+    const Endpoint at = identity.Bound(port);
+    std::optional<Socket> passed = inherited.TakeListener(at);
+    absl::StatusOr<Socket> socket = passed ? *std::move(passed) : Socket::Bind(at);
+    if (socket.ok()) taken.AddListener(at, *socket);
+    return socket;
+  }
+
+  const Identity& identity;
+  PassedFiles inherited;
+  PassedFiles taken{};
+};
+
+// Only those that it will take: any other might be in the way of a port that it is to bind.
+PassedFiles ListenersFor(const ServerOptions& options, PassedFiles files) {
+  PassedFiles wanted;
+  const auto keep = [&](uint16_t port) {
+    const Endpoint at = options.identity.Bound(port);
+    if (const std::optional<Socket> listener = files.TakeListener(at))
+      wanted.AddListener(at, *listener);
+  };
+  // The last is for bulk data.
+  for (int i = 0; i + 1 < ServerPortCount(options.threads); ++i) keep(options.identity.port + i);
+  keep(options.gateway.port);
+  return wanted;
+}
+
+bool CanKeepMemory(const ServerOptions& options) {
+  const std::string why_not = MemoryPool::WhyNotShared(options.memory_bytes);
+  if (why_not.empty()) return true;
+  spdlog::info("a restart will {}, since its memory cannot outlive the process: {}",
+               options.data_dir.empty() ? "copy its data" : "load its disk", why_not);
+  return false;
+}
+
 absl::StatusOr<ShardThread::Setup> PrepareShard(const ServerOptions& options,
-                                                const ServerInfo& info, uint16_t index) {
-  auto clients = Socket::Bind(options.identity.Bound(info.ClientPort(index)));
+                                                const ServerInfo& info, uint16_t index,
+                                                Ports& ports) {
+  auto clients = ports.Bind(info.ClientPort(index));
   if (!clients.ok()) return clients.status();
-  auto peers = Socket::Bind(options.identity.Bound(info.PeerPort(index)));
+  auto peers = ports.Bind(info.PeerPort(index));
   if (!peers.ok()) return peers.status();
 
   const std::vector<Endpoint> coordinators = options.CoordinatorsPeerPorts();
@@ -99,6 +140,30 @@ absl::StatusOr<ShardThread::Setup> PrepareShard(const ServerOptions& options,
       .listeners = {.primary = *std::move(clients), .backup = *std::move(peers)},
       .coordinators = coordinators,
       .witness = options.witness};
+}
+
+absl::StatusOr<std::vector<ShardThread::Setup>> PrepareShards(const ServerOptions& options,
+                                                              const ServerInfo& info,
+                                                              SpareCore spare, Ports& ports) {
+  std::vector<ShardThread::Setup> setups;
+  const auto group = std::make_shared<ShardGroup>(info.shards);
+  group->node_state()->peer_secret = options.identity.credentials.peer_secret;
+  group->node_state()->measure_process = MeasureProcess;
+  const auto spread = std::make_shared<ClientSpread>(info.shards);
+  for (uint16_t index = 0; index < info.shards; ++index) {
+    auto setup = PrepareShard(options, info, index, ports);
+    if (!setup.ok()) return setup.status();
+    setup->shard.group = group;
+    if (options.gateway.port != 0) {
+      setup->shard.client_memory_shares = ServerGateway::MemorySharesOfShards(info.shards);
+    }
+    setup->listeners.spread = spread;
+    // Shards that polled on every core would leave none for the threads that fault memory in.
+    const bool must_sleep = options.busy_poll == BusyPoll::kAuto && spare == SpareCore::kNone;
+    setup->shard.busy_poll = must_sleep ? BusyPoll::kOff : options.busy_poll;
+    setups.push_back(*std::move(setup));
+  }
+  return setups;
 }
 
 // Shakes hands with itself, as a client would that trusts the same authority and dials `host`.
@@ -175,14 +240,25 @@ std::vector<Endpoint> ServerOptions::CoordinatorsPeerPorts() const {
   return all;
 }
 
-absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& options) {
-  absl::Status valid = options.identity.Check(ServerPortCount(options.threads));
-  valid.Update(CheckCpus(options));
-  valid.Update(options.gateway.Check(options.identity, ServerPortCount(options.threads)));
-  valid.Update(CheckNameInCertificate(options.identity));
-  if (!valid.ok()) return valid;
+absl::Status ServerOptions::Check() const {
+  absl::Status valid = identity.Check(ServerPortCount(threads));
+  valid.Update(CheckCpus(*this));
+  valid.Update(gateway.Check(identity, ServerPortCount(threads)));
+  valid.Update(CheckNameInCertificate(identity));
+  return valid;
+}
+
+absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& options,
+                                                      PassedFiles inherited) {
+  if (absl::Status valid = options.Check(); !valid.ok()) return valid;
+  KeptMemory kept = TakeMemoryOver(options.OwnerOfMemory(), options.memory_bytes, inherited);
+  // A load can take minutes, and a client that is refused meanwhile asks elsewhere.
+  if (!options.data_dir.empty() && std::ranges::count(kept, size_t{0}, &KeptPages::top) > 0)
+    inherited = {};
+  Ports ports{options.identity, ListenersFor(options, std::exchange(inherited, {}))};
+  const bool keeps_memory = CanKeepMemory(options);
   KeyedHash::SetSecret({DrawIncarnation(), DrawIncarnation()});
-  if (absl::Status free = AwaitPredecessor(options); !free.ok()) return free;
+  if (absl::Status free = AwaitPredecessor(options, ports.inherited); !free.ok()) return free;
   const SpareCore spare = FindSpareCore(options);
   if (spare == SpareCore::kNone) {
     spdlog::info("the shards leave no core to spare, so moves will be slower");
@@ -195,26 +271,16 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   const ServerInfo info = NewIncarnation(options);
   // Every port is taken before any shard speaks: a second copy of a running server must fail
   // without the coordinator taking it for a restart.
-  std::vector<ShardThread::Setup> setups;
-  const auto group = std::make_shared<ShardGroup>(info.shards);
-  group->node_state()->peer_secret = options.identity.credentials.peer_secret;
-  group->node_state()->measure_process = MeasureProcess;
-  const auto spread = std::make_shared<ClientSpread>(info.shards);
-  for (uint16_t index = 0; index < info.shards; ++index) {
-    auto setup = PrepareShard(options, info, index);
-    if (!setup.ok()) return setup.status();
-    setup->shard.group = group;
-    if (options.gateway.port != 0) {
-      setup->shard.client_memory_shares = ServerGateway::MemorySharesOfShards(info.shards);
-    }
-    setup->listeners.spread = spread;
-    // Shards that polled on every core would leave none for the threads that fault memory in.
-    const bool must_sleep = options.busy_poll == BusyPoll::kAuto && spare == SpareCore::kNone;
-    setup->shard.busy_poll = must_sleep ? BusyPoll::kOff : options.busy_poll;
-    setups.push_back(*std::move(setup));
+  auto prepared = PrepareShards(options, info, spare, ports);
+  if (!prepared.ok()) return prepared.status();
+  std::vector<ShardThread::Setup> setups = *std::move(prepared);
+  for (ShardThread::Setup& setup : setups) {
+    setup.shard.kept = std::move(kept[setup.shard.index]);
+    setup.shard.keeps_memory = keeps_memory;
   }
-  auto http = HttpServer::Listen(options.identity, info.HttpPort(), kHttpThreads);
+  auto http = ports.Bind(info.HttpPort());
   if (!http.ok()) return http.status();
+  if (!http->StartListening()) return absl::ErrnoToStatus(errno, "cannot listen for probes");
 
   auto bulk = Socket::Listen(options.identity.Bound(info.BulkPort()));
   if (!bulk.ok()) return bulk.status();
@@ -222,20 +288,22 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   spdlog::info("serving at {}:{} as incarnation {:016x}: {} threads, {} MiB, {} descriptors",
                info.host, info.port, static_cast<uint64_t>(info.id), info.shards,
                info.memory_budget >> 20, descriptors);
-  auto server = std::make_unique<Server>(
-      info, *std::move(bulk), options.identity.credentials.ForPeers(), spare, spare_cores);
+  auto server =
+      std::make_unique<Server>(info, *std::move(bulk), options.identity.credentials.ForPeers(),
+                               spare, spare_cores, keeps_memory);
   if (absl::Status opened = server->OpenDisks(options.data_dir, setups); !opened.ok()) {
     return opened;
   }
   std::optional<Socket> gateway_port;
   if (options.gateway.port != 0) {
-    auto bound = Socket::Bind(options.identity.Bound(options.gateway.port));
+    auto bound = ports.Bind(options.gateway.port);
     if (!bound.ok()) return bound.status();
     gateway_port = *std::move(bound);
   }
   server->gateway_ = std::make_unique<ServerGateway>(
       options.gateway, spare, std::move(gateway_port), info, options.identity.credentials,
-      *group->node_state(), spread, server->pool_, server->handshaker_);
+      *setups.front().shard.group->node_state(), setups.front().listeners.spread, server->pool_,
+      server->handshaker_);
   setups.front().on_map = std::bind_front(&ServerGateway::FollowMap, server->gateway_.get());
   for (ShardThread::Setup& setup : setups) {
     setup.gateway = server->gateway_->GuestOf(setup.shard.index);
@@ -243,7 +311,8 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
   }
   server->credentials_ = options.identity.credentials;
   server->host_ = info.AddressForClients().host;
-  server->http_ = *std::move(http);
+  if (keeps_memory) server->listeners_ = std::move(ports.taken);
+  server->http_ = std::make_unique<HttpServer>(options.identity, *std::move(http), kHttpThreads);
   AddMonitorRoutes(*server->http_, std::bind_front(&Server::CheckUp, server.get(), info.name));
   server->http_->Start();
   server->announcer_ = AnnounceLoading(options, info);
@@ -293,10 +362,13 @@ absl::Status Server::StartShards(std::vector<ShardThread::Setup> setups,
 }
 
 Server::Server(const ServerInfo& info, Socket bulk_listener, const PeerSecurity& security,
-               SpareCore spare, size_t spare_cores)
-    : pool_(info.memory_budget, MemoryPool::Backing::kMapped, PagingWith(spare)),
+               SpareCore spare, size_t spare_cores, bool keeps_memory)
+    : pool_(info.memory_budget,
+            keeps_memory ? MemoryPool::Backing::kShared : MemoryPool::Backing::kMapped,
+            PagingWith(spare)),
       relay_(info, std::move(bulk_listener), security, resolver_, spare),
-      handshaker_(security.tls, spare_cores, pool_) {}
+      handshaker_(security.tls, spare_cores, pool_),
+      keeps_memory_(keeps_memory) {}
 
 absl::StatusOr<Checkup> Server::CheckUp(const std::string& name) const {
   if (!loaded_) return CheckUpServer(name, pool_, {});
@@ -338,8 +410,29 @@ bool Server::IsToldToRestart() const {
   return std::ranges::any_of(shards_, &ShardThread::IsToldToRestart);
 }
 
+bool Server::ForgoMemory() {
+  if (stopped_ && keeps_memory_ && data_dir_.shard_folders.empty()) return false;
+  keeps_memory_ = false;
+  listeners_ = {};
+  for (const auto& shard : shards_) shard->ForgoMemory();
+  return true;
+}
+
+// It may grow until it stops.
+uint64_t Server::BudgetNeeded() const {
+  return std::min(pool_.Budget(), pool_.Used() + pool_.Used() / 8 + 64 * kMiB);
+}
+
+std::pair<KeptMemory, PassedFiles> Server::PassOn() {
+  StopThreads(/*leaves_memory=*/true);
+  KeptMemory memory;
+  for (const auto& shard : shards_) memory.push_back(shard->kept());
+  return {std::move(memory), std::move(listeners_)};
+}
+
 bool Server::HasLeft() {
-  if (!stopped_ && std::ranges::all_of(shards_, &ShardThread::MayStop)) {
+  const auto may_stop = [this](const auto& shard) { return shard->MayStop(keeps_memory_); };
+  if (!stopped_ && std::ranges::all_of(shards_, may_stop)) {
     stopped_ = true;
     for (const auto& shard : shards_) shard->StopToLeave();
     if (gateway_ != nullptr) gateway_->port().HandOver();
@@ -348,14 +441,18 @@ bool Server::HasLeft() {
          (gateway_ == nullptr || gateway_->port().HasLeft());
 }
 
-Server::~Server() {
+bool Server::StopThreads(bool leaves_memory) {
   http_.reset();
   if (gateway_ != nullptr) gateway_->port().Stop();
   relay_.StopThread();
-  for (const auto& shard : shards_) shard->Stop();
+  for (const auto& shard : shards_) shard->Stop(leaves_memory);
   bool saved = loaded_;
   for (const auto& shard : shards_) saved = shard->AwaitEnd() && saved;
-  if (saved) spdlog::info(kSavedEverything);
+  return saved;
+}
+
+Server::~Server() {
+  if (StopThreads(/*leaves_memory=*/false)) spdlog::info(kSavedEverything);
 }
 
 }  // namespace gimbal

@@ -15,6 +15,7 @@
 #include "node/server/bulk_relay.h"
 #include "node/server/cpus.h"
 #include "node/server/data_dir.h"
+#include "node/server/kept_memory.h"
 #include "node/server/server_gateway.h"
 #include "node/server/shard_thread.h"
 #include "store/memory/memory_pool.h"
@@ -39,7 +40,10 @@ struct ServerOptions {
   // Without one, its death is noticed only by its silence.
   std::shared_ptr<Witness> witness;
 
+  // As far as that can be done without taking a port or a folder.
+  absl::Status Check() const;
   std::vector<Endpoint> CoordinatorsPeerPorts() const;
+  MemoryOwner OwnerOfMemory() const { return {identity.name, threads, data_dir}; }
 };
 
 // How many ports a server may use, from its --port up.
@@ -51,10 +55,11 @@ inline constexpr std::string_view kSavedEverything = "it has saved everything, a
 // A running server: a new incarnation, which serves until it is destroyed.
 class Server {
  public:
-  static absl::StatusOr<std::unique_ptr<Server>> Start(const ServerOptions& options);
+  static absl::StatusOr<std::unique_ptr<Server>> Start(const ServerOptions& options,
+                                                       PassedFiles inherited = {});
 
   Server(const ServerInfo& info, Socket bulk_listener, const PeerSecurity& security,
-         SpareCore spare, size_t spare_cores);
+         SpareCore spare, size_t spare_cores, bool keeps_memory);
   ~Server();
 
   // See Credentials::Reload(). When it returns, every shard has the new users.
@@ -67,10 +72,22 @@ class Server {
   // By `gimbal restart`, or because it has announced a restart.
   bool IsToldToRestart() const;
 
+  // While it keeps its memory, a restart need not wait for other servers to copy it.
+  bool keeps_memory() const { return keeps_memory_; }
+  // Returns false if it is too late for that: it has stopped, and has no disk for its copies.
+  bool ForgoMemory();
+  // The least --memory with which the next process could take it over.
+  uint64_t BudgetNeeded() const;
+  size_t CountFilesToPassOn() const { return shards_.size() + listeners_.by_name.size(); }
+  // Once it has left, and still keeps its memory. Afterwards it may only be destroyed.
+  std::pair<KeptMemory, PassedFiles> PassOn();
+
  private:
   absl::Status OpenDisks(const std::string& path, std::span<ShardThread::Setup> setups);
   // Fails if some shard could not load its folder.
   absl::Status StartShards(std::vector<ShardThread::Setup> setups, const std::vector<int>& cpus);
+  // Returns whether the shards' disks have all of their last state.
+  bool StopThreads(bool leaves_memory);
   absl::StatusOr<Checkup> CheckUp(const std::string& name) const;
 
   Credentials credentials_;
@@ -86,6 +103,9 @@ class Server {
   // From then on the HTTP threads may look at `shards_`.
   std::atomic<bool> loaded_ = false;
   bool stopped_ = false;
+  bool keeps_memory_;
+  // Clients that connect between two processes then wait, instead of being refused.
+  PassedFiles listeners_;
   std::unique_ptr<HttpServer> http_;
   // It may still be looking a name up when the load has ended.
   std::jthread announcer_;

@@ -18,6 +18,8 @@ namespace {
 // Bulk data that has arrived takes memory until it is merged.
 constexpr int kBulkShares = 4;
 
+constexpr Duration kTimeToReport = 20ms;
+
 // Between two polls that find nothing, for a microsecond or two. It leaves the CPU to whoever waits
 // for it, and the core to its other hardware thread.
 void PauseBetweenPolls() {
@@ -98,6 +100,10 @@ void ShardThread::AskToLeave(bool to_restart) {
   loop_.Post([this, to_restart] { shard_.AskToLeave(to_restart); });
 }
 
+void ShardThread::ForgoMemory() {
+  loop_.Post([this] { shard_.ForgoMemory(); });
+}
+
 void ShardThread::StopToLeave() {
   loop_.Post([this] { shard_.StopToLeave(); });
 }
@@ -106,13 +112,14 @@ void ShardThread::FollowDeparture() {
   const Departure& departure = *shard_.departure();
   is_told_to_restart_ = shard_.IsToldToRestart();
   if (is_told_to_restart_) StopTheProcess("it is being restarted");
+  may_stop_ = departure.MayStop();
+  keeps_memory_ = shard_.keeps_memory();
   if (std::exchange(stage_logged_, departure.stage()) == departure.stage()) return;
   if (departure.stage() == Departure::Stage::kCannotSave) {
     spdlog::error("leaving: shard {}: {}", shard_.id().shard, Describe(departure.stage()));
   } else if (shard_.id().shard == 0 && departure.stage() < Departure::Stage::kSaving) {
     spdlog::info("leaving: {}", Describe(departure.stage()));
   }
-  may_stop_ = departure.MayStop();
   may_exit_ = departure.MayExit();
   if (shard_.IsShuttingDown()) StopTheProcess("the cluster is shutting down");
 }
@@ -121,8 +128,11 @@ void ShardThread::SetUsers(Users users) {
   loop_.Post([this, users = std::move(users)] { shard_.SetUsers(users); });
 }
 
-void ShardThread::Stop() {
-  loop_.Post([this] { stopping_ = true; });
+void ShardThread::Stop(bool leaves_memory) {
+  loop_.Post([this, leaves_memory] {
+    stopping_ = true;
+    leaves_memory_ |= leaves_memory;
+  });
 }
 
 std::future<Vitals> ShardThread::AskForVitals() {
@@ -140,7 +150,8 @@ void ShardThread::Run(uint16_t index, const std::shared_ptr<Witness>& witness) {
   if (!runs_) return;
   if (witness) witness->Enter(index);
   pthread_setname_np(pthread_self(), fmt::format("shard-{}", index).c_str());
-  if (disk_ != nullptr) LogLoad(index, shard_.disk()->Status(), clock_.Now() - began_);
+  LogLoad(index, disk_ != nullptr ? shard_.disk()->Status() : shard_.inheritance().Status(),
+          clock_.Now() - began_);
   shard_.scheduler().Add(
       {.shares = kBulkShares,
        .has_work = [this] { return bulk_.HasWork(clock_, shard_.scheduler().IsPolling()); },
@@ -160,6 +171,7 @@ void ShardThread::Run(uint16_t index, const std::shared_ptr<Witness>& witness) {
   shard_.inbox().Close();
   shard_.Stop();
   if (disk_ != nullptr) CloseDisk();
+  if (leaves_memory_) kept_ = shard_.LeaveInMemory();
   if (witness) witness->Leave(index);
 }
 
@@ -167,8 +179,11 @@ void ShardThread::CloseDisk() {
   const ShardDisk& disk = *shard_.disk();
   while (!disk.IsClosed() && !disk.HasGivenUp()) Turn();
   if (!disk.IsClosed()) spdlog::error("stopping without having saved everything");
-  // `gimbal shutdown` learns the outcome from a report.
-  for (const Instant until = clock_.Now() + 2 * kReportInterval; clock_.Now() < until;) Turn();
+  // The coordinator learns the outcome from a report, which one that keeps its memory sends at
+  // once.
+  const Instant until = clock_.Now() + (leaves_memory_ ? kTimeToReport : 2 * kReportInterval);
+  link_tick_.Set(until);
+  while (clock_.Now() < until) Turn();
 }
 
 void ShardThread::Turn() {

@@ -53,7 +53,9 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
 
   // The steps of a departure, as in Shard. All are thread-safe.
   void AskToLeave(bool to_restart);
-  bool MayStop() const { return may_stop_; }
+  void ForgoMemory();
+  // It says no until it has heard that the server does not keep its memory.
+  bool MayStop(bool keeps_memory) const { return keeps_memory_ == keeps_memory && may_stop_; }
   void StopToLeave();
   bool MayExit() const { return may_exit_; }
   bool IsToldToRestart() const { return is_told_to_restart_; }
@@ -62,9 +64,11 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
   void SetUsers(Users users);
 
   // It saves its state, and ends; the destructor waits for that.
-  void Stop();
+  void Stop(bool leaves_memory = false);
   // Stops it and waits. Returns whether its disk has all of its last state.
   bool AwaitEnd();
+  // After that, what it has left.
+  const KeptPages& kept() const { return kept_; }
 
   // Has the shard copy its figures between two requests. Thread-safe.
   std::future<Vitals> AskForVitals();
@@ -116,7 +120,10 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
   std::atomic<bool> may_stop_ = false;
   std::atomic<bool> may_exit_ = false;
   std::atomic<bool> is_told_to_restart_ = false;
+  std::atomic<bool> keeps_memory_ = shard_.keeps_memory();
   bool stopping_ = false;
+  bool leaves_memory_ = false;
+  KeptPages kept_;
   std::thread thread_;
 };
 

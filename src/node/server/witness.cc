@@ -47,7 +47,8 @@ void DetachFromTheServer() {
 
 absl::StatusOr<std::shared_ptr<Witness>> Witness::Start(uint16_t threads,
                                                         const std::vector<Endpoint>& coordinators,
-                                                        const Credentials& credentials) {
+                                                        const Credentials& credentials,
+                                                        absl::FunctionRef<void()> close_files) {
   const auto failure = [] { return absl::ErrnoToStatus(errno, "cannot start its witness"); };
   void* shared = mmap(nullptr, threads * sizeof(pthread_mutex_t), PROT_READ | PROT_WRITE,
                       MAP_SHARED | MAP_ANONYMOUS, -1, 0);
@@ -69,6 +70,7 @@ absl::StatusOr<std::shared_ptr<Witness>> Witness::Start(uint16_t threads,
   if (child > 0) return std::make_shared<Witness>(server, lives, std::move(ours));
 
   ours = {};
+  close_files();
   DetachFromTheServer();
   if (AwaitDeath(lives, theirs)) {
     // The certificates may have been renewed since. If the files are bad, the old ones are tried.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 #include <pthread.h>
 
@@ -22,10 +23,11 @@ namespace gimbal {
 class Witness {
  public:
   // Call it while the process has one thread, and before it opens a port or a folder.
-  // `coordinators` are their peer ports.
+  // `coordinators` are their peer ports. The witness calls `close_files` for any that are open.
   static absl::StatusOr<std::shared_ptr<Witness>> Start(uint16_t threads,
                                                         const std::vector<Endpoint>& coordinators,
-                                                        const Credentials& credentials);
+                                                        const Credentials& credentials,
+                                                        absl::FunctionRef<void()> close_files);
 
   Witness(ServerId server, std::span<pthread_mutex_t> lives, Descriptor channel)
       : server_(server), lives_(lives), channel_(std::move(channel)) {}

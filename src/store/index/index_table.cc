@@ -78,6 +78,22 @@ IndexTable IndexTable::CopyOf(Account& account, const Draft& draft) {
   return table;
 }
 
+IndexTable::Kept IndexTable::Describe(const Account& account) const {
+  const size_t cells = capacity_ + (sampled_ ? Samples().size() : 0);
+  return {account.arena().ExtentOf(block_, cells * sizeof(IndexEntry)), capacity_, size_, depth_,
+          sampled_};
+}
+
+IndexTable IndexTable::Adopt(Account& account, const Kept& kept) {
+  IndexTable table;
+  if (kept.extent.offset != 0) table.block_ = account.Claim(kept.extent);
+  table.capacity_ = kept.capacity;
+  table.size_ = kept.size;
+  table.depth_ = kept.depth;
+  table.sampled_ = kept.sampled;
+  return table;
+}
+
 void IndexTable::LayOut(Entries low, Entries high, IndexEntry* cells) const {
   Clear(cells, capacity_);
   size_t next = 0;

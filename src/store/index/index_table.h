@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "base/fields.h"
 #include "base/prefetch.h"
 #include "store/log/bulk_run.h"
 #include "store/log/location.h"
@@ -75,6 +76,20 @@ class IndexTable {
   // Of sorted entries, among which empty ones may lie. It is empty if their hashes are crowded.
   static Draft DraftOf(int depth, Entries entries);
   static IndexTable CopyOf(Account& account, const Draft& draft);
+
+  // See KeptSlot.
+  struct Kept {
+    Extent extent;
+    uint32_t capacity = 0;
+    uint32_t size = 0;
+    uint8_t depth = 0;
+    bool sampled = false;
+    // Of a piece.
+    uint32_t first_hash = 0;
+    GIMBAL_FIXED_FIELDS(extent, capacity, size, depth, sampled, first_hash)
+  };
+  Kept Describe(const Account& account) const;
+  static IndexTable Adopt(Account& account, const Kept& kept);
 
   void Free(Account& account) { account.Free(block_); }
 

@@ -34,6 +34,33 @@ uint32_t SlotIndex::FirstHashOf(size_t table) {
   return hash;
 }
 
+SlotIndex::Kept SlotIndex::Describe() const {
+  Kept kept{.layout = kLayout, .size = size_};
+  for (size_t number = 0; number < tables_.Size(); ++number) {
+    kept.tables.push_back(tables_[number].Describe(account_));
+  }
+  if (pieces_ == nullptr) return kept;
+  for (const auto& [first_hash, piece] : *pieces_) {
+    kept.pieces.emplace_back(piece.Describe(account_)).first_hash = first_hash;
+  }
+  return kept;
+}
+
+void SlotIndex::Adopt(const Kept& kept) {
+  size_ = kept.size;
+  for (const IndexTable::Kept& one : kept.tables)
+    tables_.Append() = IndexTable::Adopt(account_, one);
+  if (!kept.pieces.empty()) pieces_ = std::make_unique<Pieces>();
+  for (const IndexTable::Kept& one : kept.pieces) {
+    pieces_->emplace(one.first_hash, IndexTable::Adopt(account_, one));
+  }
+}
+
+void SlotIndex::Clear() {
+  while (FreeSome()) continue;
+  size_ = 0;
+}
+
 void SlotIndex::Expect(size_t entries) {
   // Each gets its full size later, when its first few entries have come.
   expected_ = 0;

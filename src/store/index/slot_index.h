@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "store/index/index_table.h"
 #include "store/memory/account.h"
@@ -34,7 +35,27 @@ class SlotIndex {
     return std::countr_zero(round) + (table < tables - round || table >= round ? 1 : 0);
   }
 
+  // Raise it whenever a table's bytes, or the table that a hash belongs to, would differ. An index
+  // that was kept in another layout is made anew from the segments.
+  static constexpr uint32_t kLayout = 1;
+
+  // See KeptSlot.
+  struct Kept {
+    uint32_t layout = 0;
+    uint64_t size = 0;
+    std::vector<IndexTable::Kept> tables;
+    std::vector<IndexTable::Kept> pieces;
+    GIMBAL_FIELDS(layout, size, tables, pieces)
+
+    bool HasThisLayout() const { return layout == kLayout; }
+  };
+
   explicit SlotIndex(Account& account) : account_(account) {}
+
+  Kept Describe() const;
+  // For an empty index.
+  void Adopt(const Kept& kept);
+  void Clear();
 
   // For an index that began empty: the next of an IndexBuild's tables. Until it has them all, it is
   // good only for FreeSome().

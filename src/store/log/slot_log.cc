@@ -84,6 +84,50 @@ uint32_t SlotLog::AppendSegment(BulkRun::Piece& piece) {
   return number;
 }
 
+SlotLog::Kept SlotLog::Describe() {
+  SealHead();
+  if (const auto unmarked = std::move(unmarked_)) {
+    for (const Location at : *unmarked) {
+      EncodedRecord::MarkDead(segments_[at.segment].block.Data() + at.offset);
+    }
+  }
+  Kept kept{.end = end_, .tombstones_from = tombstones_from_};
+  kept.segments.reserve(by_position_.size());
+  for (const auto& [position, number] : by_position_) {
+    const Segment& one = segments_[number];
+    kept.segments.push_back({number, account_.arena().ExtentOf(one.block, one.size), position,
+                             one.earliest_expiry, one.versions.oldest, one.versions.newest,
+                             one.dead_bytes, one.tombstone_bytes, one.records, one.loose_bytes});
+  }
+  return kept;
+}
+
+void SlotLog::Adopt(const Kept& kept) {
+  end_ = kept.end;
+  tombstones_from_ = kept.tombstones_from;
+  for (const KeptSegment& one : kept.segments) {
+    while (segments_.Size() <= one.number) segments_.Append();
+    Segment& segment = segments_[one.number];
+    segment = {.block = account_.Claim(one.extent),
+               .position = one.position,
+               .versions = {one.oldest, one.newest},
+               .size = one.extent.bytes,
+               .dead_bytes = one.dead_bytes,
+               .records = one.records,
+               .loose_bytes = one.loose_bytes};
+    by_position_.emplace_hint(by_position_.end(), one.position, one.number);
+    account_.Add(&Footprint::log_bytes, segment.size);
+    account_.Add(&Footprint::dead_bytes, segment.dead_bytes);
+    account_.Add(&Footprint::loose_bytes, segment.loose_bytes);
+    CountTombstones(segment, one.tombstone_bytes);
+    CoverExpiry(segment, one.earliest_expiry);
+  }
+  for (uint32_t number = 0; number < segments_.Size(); ++number) {
+    if (!segments_[number].block) unused_.insert(unused_.end(), number);
+  }
+  SettleDescriptors();
+}
+
 void SlotLog::CountTombstones(Segment& segment, uint32_t bytes) {
   segment.tombstone_bytes += bytes;
   tombstone_bytes_ += bytes;

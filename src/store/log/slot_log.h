@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "base/fields.h"
 #include "base/prefetch.h"
 #include "store/log/bulk_run.h"
 #include "store/log/location.h"
@@ -56,7 +57,35 @@ class SlotLog {
     size_t live_bytes = 0;
   };
 
+  // See KeptSlot.
+  struct KeptSegment {
+    uint32_t number = 0;
+    Extent extent;
+    uint64_t position = 0;
+    WallMs earliest_expiry = 0;
+    Version oldest{};
+    Version newest{};
+    uint32_t dead_bytes = 0;
+    uint32_t tombstone_bytes = 0;
+    uint16_t records = 0;
+    uint16_t loose_bytes = 0;
+    GIMBAL_FIXED_FIELDS(number, extent, position, earliest_expiry, oldest, newest, dead_bytes,
+                        tombstone_bytes, records, loose_bytes)
+  };
+  struct Kept {
+    // By position.
+    std::vector<KeptSegment> segments;
+    uint64_t end = 0;
+    uint64_t tombstones_from = 0;
+    GIMBAL_FIELDS(segments, end, tombstones_from)
+  };
+
   explicit SlotLog(Account& account) : account_(account) {}
+
+  // It makes the marks that were put off, so no other thread may be reading pinned records.
+  Kept Describe();
+  // For an empty log.
+  void Adopt(const Kept& kept);
 
   const char* BytesAt(Location at) const { return segments_[at.segment].block.Data() + at.offset; }
   Record Read(Location at) const { return EncodedRecord(BytesAt(at)).Decode(); }

@@ -57,6 +57,9 @@ class Account {
     return block;
   }
 
+  Block Claim(Extent extent) { return Adopt(arena_.Claim(extent)); }
+  const Arena& arena() const { return arena_; }
+
   void Shrink(Block& block, size_t bytes) {
     Subtract(&Footprint::held_bytes, block.Footprint());
     arena_.Shrink(block, bytes);

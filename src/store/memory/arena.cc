@@ -26,17 +26,57 @@ bool CanJoin(const BlockHeader* a, const BlockHeader* b) {
 
 }  // namespace
 
-Arena::Arena(MemoryPool& pool)
+Arena::Arena(MemoryPool& pool, const KeptPages& kept)
     : pool_(pool),
-      region_(pool.AddRegion()),
+      region_(pool.AddRegion(kept)),
       first_(reinterpret_cast<BlockHeader*>(region_.Base())),
       end_(first_),
       hand_(first_) {
-  pool_.SetTop(region_, TopFor(end_));
+  if (kept.pages == nullptr) pool_.SetTop(region_, TopFor(end_));
   *end_ = {};
 }
 
-Arena::~Arena() { pool_.SetTop(region_, 0); }
+Arena::~Arena() {
+  if (!has_left_) pool_.SetTop(region_, 0);
+}
+
+KeptPages Arena::Leave(std::string_view notes) {
+  const Block block = Allocate(notes.size(), notes.size());
+  notes.copy(block.Data(), notes.size());
+  has_left_ = true;
+  KeptPages kept = region_.Leave();
+  kept.notes_at = ExtentOf(block, 0).offset;
+  kept.notes_bytes = notes.size();
+  return kept;
+}
+
+Extent Arena::ExtentOf(const Block& block, size_t bytes) const {
+  if (!block) return {};
+  return {static_cast<uint64_t>(block.Data() - region_.Base()), static_cast<uint32_t>(bytes)};
+}
+
+// It reads none of the old headers, so their layout is free to change.
+bool Arena::KeepOnly(std::vector<Extent> extents) {
+  std::ranges::sort(extents, {}, &Extent::offset);
+  const size_t top = region_.Top();
+  size_t free_from = 0;
+  const bool fit = std::ranges::all_of(extents, [&](const Extent& extent) {
+    const size_t end = extent.offset + RoundUp(extent.bytes, kUnitBytes);
+    return extent.offset % kUnitBytes == 0 && extent.offset < top && end < top &&
+           extent.offset >= std::exchange(free_from, end) + kUnitBytes;
+  });
+  if (!fit) extents.clear();
+  for (const Extent& extent : extents) {
+    while (const size_t gap = HeaderOf(extent) - end_) {
+      BlockHeader* hole = Append(std::min<size_t>(gap, std::numeric_limits<uint32_t>::max()));
+      hole->owner = 0;
+      holes_.Add(hole);
+    }
+    Append(UnitsFor(extent.bytes))->SetOwner(skipped_);
+  }
+  pool_.SetTop(region_, TopFor(end_));
+  return fit;
+}
 
 Block Arena::Allocate(size_t least_bytes, size_t wanted_bytes) {
   const uint32_t units = UnitsFor(wanted_bytes);
@@ -50,7 +90,10 @@ Block Arena::Allocate(size_t least_bytes, size_t wanted_bytes) {
 
 void Arena::Shrink(Block& block, size_t bytes) { Trim(block.header_, UnitsFor(bytes)); }
 
-void Arena::Free(Block& block) { MakeHole(std::exchange(block.header_, nullptr)); }
+void Arena::Free(Block& block) {
+  BlockHeader* header = std::exchange(block.header_, nullptr);
+  if (!has_left_) MakeHole(header);
+}
 
 void Arena::DeferFree(Block& block) { deferred_.push_back({pins_made_, std::move(block)}); }
 

@@ -5,9 +5,12 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <string_view>
 #include <utility>
+#include <vector>
 
 #include "store/memory/block.h"
+#include "store/memory/extent.h"
 #include "store/memory/hole_lists.h"
 #include "store/memory/memory_pool.h"
 #include "store/memory/pin.h"
@@ -19,7 +22,8 @@ namespace gimbal {
 // See journal/segments-and-allocation.md.
 class Arena {
  public:
-  explicit Arena(MemoryPool& pool);
+  // With kept pages, KeepOnly() must be the first call.
+  explicit Arena(MemoryPool& pool, const KeptPages& kept = {});
   ~Arena();
 
   Arena(const Arena&) = delete;
@@ -29,6 +33,15 @@ class Arena {
   Block Allocate(size_t least_bytes, size_t wanted_bytes);
   void Shrink(Block& block, size_t bytes);
   void Free(Block& block);
+
+  // For the next process. From then on nothing may be allocated, and no block need be freed.
+  KeptPages Leave(std::string_view notes);
+  bool HasLeft() const { return has_left_; }
+  Extent ExtentOf(const Block& block, size_t bytes) const;
+  // Makes a block of each, and frees all else. Each must be claimed before anything is compacted.
+  // If they do not fit the pages, it frees everything and returns false.
+  bool KeepOnly(std::vector<Extent> extents);
+  Block Claim(Extent extent) { return Block(HeaderOf(extent)); }
 
   // For what a slot keeps outside the arena. The change may wrap around.
   void CountHeap(size_t change) { pool_.used_.fetch_add(change, std::memory_order_relaxed); }
@@ -66,6 +79,9 @@ class Arena {
     Block block;
   };
 
+  BlockHeader* HeaderOf(Extent extent) const {
+    return first_ + extent.offset / sizeof(BlockHeader) - 1;
+  }
   void Move(BlockHeader& from, BlockHeader* to);
   size_t Slide();
   BlockHeader* Grow(uint32_t units);
@@ -86,6 +102,7 @@ class Arena {
   HoleLists holes_;
   // Covers pages that the pager was giving back when the arena had to grow past them.
   Block skipped_;
+  bool has_left_ = false;
 
   uint64_t pins_made_ = 0;
   std::atomic<uint64_t> pins_released_ = 0;

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include "base/check.h"
 #include "store/paging/pager.h"
 #include "store/paging/resident.h"
 
@@ -60,13 +61,21 @@ size_t CountPagerHelpers() {
   return std::clamp(CPU_COUNT(&allowed) - 1, 0, kPagerHelpersMax);
 }
 
+// A top within the first bytes is an empty arena's end mark, and is not worth showing.
+size_t ChargeFor(size_t top) { return top - std::min(top, alignof(max_align_t)); }
+
 }  // namespace
+
+std::string MemoryPool::WhyNotShared(size_t budget) {
+  return Pages::WhyNotShared(AddressesPerRegion(budget), budget >= kHugePagesBudgetMin);
+}
 
 MemoryPool::MemoryPool(size_t budget_bytes, Backing backing, PagerOptions pager)
     : budget_(budget_bytes),
+      backing_(backing),
       admitted_max_(budget_bytes - budget_bytes / kHeadroomShare),
       copied_max_(budget_bytes - budget_bytes / kCopiesHeadroomShare) {
-  if (backing == Backing::kMapped) {
+  if (backing != Backing::kHeap) {
     const size_t helpers = budget_ >= kHugePagesBudgetMin ? CountPagerHelpers() : 0;
     pager_ = std::make_unique<Pager>(
         regions_, helpers, pager, [this] { return budget_ - std::min(budget_, Taken()); },
@@ -130,14 +139,18 @@ size_t MemoryPool::AddressesPerRegion(size_t budget) {
   return budget + budget / 2 + kSpareAddresses;
 }
 
-Region& MemoryPool::AddRegion() {
-  return regions_.Add(AddressesPerRegion(budget_), pager_ && budget_ >= kHugePagesBudgetMin);
+Region& MemoryPool::AddRegion(KeptPages kept) {
+  if (kept.pages == nullptr) {
+    const auto make = backing_ == Backing::kShared ? Pages::Shared : Pages::Private;
+    kept.pages = make(AddressesPerRegion(budget_));
+    CHECK(kept.pages != nullptr);
+  }
+  used_.fetch_add(ChargeFor(kept.top), std::memory_order_relaxed);
+  return regions_.Add(kept, pager_ && budget_ >= kHugePagesBudgetMin);
 }
 
 size_t MemoryPool::SetTop(Region& region, size_t top) {
-  // A top within the first bytes is an empty arena's end mark, and is not worth showing.
-  const auto charge = [](size_t bytes) { return bytes - std::min(bytes, alignof(max_align_t)); };
-  used_.fetch_add(charge(top) - charge(region.Top()), std::memory_order_relaxed);
+  used_.fetch_add(ChargeFor(top) - ChargeFor(region.Top()), std::memory_order_relaxed);
   const size_t unusable_until = region.SetTop(top);
   if (pager_) pager_->OnTopMoved(region);
   return unusable_until;

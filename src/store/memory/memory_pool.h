@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstddef>
 #include <memory>
+#include <string>
 
 #include "base/time.h"
 #include "store/paging/pager_options.h"
@@ -18,8 +19,10 @@ class MemoryPool {
  public:
   // kMapped keeps a thread that faults a small reserve in ahead and gives freed pages back to the
   // kernel. kHeap is for the simulator: no thread, so pages fault in on use and are never given
-  // back.
-  enum class Backing { kMapped, kHeap };
+  // back. kShared is kMapped with pages that can outlive the process.
+  enum class Backing { kMapped, kShared, kHeap };
+  // Empty if kShared would be as fast as kMapped on this machine.
+  static std::string WhyNotShared(size_t budget);
 
   MemoryPool(size_t budget_bytes, Backing backing, PagerOptions pager = {});
   ~MemoryPool();
@@ -118,12 +121,14 @@ class MemoryPool {
   size_t Taken() const { return Used() + Overhead(); }
   void MeasureOverhead();
 
-  Region& AddRegion();
+  // With new pages, if `kept` has none.
+  Region& AddRegion(KeptPages kept);
   bool Warm(Region& region, size_t bytes, size_t bytes_to_come) const;
   // Region::SetTop(), accounted for.
   size_t SetTop(Region& region, size_t top);
 
   size_t budget_;
+  Backing backing_;
   size_t admitted_max_;
   size_t copied_max_;
   std::atomic<size_t> used_ = 0;

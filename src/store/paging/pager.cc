@@ -38,6 +38,11 @@ constexpr auto kColdMax = 100ms;
 constexpr Duration kReleasePause = 20ms;
 constexpr Duration kUrgentReleasePause = 400us;
 
+// Joining small pages stops whoever touches them for half a millisecond. It fails if the machine
+// has no huge page free, after a search that is worth repeating only now and then.
+constexpr Duration kJoinPause = 2ms;
+constexpr Duration kJoinPauseAfterFailure = 1s;
+
 }  // namespace
 
 Pager::Pager(const RegionList& regions, size_t helpers, PagerOptions options,
@@ -101,9 +106,21 @@ void Pager::Run() {
       faulted |= page_size_.Fault(need, [&] { return region.FaultStep(crew_); });
     });
     if (faulted) continue;
-    const Duration pause = has_surplus ? next_release_ - now : demand ? kTick : kRestingTick;
+    Duration pause = has_surplus ? next_release_ - now : demand ? kTick : kRestingTick;
+    if (!ExpectsBulkData(now)) pause = std::min(pause, JoinSmallPages(now));
     Sleep(looks_soon ? std::min(pause, kPollInterval) : pause);
   }
+}
+
+Duration Pager::JoinSmallPages(Time now) {
+  if (now < next_join_) return next_join_ - now;
+  Duration pause = kRestingTick;
+  regions_.ForEach([&](Region& region) {
+    if (!region.HasSmallPages()) return;
+    pause = std::min(pause, region.JoinStep() ? kJoinPause : kJoinPauseAfterFailure);
+    next_join_ = std::chrono::steady_clock::now() + pause;
+  });
+  return pause;
 }
 
 bool Pager::ExpectsBulkData(Time now) const {

@@ -55,6 +55,8 @@ class Pager {
   size_t ReserveMax() const;
   // Returns whether the budget has room for the pages that were freed lately.
   bool KeepFreedPages(Time now);
+  // Returns how long until it has more to do.
+  Duration JoinSmallPages(Time now);
   bool ExpectsBulkData(Time now) const;
   PageSize::Need NeedOfBulkData(Time now) const;
 
@@ -76,6 +78,7 @@ class Pager {
   Time next_tick_;
   Time next_period_;
   Time next_release_;
+  Time next_join_;
 
   std::thread thread_;
 };

@@ -1,7 +1,5 @@
 #include "store/paging/region.h"
 
-#include <sys/mman.h>
-
 #include <algorithm>
 #include <cstdint>
 #include <thread>
@@ -32,29 +30,32 @@ __attribute__((no_sanitize("thread"))) void Touch(char* page) {
 
 }  // namespace
 
-Region::Region(size_t capacity, bool huge_pages)
-    : capacity_(RoundUp(capacity, kHugePageBytes)),
+Region::Region(const KeptPages& start, bool huge_pages)
+    : pages_(start.pages),
+      capacity_(pages_->Capacity()),
       huge_from_(huge_pages ? kHugeFromBytes : capacity_),
-      mapping_(mmap(nullptr, capacity_ + kHugePageBytes, PROT_READ | PROT_WRITE,
-                    MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)) {
-  CHECK(mapping_ != MAP_FAILED);
-  const auto address = reinterpret_cast<uintptr_t>(mapping_);
-  base_ = static_cast<char*>(mapping_) + (RoundUp(address, kHugePageBytes) - address);
-  // A core dump would hold users' data, and keep the sockets open for as long as it takes.
-  madvise(base_, capacity_, MADV_DONTDUMP);
-  // A kernel without huge pages refuses both, which costs only speed.
-  madvise(base_, huge_from_, MADV_NOHUGEPAGE);
-  madvise(base_ + huge_from_, capacity_ - huge_from_, MADV_HUGEPAGE);
+      base_(pages_->Base()),
+      huge_until_(std::max(huge_from_, start.huge_until)),
+      top_(start.top),
+      edge_(RoundUpToStep(start.top)) {
+  pages_->UseHugePagesFrom(huge_from_);
+  // The last process had a reserve there.
+  if (start.top > 0) pages_->GiveBack(edge_, capacity_);
 }
 
-Region::~Region() { munmap(mapping_, capacity_ + kHugePageBytes); }
+// A release that has begun may reach below the top; no later one does.
+KeptPages Region::Leave() const {
+  while (Releasing()) std::this_thread::yield();
+  const size_t huge_until = huge_from_ == capacity_ ? 0 : huge_until_.load();
+  return {pages_, Top(), std::min(huge_until, RoundUp(Top(), kHugePageBytes))};
+}
 
 // Each side announces its move and then looks at the other's (see ReleaseStep), so at least one
 // of them notices a clash.
 size_t Region::SetTop(size_t top) {
   CHECK(top <= capacity_);
   const size_t old_top = top_.exchange(top);
-  const Pages releasing = releasing_;
+  const Steps releasing = releasing_;
   RaiseEdge(RoundUpToStep(top));
   const size_t from = releasing.first * kSmallStepBytes;
   const bool clash = releasing.end != 0 && old_top <= from && from < top;
@@ -76,16 +77,32 @@ bool Region::FaultStep(Crew& crew) {
   const size_t goal = RoundUpToStep(std::min(capacity_, Top() + Reserve()));
   if (from >= goal) return false;
   const size_t to = std::min(goal, EndOfHugePage(from) + (crew.Size() - 1) * kHugePageBytes);
-  crew.Run((to - from + kHugePageBytes - 1) / kHugePageBytes, [&](size_t job) {
-    const size_t start = from + job * kHugePageBytes;
-    const size_t end = std::min(to, start + kHugePageBytes);
+  std::atomic<bool> all_huge = true;
+  const size_t first = EndOfHugePage(from) - kHugePageBytes;
+  crew.Run((to - first + kHugePageBytes - 1) / kHugePageBytes, [&](size_t job) {
+    const size_t start = std::max(from, first + job * kHugePageBytes);
+    const size_t end = std::min(to, EndOfHugePage(start));
+    if (pages_->IsShared() && start >= huge_from_) {
+      // The kernel makes no huge page where there is none at all.
+      Touch(base_ + start);
+      if (pages_->MakeHuge(start)) return;
+      all_huge = false;
+    }
     for (size_t page = start; page < end; page += kPageBytes) {
       Touch(base_ + page);
       // A shard may be waiting for this core.
       if (page % kBytesBetweenYields == 0) std::this_thread::yield();
     }
   });
+  if (all_huge && huge_until_ >= from) huge_until_ = std::max<size_t>(huge_until_, to);
   RaiseEdge(to);
+  return true;
+}
+
+bool Region::JoinStep() {
+  Touch(base_ + huge_until_);
+  if (!pages_->MakeHuge(huge_until_)) return false;
+  huge_until_ += kHugePageBytes;
   return true;
 }
 
@@ -98,11 +115,12 @@ bool Region::ReleaseStep() {
   releasing_ = {static_cast<uint32_t>(from / kSmallStepBytes),
                 static_cast<uint32_t>(edge / kSmallStepBytes)};
   if (Top() <= from) {
-    madvise(base_ + from, edge - from, MADV_DONTNEED);
+    pages_->GiveBack(from, edge);
+    huge_until_ = std::min<size_t>(huge_until_, std::max(from, huge_from_));
     edge_.compare_exchange_strong(edge, from);
     RaiseEdge(RoundUpToStep(Top()));
   }
-  releasing_ = Pages{};
+  releasing_ = Steps{};
   return true;
 }
 

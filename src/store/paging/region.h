@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "base/bytes.h"
+#include "store/paging/pages.h"
 
 namespace gimbal {
 
@@ -17,8 +18,7 @@ class Crew;
 //   0       top                 edge
 class Region {
  public:
-  Region(size_t capacity, bool huge_pages);
-  ~Region();
+  Region(const KeptPages& start, bool huge_pages);
 
   Region(const Region&) = delete;
   Region& operator=(const Region&) = delete;
@@ -26,6 +26,8 @@ class Region {
   // For the shard.
 
   char* Base() const { return base_; }
+  // As they are now. The top must not move again.
+  KeptPages Leave() const;
 
   // Returns 0, unless the new part holds pages that the pager is giving back at this very moment.
   // Then it returns where those end: from the old top to there, nothing may be stored until
@@ -52,10 +54,14 @@ class Region {
   size_t TakeExpectedTop() { return expected_top_.exchange(0); }
   bool FaultStep(Crew& crew);
   bool ReleaseStep();
+  // Shared memory has small pages where the shard took the faults itself, or no huge one was to be
+  // had. The kernel joins only private ones by itself. This joins the lowest, unless that fails.
+  bool HasSmallPages() const { return pages_->IsShared() && huge_until_ < edge_; }
+  bool JoinStep();
 
  private:
   // In the smallest steps by which the edge moves, so that both ends can be read at once.
-  struct alignas(uint64_t) Pages {
+  struct alignas(uint64_t) Steps {
     uint32_t first;
     uint32_t end;
   };
@@ -64,16 +70,17 @@ class Region {
   size_t SurplusFrom() const;
   void RaiseEdge(size_t edge);
 
-  size_t capacity_;
-  size_t huge_from_;
-  void* mapping_;
-  char* base_;
+  const std::shared_ptr<Pages> pages_;
+  const size_t capacity_;
+  const size_t huge_from_;
+  char* const base_;
+  std::atomic<size_t> huge_until_;
   std::atomic<size_t> top_ = 0;
   std::atomic<size_t> edge_ = 0;
   std::atomic<size_t> reserve_ = 0;
   std::atomic<size_t> kept_ = 0;
   std::atomic<size_t> expected_top_ = 0;
-  std::atomic<Pages> releasing_ = Pages{};
+  std::atomic<Steps> releasing_ = Steps{};
 };
 
 }  // namespace gimbal

@@ -12,9 +12,9 @@ namespace gimbal {
 // The regions of one pool. It only grows, so any thread may walk it without a lock.
 class RegionList {
  public:
-  Region& Add(size_t capacity, bool huge_pages) {
+  Region& Add(const KeptPages& start, bool huge_pages) {
     const std::scoped_lock lock(adding_);
-    owner_ = std::make_unique<Node>(capacity, huge_pages, std::move(owner_));
+    owner_ = std::make_unique<Node>(start, huge_pages, std::move(owner_));
     first_ = owner_.get();
     ++size_;
     return owner_->region;
@@ -29,8 +29,8 @@ class RegionList {
 
  private:
   struct Node {
-    Node(size_t capacity, bool huge_pages, std::unique_ptr<Node> rest)
-        : region(capacity, huge_pages), next(std::move(rest)) {}
+    Node(const KeptPages& start, bool huge_pages, std::unique_ptr<Node> rest)
+        : region(start, huge_pages), next(std::move(rest)) {}
 
     Region region;
     std::unique_ptr<Node> next;
