@@ -15,7 +15,7 @@ from pathlib import Path
 from . import (auctions, broken_move, bulk, comeback, connections, disk, failover, handover, hostile, hot_key,
                libraries, loader, memory, move, overload, priority_pulls, saturation, share, silence, steady,
                tls, transfer, writes, zone_loss)
-from . import changes, commands, follow, gateways, reconnect, surge
+from . import changes, commands, follow, gateways, reconnect, restart, surge
 from .bad_day import days, one_machine as bad_day
 from .fleet import one_machine as fleet
 from .rig import table
@@ -49,6 +49,7 @@ BENCHMARKS = {
     "broken-move": broken_move,
     "failover": failover,
     "comeback": comeback,
+    "restart": restart,
     "silence": silence,
     "auctions": auctions,
     "gateways": gateways,
