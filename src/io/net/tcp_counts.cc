@@ -25,7 +25,8 @@ TcpProgress TcpProgressOf(const Socket& socket) {
   return {.bytes_delivered = info.tcpi_bytes_acked,
           .bytes_in_flight = sent - std::min<uint64_t>(sent, info.tcpi_bytes_acked),
           .round_trip = std::chrono::microseconds(info.tcpi_rtt),
-          .packet_bytes = info.tcpi_snd_mss};
+          .packet_bytes = info.tcpi_snd_mss,
+          .bytes_unsent = info.tcpi_notsent_bytes};
 }
 
 TcpCounts TcpCountsOf(const Socket& socket) {

@@ -32,6 +32,7 @@ struct TcpProgress {
   // Averaged over the last few acknowledgements.
   Duration round_trip{};
   size_t packet_bytes = 0;
+  size_t bytes_unsent = 0;
 };
 
 TcpProgress TcpProgressOf(const Socket& socket);

@@ -7,6 +7,7 @@
 #include <random>
 #include <vector>
 
+#include "tablet/fill/pull_window.h"
 #include "wire/timing.h"
 
 namespace gimbal {
@@ -26,6 +27,7 @@ class Link {
     // What a request would have waited.
     Duration mean_queue{};
     Duration queue_p95{};
+    Duration queue_p99{};
     Duration longest_queue{};
   };
 
@@ -43,9 +45,16 @@ class Link {
     }
     std::ranges::sort(queues);
     return {delivered / (bytes_per_second * Seconds(open)), sum / std::ssize(queues),
-            queues[queues.size() * 95 / 100], queues.back()};
+            queues[queues.size() * 95 / 100], queues[queues.size() * 99 / 100], queues.back()};
   }
 
+  void UsePacketsOf(size_t bytes) {
+    for (Connection& connection : connections_) connection.progress.packet_bytes = bytes;
+  }
+  // Anyone's.
+  void Carry(size_t bytes) {
+    free_at_ = std::max(free_at_, now_) + Span(static_cast<double>(bytes) / bytes_per_second);
+  }
   void AddConnection() { connections_.emplace_back(); }
 
   double bytes_per_second;
@@ -53,8 +62,12 @@ class Link {
   Duration mean_noise = 10us;
   // The link stands still for a fifth of the time, as one through a busy host's CPUs does.
   Duration mean_stall{};
-  // The senders run for 25 ms at a time, and their kernels all the time.
+  // The senders do so by turns, and their kernels run all the time.
+  Duration running = 25ms;
   Duration stopped{};
+  size_t in_flight_max = SIZE_MAX;
+  // The senders have a thread for it, and look between their writes too.
+  bool polls = true;
   bool acknowledges_late = false;
   // The receivers acknowledge only when they read, which they do about this often.
   Duration reads_every{};
@@ -71,10 +84,9 @@ class Link {
     LinkPace pace;
     TcpProgress progress{.packet_bytes = 1448};
     std::deque<Burst> in_flight;
-    size_t unsent = 0;
-    // As a PullWindow has it.
-    double window = 0;
+    PullWindow window;
     Instant next_send_at;
+    Instant next_poll_at;
   };
 
   Duration Draw(Duration mean) { return Span(Seconds(mean) * exponential_(random_)); }
@@ -87,8 +99,15 @@ class Link {
   }
 
   double Step(Connection& connection) {
-    auto& [pace, progress, in_flight, unsent, window, next_send_at] = connection;
-    size_t& bytes_in_flight = progress.bytes_in_flight;
+    const size_t delivered = Acknowledge(connection);
+    if (now_.time_since_epoch() % (stopped + running) >= stopped) Write(connection);
+    Send(connection);
+    return static_cast<double>(delivered);
+  }
+
+  size_t Acknowledge(Connection& connection) {
+    TcpProgress& progress = connection.progress;
+    std::deque<Burst>& in_flight = connection.in_flight;
     size_t delivered = 0;
     const bool reads = now_ >= next_read_at_;
     while (reads && !in_flight.empty() && in_flight.front().acknowledged_at <= now_) {
@@ -98,26 +117,40 @@ class Link {
       in_flight.pop_front();
     }
     progress.bytes_delivered += delivered;
-    bytes_in_flight -= delivered;
-    window += static_cast<double>(delivered) - window * Seconds(kStep) / 0.2;
+    progress.bytes_in_flight -= delivered;
+    connection.window.NoteReceived(delivered, /*was_paced=*/true);
+    if (now_.time_since_epoch() % 10ms == 0s) connection.window.Tick(now_);
+    return delivered;
+  }
 
-    const bool runs = now_.time_since_epoch() % (stopped + 25ms) >= stopped;
-    const size_t most = 16384 + static_cast<size_t>(window);
-    if (runs && 2 * unsent <= pace.UnsentBytes() && bytes_in_flight + unsent + most / 4 <= most) {
-      if (pace.WantsSample(now_)) pace.OnSample(progress, true, now_);
-      unsent = std::min(pace.UnsentBytes(), most - bytes_in_flight);
-    }
-    while (unsent > 0 && now_ >= next_send_at) {
-      const size_t bytes = std::min(unsent, pace.BurstBytes());
+  void Write(Connection& connection) {
+    LinkPace& pace = connection.pace;
+    size_t& unsent = connection.progress.bytes_unsent;
+    const size_t in_flight = connection.progress.bytes_in_flight;
+    const bool writes =
+        2 * unsent <= pace.UnsentBytes() && connection.window.NextPullBytes(in_flight + unsent) > 0;
+    const bool looks = polls && now_ >= connection.next_poll_at;
+    if (looks) connection.next_poll_at = now_ + 100us + Draw(60us);
+    if ((writes || looks) && pace.WantsSample(now_)) pace.OnSample(connection.progress, true, now_);
+    if (writes) unsent = std::min(pace.UnsentBytes(), connection.window.bytes() - in_flight);
+  }
+
+  void Send(Connection& connection) {
+    TcpProgress& progress = connection.progress;
+    const LinkPace& pace = connection.pace;
+    while (progress.bytes_unsent > 0 && now_ >= connection.next_send_at) {
+      // TCP's own window lets a queue stand without growing.
+      if (progress.bytes_in_flight >= in_flight_max) return;
+      const size_t bytes = std::min(progress.bytes_unsent, pace.BurstBytes());
       const Duration gap = Span(static_cast<double>(bytes) / pace.bytes_per_second());
-      next_send_at = std::max(next_send_at, now_ - kStep) + gap;
-      free_at_ = std::max(free_at_, now_) + Span(static_cast<double>(bytes) / bytes_per_second);
+      connection.next_send_at = std::max(connection.next_send_at, now_ - kStep) + gap;
+      Carry(bytes);
       const Duration held = acknowledges_late ? std::min<Duration>(gap, 40ms) : 0s;
-      in_flight.push_back({now_, free_at_ + round_trip + Draw(mean_noise) + held, bytes});
-      bytes_in_flight += bytes;
-      unsent -= bytes;
+      connection.in_flight.push_back(
+          {now_, free_at_ + round_trip + Draw(mean_noise) + held, bytes});
+      progress.bytes_in_flight += bytes;
+      progress.bytes_unsent -= bytes;
     }
-    return static_cast<double>(delivered);
   }
 
   Instant now_;
@@ -146,10 +179,84 @@ TEST(LinkPace, FillsALinkWithoutAQueue) {
 
 TEST(LinkPace, KeepsTheTailOfANearLinkShort) {
   for (const double rate : {140e6, 1250e6}) {
-    const auto result = Link(rate, 1).Run(10s);
-    EXPECT_GT(result.share, 0.8) << rate;
-    EXPECT_LT(result.queue_p95, 150us) << rate;
+    for (const size_t connections : {1, 2}) {
+      const auto result = Link(rate, connections).Run(10s);
+      EXPECT_GT(result.share, 0.8) << connections << " on " << rate;
+      EXPECT_LT(result.queue_p95, 150us) << connections << " on " << rate;
+      EXPECT_LT(result.queue_p99, 300us) << connections << " on " << rate;
+    }
   }
+}
+
+// Requests take about 400 µs at their p99 on such a link.
+TEST(LinkPace, KeepsTheTailOfShortMovesOnANearLinkShort) {
+  for (const size_t packet_bytes : {1448, 8948}) {
+    for (const size_t connections : {1, 2, 3}) {
+      Link link(140e6, connections);
+      link.UsePacketsOf(packet_bytes);
+      link.in_flight_max = 150'000;
+      for (int move = 0; move < 6; ++move) {
+        SCOPED_TRACE(testing::Message() << move << ": " << connections << " of " << packet_bytes);
+        const auto result = link.Run(500ms);
+        EXPECT_GT(result.share, move == 0 ? 0.5 : 0.75);
+        EXPECT_LT(result.queue_p99, 350us);
+        EXPECT_LT(result.longest_queue, 500us);
+      }
+    }
+  }
+}
+
+TEST(LinkPace, DoesNotTakeTheQueueOfAnEarlierJobForNormal) {
+  Link link(140e6, 2);
+  link.Carry(700'000);
+  const auto result = link.Run(5s);
+  EXPECT_GT(result.share, 0.75);
+  EXPECT_LT(result.queue_p95, 300us);
+}
+
+TEST(LinkPace, KeepsTheTailOfAFarAndNoisyLinkWithinARoundTrip) {
+  Link link(140e6, 2);
+  link.round_trip = 2ms;
+  link.mean_noise = 500us;
+  const auto result = link.Run(10s);
+  EXPECT_GT(result.share, 0.75);
+  EXPECT_LT(result.queue_p95, link.round_trip);
+}
+
+TEST(LinkPace, IsNotWornDownByOthersBurstsOnANearLink) {
+  for (const Duration every : {5ms, 20ms, 100ms}) {
+    Link link(1250e6, 3);
+    double share = 0;
+    for (Duration passed{}; passed < 4s; passed += every) {
+      link.Carry(1'000'000);
+      share += link.Run(every).share * Seconds(every) / 4;
+    }
+    EXPECT_GT(share, 0.6) << Seconds(every);
+  }
+}
+
+TEST(LinkPace, OneConnectionFollowsALinkClosely) {
+  Link link = FarLink(200e6, 1);
+  link.Run(3s);
+  link.bytes_per_second = 20e6;
+  link.Run(200ms);
+  const auto slow = link.Run(5s);
+  EXPECT_GT(slow.share, 0.75);
+  EXPECT_LT(slow.mean_queue, 500us);
+
+  link.bytes_per_second = 200e6;
+  link.Run(1s);
+  EXPECT_GT(link.Run(5s).share, 0.75);
+}
+
+TEST(LinkPace, ConnectionsThatShareALinkKeepNoQueueAfterItSlowsDown) {
+  Link link = FarLink(200e6, 2);
+  link.Run(2s);
+  link.bytes_per_second = 20e6;
+  link.Run(20s);
+  const auto slow = link.Run(10s);
+  EXPECT_GT(slow.share, 0.75);
+  EXPECT_LT(slow.mean_queue, 500us);
 }
 
 TEST(LinkPace, ConnectionsDoNotTakeEachOthersQueueForNormal) {
@@ -201,10 +308,18 @@ TEST(LinkPace, DoesNotTakeLateAcknowledgementsForAQueue) {
 }
 
 TEST(LinkPace, DoesNotTakeAReceiverThatLosesItsCpuForAQueue) {
-  Link link(1250e6, 1);
-  link.Run(20ms);
-  link.reads_every = 3ms;
-  EXPECT_GT(link.Run(2s).share, 0.5);
+  for (const bool polls : {false, true}) {
+    for (const Duration calm : {10ms, 20ms, 40ms}) {
+      for (const Duration reads_every : {500us, 1000us, 3000us}) {
+        Link link(1250e6, 1);
+        link.polls = polls;
+        link.Run(calm);
+        link.reads_every = reads_every;
+        EXPECT_GT(link.Run(2s).share, 0.5)
+            << Seconds(reads_every) << " after " << Seconds(calm) << (polls ? ", polling" : "");
+      }
+    }
+  }
 }
 
 TEST(LinkPace, AShortStallCausesNoLongPause) {
@@ -230,11 +345,18 @@ TEST(LinkPace, SendersThatAreStarvedKeepAPaceAndBuildNoLongQueue) {
     for (const Duration stopped : {15ms, 40ms, 75ms}) {
       Link link = FarLink(rate, 2);
       link.stopped = stopped;
-      const auto result = link.Run(10s);
+      const auto result = link.Run(rate < 1e9 ? 30s : 10s);
       EXPECT_GT(result.share, 0.15) << rate << " with " << Seconds(stopped);
       EXPECT_LT(result.longest_queue, kSuspicion) << rate << " with " << Seconds(stopped);
     }
   }
+}
+
+TEST(LinkPace, SendersThatHardlyRunKeepAUsefulPace) {
+  Link link = FarLink(1e9, 1);
+  link.running = 5ms;
+  link.stopped = 99ms;
+  EXPECT_GT(link.Run(12s).share * link.bytes_per_second, 1.2e6);
 }
 
 }  // namespace

@@ -199,6 +199,12 @@ void Mesh::Flush(Ticks ticks) {
   });
 }
 
+bool Mesh::WatchPaces() {
+  bool any = false;
+  for (const auto& link : links_) any |= link->WatchPace();
+  return any;
+}
+
 Instant Mesh::NextFlush(Ticks ticks) const {
   Instant next = Instant::max();
   for (const PeerLink* link : unflushed_) {

@@ -68,6 +68,8 @@ class Mesh final : public Outbox, private PeerLink::Owner {
   };
   // Sends what has gathered and is due, in one write for each connection.
   void Flush(Ticks ticks = {});
+  // See PeerLink::WatchPace().
+  bool WatchPaces();
   // When more will be due. It is Instant{} if the thread should not sleep meanwhile.
   Instant NextFlush(Ticks ticks) const;
 

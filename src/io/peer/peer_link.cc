@@ -128,6 +128,7 @@ void PeerLink::Flush() {
   flushed_at_ = loop_.Now();
   if (pace_ != nullptr && !closed_) KeepPace();
   if (closed_ || !stream_.Flush()) return Close();
+  if (pace_ != nullptr) pace_->NoteOutput();
   if (stream_.HasSent()) connecting_ = false;
   while (!queue_.empty() && handshake_.done() && stream_.Unsent() == 0) {
     if (queue_.HoldsALog()) log_moved_at_ = flushed_at_;
@@ -143,6 +144,12 @@ void PeerLink::KeepPace() {
   if (!pace_->OnSample(TcpProgressOf(socket), stream_.Blocked(), loop_.Now())) return;
   socket.Pace(pace_->bytes_per_second(), pace_->BurstBytes());
   socket.LimitUnsent(pace_->UnsentBytes());
+}
+
+bool PeerLink::WatchPace() {
+  if (pace_ == nullptr || closed_ || !pace_->WantsWatching()) return false;
+  KeepPace();
+  return true;
 }
 
 void PeerLink::OnReady(Readiness ready) {

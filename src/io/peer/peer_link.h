@@ -61,6 +61,8 @@ class PeerLink final : private Watcher {
 
   void Send(const Message& message);
   void Flush();
+  // Steers a bulk link's pace between its flushes. Returns whether to call again soon.
+  bool WatchPace();
   // Of what it has to send.
   Urgency urgency() const { return urgency_; }
   Instant flushed_at() const { return flushed_at_; }

@@ -70,7 +70,7 @@ void BulkRelay::Run() {
       lock.lock();
       has_own_thread_ = busy = true;
     }
-    busy = Turn(busy ? Instant{} : loop_.Now() + (polls_ ? kPollInterval : kIdleWait));
+    busy = Turn(busy ? Instant{} : loop_.Now() + (polls_ || watches_ ? kPollInterval : kIdleWait));
   }
 }
 
@@ -91,6 +91,7 @@ bool BulkRelay::Turn(Instant deadline) {
   const bool filled = FillDeliveries();
   const bool sent = SendParcels();
   mesh_.Flush();
+  watches_ = has_own_thread_ && mesh_.WatchPaces();
   const bool built = BuildIndexes();
   if (filled || sent || built) polls_until_ = loop_.Now() + polling_time_;
   return sent || built || mesh_.HasOwn() || loop_.Behind();

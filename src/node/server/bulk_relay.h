@@ -97,6 +97,8 @@ class BulkRelay final : private Mesh::Node {
   // Until then its thread looks for work at short intervals, so that shards need not wake it.
   Instant polls_until_;
   bool polls_ = false;
+  // Some link wants samples for its pace.
+  bool watches_ = false;
   std::atomic<bool> stopping_ = false;
   std::mutex stepping_;
   std::thread thread_;
