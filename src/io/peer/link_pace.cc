@@ -30,7 +30,7 @@ constexpr Duration kQueueMin = 100us;
 // than the path holds, the sender all but stops until that has arrived.
 constexpr Duration kBrakeAt = 5ms;
 
-// A path is quiet if its round trip and their spread are both under this.
+// A path is quiet if its round trip, and what noise adds to even the quickest, are under this.
 constexpr Duration kQuiet = 300us;
 constexpr int kSamplesPerGlanceMin = 4;
 constexpr Duration kGlanceMin = 700us;
@@ -49,7 +49,7 @@ struct Stage {
   Duration hold;
   int late_glances_to_cut;
 };
-constexpr std::array<Stage, 5> kStages = {{{0s, 1}, {50ms, 1}, {400ms, 2}, {1500ms, 4}, {3s, 8}}};
+constexpr std::array<Stage, 5> kStages = {{{0s, 1}, {50ms, 1}, {400ms, 2}, {1500ms, 4}, {3s, 6}}};
 constexpr size_t kLastStage = kStages.size() - 1;
 // In stages. A late spell is no accident as often as a glance is.
 constexpr size_t kEvidenceOfAGlance = 1;
@@ -78,7 +78,7 @@ Duration TimeFor(size_t bytes, double rate) {
 
 }  // namespace
 
-bool LinkPace::IsQuiet() const { return path_ < kQuiet && spread_ < kQuiet; }
+bool LinkPace::IsQuiet() const { return path_ < kQuiet && lift_ < kQuiet; }
 
 bool LinkPace::WantsSample(Instant now) const {
   return now >= sampled_at_ + (IsQuiet() ? kQuietSampleSpacing : kSampleSpacing);
@@ -87,18 +87,7 @@ bool LinkPace::WantsSample(Instant now) const {
 bool LinkPace::OnSample(const TcpProgress& progress, bool has_backlog, Instant now) {
   const bool was_idle = now > sampled_at_ + kIdleMin;
   const uint64_t delivered = progress.bytes_delivered - latest_.bytes_delivered;
-  // The kernel ran dry while the sender was kept off its CPU. That time says nothing of the link.
-  if (!was_idle && has_backlog && progress.bytes_in_flight == 0) {
-    const Duration dry = std::max(now - sampled_at_ - TimeFor(delivered, rate_), Duration{});
-    spell_.began_at += dry;
-    glance_.began_at += dry;
-  } else {
-    spell_.least_in_flight = std::min(spell_.least_in_flight, progress.bytes_in_flight);
-  }
-  // Between distant samples it may have emptied unseen, unless some of the same bytes are in both.
-  const bool has_stood = now < sampled_at_ + kQuiet || latest_.bytes_in_flight > delivered;
-  glance_.least_in_flight =
-      has_stood ? std::min(glance_.least_in_flight, progress.bytes_in_flight) : 0;
+  if (!was_idle) NoteWhatStood(progress, has_backlog, now - sampled_at_);
   sampled_at_ = now;
   latest_ = progress;
   has_output_ = progress.bytes_in_flight + progress.bytes_unsent > 0;
@@ -116,6 +105,25 @@ bool LinkPace::OnSample(const TcpProgress& progress, bool has_backlog, Instant n
   const bool braked = braked_at_.has_value();
   braked_at_ = brakes ? std::optional(braked_at_.value_or(now)) : std::nullopt;
   return begins_a_spell || brakes || braked || rate_ != rate_before || path_ == Duration{};
+}
+
+void LinkPace::NoteWhatStood(const TcpProgress& progress, bool has_backlog, Duration gap) {
+  const uint64_t delivered = progress.bytes_delivered - latest_.bytes_delivered;
+  const Duration worth = TimeFor(delivered, rate_);
+  // The kernel ran dry while the sender was kept off its CPU. That time says nothing of the link.
+  if (has_backlog && progress.bytes_in_flight + progress.bytes_unsent == 0) {
+    spell_.began_at += std::max(gap - worth, Duration{});
+    glance_.began_at += std::max(gap - worth, Duration{});
+    glance_.least_in_flight = 0;
+    return;
+  }
+  // Between distant samples it may have emptied unseen, unless some of the same bytes are in both.
+  // It surely did if far more was acknowledged than sent, since a queue lets out no such lumps.
+  const bool may_have_emptied = gap > kQuiet && delivered >= latest_.bytes_in_flight;
+  const bool has_emptied = may_have_emptied && 2 * worth > 3 * gap;
+  const size_t bytes = progress.bytes_in_flight;
+  glance_.least_in_flight = std::min(glance_.least_in_flight, may_have_emptied ? 0 : bytes);
+  spell_.least_in_flight = std::min(spell_.least_in_flight, has_emptied ? 0 : bytes);
 }
 
 // The kernel pauses after a burst by the pace at which that left, even if the brake is released
@@ -144,7 +152,7 @@ bool LinkPace::AddToGlance(Instant now) {
   // Its last two bursts may only be waiting for their acknowledgement.
   const double delivered =
       DeliveredIn(glance_, now) + static_cast<double>(2 * BurstBytes()) / Seconds(length);
-  const Duration allowed = path_ + spread_ + kQueueMin / 2 + TimeFor(BurstBytes(), rate_);
+  const Duration allowed = path_ + std::max(lift_, kQueueMin / 2) + TimeFor(BurstBytes(), rate_);
   if (TimeFor(glance_.least_in_flight, rate_) <= allowed) {
     late_glances_ = 0;
     Grow(delivered, length);
@@ -189,6 +197,7 @@ void LinkPace::EndSpell(Instant now) {
   if (excess > spread_ && !emptied) return Cut(delivered, kEvidenceOfASpell);
   // In the first calm spell, the queue was still draining.
   if (std::exchange(cut_at_, {}) == Duration{}) {
+    lift_ += (spell_.quickest - path_ - lift_) / kSpreadsAveraged;
     if (emptied) held_ = excess;
     if (excess <= spread_)
       spread_ += (spell_.slowest - spell_.quickest - spread_) / kSpreadsAveraged;

@@ -49,6 +49,7 @@ class LinkPace {
   };
 
   bool IsQuiet() const;
+  void NoteWhatStood(const TcpProgress& progress, bool has_backlog, Duration gap);
   bool AddToGlance(Instant now);
   bool AddToSpell(Instant now);
   double DeliveredIn(const Spell& spell, Instant now) const;
@@ -79,6 +80,9 @@ class LinkPace {
   Duration path_lately_{};
   Instant period_ends_at_ = Instant::min();
   Duration spread_{};
+  // By how much a calm spell's quickest exceeds the path's. Unlike the spread, a few late
+  // acknowledgements do not raise it.
+  Duration lift_{};
   // How long the receiver seemed to hold its acknowledgements in the last spell.
   Duration held_{};
 
