@@ -54,6 +54,16 @@ std::optional<Tablet> ProposeWithout(const Context& context, const Placement& pl
   return must_stay ? std::nullopt : std::optional(std::move(next));
 }
 
+// Speed is worth neither a zone nor a recruit's room to serve.
+bool IsAsWellPlaced(const Context& context, const Placement& placement, const Tablet& old,
+                    const Tablet& next) {
+  const auto has_room = [&](NodeId recruit) {
+    return placement.census().memory().RoomAfter(recruit.server, next.slots) >= 0;
+  };
+  return Crowding(context, next.members) <= Crowding(context, old.members) &&
+         std::ranges::all_of(NotIn(old.members, next.members), has_room);
+}
+
 // The copies whose machines must not be lost when a filler lacks memory. After a fault there are
 // none, since a third copy beside the second is better than no third copy. Nor are there if a donor
 // must go.
@@ -299,7 +309,9 @@ void Repair::ReplaceStragglers() {
     if (!MayChange(context_, tablet, Urgency::kOrdinary)) continue;
     const std::string& name = context_.Server(member.server).name;
     const bool is_unheard = cause == Straggler::Cause::kUnheard;
-    const Nodes apart = is_unheard ? tablet.members : HoldersToKeepApart(context_, tablet);
+    const bool is_slow = cause == Straggler::Cause::kSlow;
+    const Nodes apart =
+        is_unheard || is_slow ? tablet.members : HoldersToKeepApart(context_, tablet);
     if (cause == Straggler::Cause::kOutOfMemory) {
       const std::vector<Tablet> parts = RelieveOfMemory(context_, placement, tablet, member, apart);
       if (parts.empty()) continue;
@@ -307,10 +319,12 @@ void Repair::ReplaceStragglers() {
       Replace(placement, tablet, parts, name + " has run out of memory", Urgency::kOrdinary);
     } else if (auto next =
                    ProposeWithout(context_, placement, tablet, tablet.slots, member, apart)) {
+      if (is_slow && !IsAsWellPlaced(context_, placement, tablet, *next)) continue;
       is_unheard ? Mark("coordinator.replaced_an_unheard_member")
                  : Mark("coordinator.replaced_a_filler_without_data");
       Replace(placement, tablet, {*next},
               name + (is_unheard ? " cannot be heard to say that it is complete"
+                      : is_slow  ? " copies far more slowly than the others"
                                  : " gets none of the data that it asks for"),
               Urgency::kOrdinary);
     }

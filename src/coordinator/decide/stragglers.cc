@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/decide/proposal.h"
+#include "wire/timing.h"
 
 namespace gimbal::coordination {
 namespace {
@@ -16,6 +17,17 @@ constexpr Duration kOutOfMemoryFor = 1s;
 constexpr Duration kRestAfterSeveralEpochs = 1750ms;
 // How often room is looked for again while there is none.
 constexpr Duration kRetryInterval = 500ms;
+
+// A new filler begins again, which pays only for a long copy.
+constexpr Duration kSlowAfter = kAbsenteeWait + 2s;
+constexpr uint64_t kSlowBytesMin = 32'000'000;
+constexpr size_t kSlowSlotsMin = 4;
+
+// The two fillers of a last copy take over each other's halves by themselves.
+bool HasOneRecruit(const Context& context, const Tablet& tablet) {
+  return tablet.filling.size() == 1 && tablet.stand_ins.empty() && tablet.returned.empty() &&
+         context.map().IsRestoring(tablet);
+}
 
 // The operator has named its target, and nothing else waits for it.
 bool IsOnlyAnOperatorsConcern(const Context& context, const Tablet& tablet) {
@@ -41,8 +53,12 @@ std::vector<Straggler> Stragglers::Find() {
       found.push_back({tablet, *unheard, Straggler::Cause::kUnheard});
     } else if (const std::optional<NodeId> starved = FindWithoutData(tablet)) {
       found.push_back({tablet, *starved, Straggler::Cause::kGetsNoData});
+    } else if (const std::optional<NodeId> slow = FindSlow(tablet)) {
+      found.push_back({tablet, *slow, Straggler::Cause::kSlow});
     }
   }
+  if (std::ranges::count(found, Straggler::Cause::kSlow, &Straggler::cause) > 0)
+    repairers_at_first_ = 0;
   return found;
 }
 
@@ -78,7 +94,27 @@ std::optional<NodeId> Stragglers::FindWithoutData(const Tablet& tablet) const {
   return std::nullopt;
 }
 
+// Fillers get even portions. So once half have finished, a copy that is not a third done would take
+// longer than beginning again.
+std::optional<NodeId> Stragglers::FindSlow(const Tablet& tablet) const {
+  if (2 * repairers_.size() > repairers_at_first_ || !HasOneRecruit(context_, tablet) ||
+      context_.draft.TimeServed(tablet) < kSlowAfter ||
+      context_.load.Of(tablet.slots).memory_bytes < kSlowBytesMin) {
+    return std::nullopt;
+  }
+  const ReplicaStatus* status = context_.reports.StatusOf(tablet.filling.front(), tablet);
+  const size_t most = std::max(kSlowSlotsMin, tablet.slots.Size() * 2 / 3);
+  if (status == nullptr || status->slots_incomplete <= most) return std::nullopt;
+  return tablet.filling.front();
+}
+
 void Stragglers::WatchFillers() {
+  const std::set<ServerId> earlier = std::exchange(repairers_, {});
+  for (const Tablet& tablet : context_.draft.Unsettled()) {
+    if (HasOneRecruit(context_, tablet)) repairers_.insert(tablet.filling.front().server);
+  }
+  if (!std::ranges::includes(earlier, repairers_)) repairers_at_first_ = repairers_.size();
+
   const auto before = std::exchange(due_at_, {});
   for (const auto& [id, server] : context_.reports.servers()) {
     for (uint16_t shard = 0; shard < server.shards.size(); ++shard) {

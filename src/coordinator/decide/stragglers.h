@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -9,13 +10,14 @@
 
 namespace gimbal::coordination {
 
-// A live member of a tablet that serves, which keeps it from ever settling.
+// A live member of a tablet that serves, which keeps it from settling.
 struct Straggler {
   enum class Cause {
     // It may be complete, but cannot say so.
     kUnheard,
     kOutOfMemory,
     kGetsNoData,
+    kSlow,
   };
 
   Tablet tablet;
@@ -34,11 +36,15 @@ class Stragglers {
   std::optional<NodeId> FindUnheard(const Tablet& tablet) const;
   std::optional<NodeId> FindOutOfMemory(const Tablet& tablet);
   std::optional<NodeId> FindWithoutData(const Tablet& tablet) const;
+  std::optional<NodeId> FindSlow(const Tablet& tablet) const;
   void WatchFillers();
 
   const Context& context_;
   // The fillers that say they lack memory, and when each is next to count as a straggler.
   std::map<std::pair<TabletRef, NodeId>, Instant> due_at_;
+  // The servers that are filling for repairs, and how many they were when the last one joined them.
+  std::set<ServerId> repairers_;
+  size_t repairers_at_first_ = 0;
 };
 
 }  // namespace gimbal::coordination

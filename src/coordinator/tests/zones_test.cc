@@ -203,6 +203,50 @@ TEST_F(Zones, AnEmptyServerTakesOnlyItsShareOfARepair) {
   for (const auto& [id, share] : slots) EXPECT_LE(share, all / 4) << map().FindServer(id)->name;
 }
 
+class SlowFillers : public Zones {
+ protected:
+  // Returns one filler. It gets so far with each tablet, and the others nowhere yet.
+  Server& BeginARepair(size_t slots_filled) {
+    zones_ = 3;
+    shards_ = 4;
+    memory_budget_ = uint64_t{32} << 30;
+    bytes_per_slot_ = 2'500'000;
+    Form(21);
+    Run(5s);
+    for (auto& [id, server] : servers_) server.fills = false;
+    Kill("s1");
+    Run(10s);
+    Server& slow = servers_.at(std::ranges::find_if(map().tablets(), IsFilled)->filling[0].server);
+    slow.slots_filled = slots_filled;
+    return slow;
+  }
+
+  void LetAllFinishBut(const Server& slow) {
+    for (auto& [id, server] : servers_) server.fills = id != slow.info.id;
+    Run(10s);
+  }
+
+  static bool IsFilled(const Tablet& tablet) { return !tablet.filling.empty(); }
+};
+
+TEST_F(SlowFillers, OneThatIsFarBehindLosesItsShareOnceTheOthersHaveFinished) {
+  const Server& slow = BeginARepair(/*slots_filled=*/1);
+  const size_t copied = slots_copied_;
+  Run(10s);
+  EXPECT_EQ(slots_copied_, copied);
+  LetAllFinishBut(slow);
+  EXPECT_TRUE(Healthy());
+  EXPECT_TRUE(ZonesAreApart());
+}
+
+TEST_F(SlowFillers, OneThatIsHalfWayKeepsIt) {
+  const Server& slow = BeginARepair(/*slots_filled=*/kSlotCount / 21 / 4 / 2);
+  const size_t copied = slots_copied_;
+  LetAllFinishBut(slow);
+  EXPECT_FALSE(Healthy());
+  EXPECT_EQ(slots_copied_, copied);
+}
+
 // The zone's servers never finish a copy, so the number under way is the balancer's limit.
 TEST_F(Zones, AmongRequestsOneThatReturnsIsFilledAFewCopiesAtATime) {
   zones_ = 3;
