@@ -158,7 +158,8 @@ bool LinkPace::AddToGlance(Instant now) {
     Grow(delivered, length);
   } else if (++late_glances_ >= kStages[stage_].late_glances_to_cut) {
     // So short a time may have had a pause in it.
-    Cut(std::max(delivered, rate_ / 2), kEvidenceOfAGlance);
+    Cut(std::max(delivered, rate_ / 2), TimeFor(latest_.bytes_in_flight, rate_),
+        kEvidenceOfAGlance);
   }
   return true;
 }
@@ -194,13 +195,17 @@ void LinkPace::EndSpell(Instant now) {
   if (2 * excess > held_) spread_ = std::max(spread_, 2 * held_);
   const bool emptied = static_cast<double>(spell_.least_in_flight) <= delivered * Seconds(unqueued);
   held_ = {};
-  if (excess > spread_ && !emptied) return Cut(delivered, kEvidenceOfASpell);
-  // In the first calm spell, the queue was still draining.
+  if (excess > spread_ && !emptied) return Cut(delivered, spell_.quickest, kEvidenceOfASpell);
+  const Duration lift = spell_.quickest - path_;
   if (std::exchange(cut_at_, {}) == Duration{}) {
-    lift_ += (spell_.quickest - path_ - lift_) / kSpreadsAveraged;
+    lift_ += (lift - lift_) / kSpreadsAveraged;
     if (emptied) held_ = excess;
-    if (excess <= spread_)
+    if (excess <= spread_) {
       spread_ += (spell_.slowest - spell_.quickest - spread_) / kSpreadsAveraged;
+    }
+  } else if (excess <= spread_) {
+    // The queue was still draining, so its spread is no noise. What the cut has not cured is.
+    lift_ = std::max(lift_, lift);
   }
   calm_spells_ = rate_ < kCut * proven_ ? 0 : std::min(calm_spells_, kSpellsToRelapse) + 1;
   proven_ = std::max(proven_, std::min(rate_, delivered));
@@ -219,9 +224,8 @@ void LinkPace::LearnThePath(Instant now) {
   path_ = std::min(path_, quickest);
 }
 
-void LinkPace::Cut(double delivered, size_t evidence) {
+void LinkPace::Cut(double delivered, Duration delay, size_t evidence) {
   const bool is_new = cut_at_ == Duration{};
-  const Duration delay = evidence == kEvidenceOfASpell ? spell_.quickest : latest_.round_trip;
   // A delay that no longer grows is draining, or is not of this connection's making.
   if (is_new || delay > cut_at_ + AllowedDelay() || delivered < kCut * rate_) {
     const double carried = std::min(rate_, delivered);

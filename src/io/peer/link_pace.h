@@ -56,7 +56,7 @@ class LinkPace {
   Duration AllowedDelay() const;
   void EndSpell(Instant now);
   void LearnThePath(Instant now);
-  void Cut(double delivered, size_t evidence);
+  void Cut(double delivered, Duration delay, size_t evidence);
   void Grow(double delivered, Duration length);
 
   double rate_ = 0;

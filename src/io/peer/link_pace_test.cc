@@ -26,6 +26,7 @@ class Link {
     double share = 0;
     // What a request would have waited.
     Duration mean_queue{};
+    Duration median_queue{};
     Duration queue_p95{};
     Duration queue_p99{};
     Duration longest_queue{};
@@ -44,8 +45,12 @@ class Link {
       sum += queues.emplace_back(std::max(free_at_ - now_, Duration{}));
     }
     std::ranges::sort(queues);
-    return {delivered / (bytes_per_second * Seconds(open)), sum / std::ssize(queues),
-            queues[queues.size() * 95 / 100], queues[queues.size() * 99 / 100], queues.back()};
+    return {delivered / (bytes_per_second * Seconds(open)),
+            sum / std::ssize(queues),
+            queues[queues.size() / 2],
+            queues[queues.size() * 95 / 100],
+            queues[queues.size() * 99 / 100],
+            queues.back()};
   }
 
   void UsePacketsOf(size_t bytes) {
@@ -294,6 +299,18 @@ TEST(LinkPace, UsesMostOfALinkThatKeepsStalling) {
   }
 }
 
+TEST(LinkPace, UsesMostOfALinkWhoseRoundTripKeepsChanging) {
+  Link link(140e6, 3);
+  std::mt19937 random(1);
+  constexpr int kChanges = 2000;
+  double share = 0;
+  for (int i = 0; i < kChanges; ++i) {
+    link.round_trip = random() % 3 == 0 ? 3000us : 500us;
+    share += link.Run(5ms).share / kChanges;
+  }
+  EXPECT_GT(share, 0.7);
+}
+
 TEST(LinkPace, GoesOnWhenThePathGetsLonger) {
   Link link(140e6, 3);
   link.Run(3s);
@@ -301,10 +318,24 @@ TEST(LinkPace, GoesOnWhenThePathGetsLonger) {
   EXPECT_GT(link.Run(5s).share, 0.7);
 }
 
+// Glances see what spells overlook, so each would otherwise bring another cut.
+TEST(LinkPace, IsCutOnlyOnceWhenANearPathGetsALittleLonger) {
+  for (const Duration round_trip : {150us, 250us, 350us, 500us}) {
+    for (const Duration before : {500ms, 3000ms}) {
+      Link link(140e6, 3);
+      link.Run(before);
+      link.round_trip = round_trip;
+      EXPECT_GT(link.Run(5s).share, 0.64) << Seconds(round_trip) << " after " << Seconds(before);
+    }
+  }
+}
+
 TEST(LinkPace, DoesNotTakeLateAcknowledgementsForAQueue) {
   Link link(2.5e6, 3);
   link.acknowledges_late = true;
-  EXPECT_GT(link.Run(20s).share, 0.8);
+  const auto result = link.Run(20s);
+  EXPECT_GT(result.share, 0.8);
+  EXPECT_LT(result.median_queue, 1ms);
 }
 
 TEST(LinkPace, DoesNotTakeAReceiverThatLosesItsCpuForAQueue) {
@@ -357,6 +388,21 @@ TEST(LinkPace, SendersThatHardlyRunKeepAUsefulPace) {
   link.running = 5ms;
   link.stopped = 99ms;
   EXPECT_GT(link.Run(12s).share * link.bytes_per_second, 1.2e6);
+}
+
+TEST(PullWindow, HoldsAFifthOfASecondOfPacedDataAndLittleOfAnyOther) {
+  constexpr size_t kBytesPerMs = 10'000;
+  for (const auto& [was_paced, ms] : {std::pair(true, 200), std::pair(false, 5)}) {
+    PullWindow window;
+    const size_t least = window.bytes();
+    for (Instant now; now < Instant{} + 2s; now += 1ms) {
+      window.NoteReceived(kBytesPerMs, was_paced);
+      window.Tick(now);
+    }
+    EXPECT_NEAR(static_cast<double>(window.bytes() - least) / kBytesPerMs, ms, ms / 20.0);
+    EXPECT_GT(window.NextPullBytes(window.bytes() / 2), 0);
+    EXPECT_EQ(window.NextPullBytes(window.bytes()), 0);
+  }
 }
 
 }  // namespace
