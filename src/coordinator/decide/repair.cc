@@ -54,16 +54,6 @@ std::optional<Tablet> ProposeWithout(const Context& context, const Placement& pl
   return must_stay ? std::nullopt : std::optional(std::move(next));
 }
 
-// Speed is worth neither a zone nor a recruit's room to serve.
-bool IsAsWellPlaced(const Context& context, const Placement& placement, const Tablet& old,
-                    const Tablet& next) {
-  const auto has_room = [&](NodeId recruit) {
-    return placement.census().memory().RoomAfter(recruit.server, next.slots) >= 0;
-  };
-  return Crowding(context, next.members) <= Crowding(context, old.members) &&
-         std::ranges::all_of(NotIn(old.members, next.members), has_room);
-}
-
 // The copies whose machines must not be lost when a filler lacks memory. After a fault there are
 // none, since a third copy beside the second is better than no third copy. Nor are there if a donor
 // must go.
@@ -307,7 +297,7 @@ void Repair::ReplaceStragglers() {
   Placement placement(context_);
   for (const auto& [tablet, member, cause] : stragglers) {
     if (!MayChange(context_, tablet, Urgency::kOrdinary)) continue;
-    const std::string& name = context_.Server(member.server).name;
+    const std::string why = context_.Server(member.server).name + Describe(cause);
     const bool is_unheard = cause == Straggler::Cause::kUnheard;
     const bool is_slow = cause == Straggler::Cause::kSlow;
     const Nodes apart =
@@ -316,17 +306,13 @@ void Repair::ReplaceStragglers() {
       const std::vector<Tablet> parts = RelieveOfMemory(context_, placement, tablet, member, apart);
       if (parts.empty()) continue;
       Mark("coordinator.replaced_a_full_member");
-      Replace(placement, tablet, parts, name + " has run out of memory", Urgency::kOrdinary);
+      Replace(placement, tablet, parts, why, Urgency::kOrdinary);
     } else if (auto next =
                    ProposeWithout(context_, placement, tablet, tablet.slots, member, apart)) {
       if (is_slow && !IsAsWellPlaced(context_, placement, tablet, *next)) continue;
       is_unheard ? Mark("coordinator.replaced_an_unheard_member")
                  : Mark("coordinator.replaced_a_filler_without_data");
-      Replace(placement, tablet, {*next},
-              name + (is_unheard ? " cannot be heard to say that it is complete"
-                      : is_slow  ? " copies far more slowly than the others"
-                                 : " gets none of the data that it asks for"),
-              Urgency::kOrdinary);
+      Replace(placement, tablet, {*next}, why, Urgency::kOrdinary);
     }
   }
 }

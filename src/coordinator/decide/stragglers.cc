@@ -1,6 +1,7 @@
 #include "coordinator/decide/stragglers.h"
 
 #include <algorithm>
+#include <array>
 
 #include "coordinator/decide/proposal.h"
 #include "wire/timing.h"
@@ -39,6 +40,22 @@ bool IsOnlyAnOperatorsConcern(const Context& context, const Tablet& tablet) {
 }
 
 }  // namespace
+
+const char* Describe(Straggler::Cause cause) {
+  constexpr std::array kInOrder = {
+      " cannot be heard to say that it is complete", " has run out of memory",
+      " gets none of the data that it asks for", " copies far more slowly than the others"};
+  return kInOrder.at(static_cast<size_t>(cause));
+}
+
+bool IsAsWellPlaced(const Context& context, const Placement& placement, const Tablet& old,
+                    const Tablet& next) {
+  const auto has_room = [&](NodeId recruit) {
+    return placement.census().memory().RoomAfter(recruit.server, next.slots) >= 0;
+  };
+  return Crowding(context, next.members) <= Crowding(context, old.members) &&
+         std::ranges::all_of(NotIn(old.members, next.members), has_room);
+}
 
 std::vector<Straggler> Stragglers::Find() {
   WatchFillers();

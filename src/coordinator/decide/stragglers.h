@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "coordinator/decide/context.h"
+#include "coordinator/decide/placement.h"
 
 namespace gimbal::coordination {
 
@@ -24,6 +25,12 @@ struct Straggler {
   NodeId member;
   Cause cause;
 };
+
+// To follow the member's name.
+const char* Describe(Straggler::Cause cause);
+// For the successor of a slow filler. Speed is worth neither a zone nor the room to serve.
+bool IsAsWellPlaced(const Context& context, const Placement& placement, const Tablet& old,
+                    const Tablet& next);
 
 class Stragglers {
  public:
