@@ -15,7 +15,7 @@ from pathlib import Path
 from . import (auctions, broken_move, bulk, comeback, connections, disk, failover, handover, hostile, hot_key,
                libraries, loader, memory, move, overload, priority_pulls, saturation, share, silence, steady,
                tls, transfer, writes, zone_loss)
-from . import changes, commands, follow, gateways, reconnect, restart, surge
+from . import changes, commands, follow, gateways, reconnect, restart, standby, surge
 from .bad_day import days, one_machine as bad_day
 from .fleet import one_machine as fleet
 from .rig import table
@@ -31,6 +31,7 @@ BENCHMARKS = {
     "transfer": transfer,
     "changes": changes,
     "follow": follow,
+    "standby": standby,
     "steady": steady,
     "saturation": saturation,
     "connections": connections,

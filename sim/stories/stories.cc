@@ -43,6 +43,7 @@ std::vector<Script> SnapshotStories();
 std::vector<Script> PlannedAbsenceStories();
 std::vector<Script> SegmentStories();
 std::vector<Script> StandInStories();
+std::vector<Script> StandbyStories();
 std::vector<Script> StoppedMachineStories();
 std::vector<Script> SuccessorStories();
 std::vector<Script> SweepStories();
@@ -80,6 +81,7 @@ std::vector<Case> Stories() {
   for (const Script& script : RerunStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : ClientStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : FeedStories()) cases.push_back(CaseOf("story", script));
+  for (const Script& script : StandbyStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : GatewayStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : PlacingStories()) cases.push_back(CaseOf("story", script));
   for (const Script& script : TombstoneStories()) cases.push_back(CaseOf("story", script));

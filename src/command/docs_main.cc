@@ -57,6 +57,7 @@ been paused or has received the slot lately keeps it for longer, and none for le
 | `MOVED <slot> <host:port>` | ask there | no |
 | `TRYAGAIN <ms> <why>` | ask again after that long | no |
 | `ERR`, `WRONGTYPE`, `CROSSSLOT`, `OOM`, `NOAUTH` | refused | no |
+| `READONLY` | this cluster is [a standby](standby.md); write to the one that it follows | no |
 | `CLUSTERDOWN` | more than two copies were lost; one must return, or an operator act | no |
 | `APPLIED <error>` | a script wrote, and then returned that error | yes |
 | `UNCERTAIN`, or a broken connection | repeat it with the same `ONCE` | perhaps |

@@ -185,6 +185,7 @@ Route Check(Args args, Caller caller, Reply& reply, const Route* carrier) {
   if (route.command == nullptr) return {};
   if (carrier != nullptr) {
     if (!route.slot || route.command->carries >= carrier->command->carries ||
+        route.command->is_for_followers ||
         (route.command->sweeps && carrier->command->carries == Carries::kTransaction)) {
       reply.Error(fmt::format("ERR '{}' is not allowed inside '{}'", route.command->name,
                               carrier->command->name));

@@ -147,6 +147,8 @@ struct Command {
   // It can take data away, so a full server may allow it.
   bool may_only_remove = false;
   bool needs_right_to_scripts = false;
+  // A standby runs it. No other request may carry it.
+  bool is_for_followers = false;
   // Both are set if it may name no keys, and neither if it only has subcommands.
   SlotHandler* on_slot = nullptr;
   NodeHandler* on_node = nullptr;

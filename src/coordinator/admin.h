@@ -140,6 +140,8 @@ struct ClusterStatus {
   std::string coordinator;
   MapVersion map_version = 0;
   bool balancer_on = false;
+  // Some tablet refuses writes, and follows another cluster.
+  bool is_standby = false;
   // How many more servers could be lost, with the memory left to make their copies again.
   uint32_t repairable_crashes = 0;
   // Both by name.

@@ -55,6 +55,8 @@ class Coordinator::Parts {
     const bool news = !report.replicas.empty() || !report.silent.empty() || report.leaving ||
                       !map().IsLive(from.server) || !map().DescendsFrom(report.map_version);
     if (news) Hurry();
+    const auto wants_an_epoch = [](const auto& one) { return one.wanted_epoch != Epoch{}; };
+    if (std::ranges::any_of(report.replicas, wants_an_epoch)) term->HastenUpkeep();
   }
 
   void OnMapCheck(NodeId from, const MapCheck& check) {

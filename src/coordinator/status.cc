@@ -315,6 +315,7 @@ ClusterStatus DescribeCluster(const Context& context) {
   }
   const bool knows_three_machines = KnowsThreeMachines(context);
   for (const Tablet& tablet : map.tablets()) {
+    status.is_standby |= tablet.role.IsStandby();
     TabletStatus& shown = status.tablets.emplace_back(DescribeTablet(context, tablet));
     status.replicated = status.replicated && HasThreeCopies(context, tablet, shown.state);
     shown.shares_a_machine = knows_three_machines && map.SharesAMachine(tablet);

@@ -59,6 +59,10 @@ void Term::CatchUp(NodeId shard, MapVersion version) {
   publisher_.CatchUp(shard, version);
 }
 
+void Term::HastenUpkeep() {
+  next_upkeep_ = std::min(next_upkeep_, context_.clock.Now() + kUpkeepInterval / 50);
+}
+
 void Term::Decide() {
   ReviewAmnesia();
   if (!amnesia_.empty()) return;
@@ -84,7 +88,7 @@ void Term::Decide() {
   next_upkeep_ = context_.clock.Now() + kUpkeepInterval;
   operations_.ForgetTheOld();
   repair_.ReconsiderHubs();
-  RenewWornTablets(context_);
+  RenewEpochs(context_);
   MergeTablets(context_);
   commit_notes_.Review();
   NoteUnavailable();

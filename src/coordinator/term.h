@@ -37,6 +37,8 @@ class Term : public Admin {
 
   // Sends the shard what it lacks of the map.
   void CatchUp(NodeId shard, MapVersion version);
+  // Writes are waiting for a new epoch.
+  void HastenUpkeep();
   // The term began from a coordinator's memory, and the store has none of it.
   void WriteBack(const Notes& stale) { draft_.RecordAgain(ledger_.notes(), stale); }
   void Decide();

@@ -8,6 +8,7 @@
 #include "command/collection/upkeep.h"
 #include "command/multi/multi.h"
 #include "command/table.h"
+#include "shard/standby_role.h"
 
 namespace gimbal {
 namespace {
@@ -184,6 +185,7 @@ MeteredRun Executor::Execute(const Call& call, Args args, View view, const WorkB
     if (time) transaction_.LimitNow(*time);
   }
   if (call.earlier.key_waits > 0) Resume(call, state.replica->IsOwner());
+  if (!BeginInRole(call.route, transaction_, reply)) return {};
   const MeteredRun run =
       Commands::RunOnSlot(call.route, args, transaction_, reply, call.Limit(budget));
   work_ += run.work;
@@ -280,6 +282,7 @@ Executor::Result Executor::RunAtMember(const Call& call, Args args, const Attemp
   NoteTimeShown(slot);
   // A sweep makes one shard after another look hot, and the balancer must not chase it.
   if (call.route.procedure == nullptr) Count(call, args, state);
+  if (!KeepToRole(call.route, replica, transaction_, reply)) return Hold(slot);
   if (!transaction_.wrote()) return FinishRead(replica, call, attempt.may_wait, reply);
 
   if (!replica.IsOwner()) {

@@ -142,10 +142,19 @@ bool Expirer::PullMissedKey(Slot slot) {
   return !transaction_.missed().empty();
 }
 
+void Expirer::Begin(Slot slot, SlotTransaction::View view) {
+  const SlotState& state = tablets_.slots()[slot];
+  transaction_.Begin(*state.replica, slot, *state.copy, view);
+  // Its source says what has expired.
+  if (state.replica->role().IsStandby() && !Planted("standby.expires_keys_itself")) {
+    transaction_.LimitNow(0);
+  }
+}
+
 bool Expirer::Expire(Slot slot, const Key& key) {
   Owner* owner = OwnerThatMayLog(slot);
   if (owner == nullptr) return false;
-  transaction_.Begin(*owner, slot, *tablets_.slots()[slot].copy, SlotTransaction::View::kLatest);
+  Begin(slot, SlotTransaction::View::kLatest);
   const std::optional<Record> record = transaction_.Get(key);
   const bool has_fields = record && record->type == ValueType::kCollection;
   if (has_fields) collection::Expire(key, transaction_);
@@ -177,8 +186,7 @@ void Expirer::ReviewAHurriedSlot() {
 
 // In a copy that is filling, a head that has not arrived looks like one that was deleted.
 bool Expirer::Review(Slot slot, const CollectionId& id, SlotTransaction::View view) {
-  const SlotState& state = tablets_.slots()[slot];
-  transaction_.Begin(*state.replica, slot, *state.copy, view);
+  Begin(slot, view);
   collection::Review(id, transaction_);
   return transaction_.missed().empty() || Planted("collection.reviewed_while_filling");
 }
@@ -226,7 +234,7 @@ bool Expirer::ExpireSome(Slot slot, WallMs now) {
 
   std::vector<std::string> once_keys;
   const Version old_through = ages_.OldThrough(slot);
-  transaction_.Begin(*state.replica, slot, *state.copy, SlotTransaction::View::kLatest);
+  Begin(slot, SlotTransaction::View::kLatest);
   records.VisitExpired(due, [&](const Record& record) {
     const bool is_old =
         record.version <= old_through || Planted("once.forgotten_by_the_wall_clock");
@@ -251,7 +259,7 @@ bool Expirer::ExpireSome(Slot slot, WallMs now) {
 void Expirer::RaiseFloor(Slot slot, OutcomeFloor floor) {
   Owner* owner = OwnerThatMayLog(slot);
   if (owner == nullptr) return;
-  transaction_.Begin(*owner, slot, *tablets_.slots()[slot].copy, SlotTransaction::View::kLatest);
+  Begin(slot, SlotTransaction::View::kLatest);
   const OutcomeFloor before = OutcomeFloor::In(transaction_.Get(OutcomeFloor::kKey));
   if (PullMissedKey(slot) && !Planted("once.floor_is_raised_without_a_pull")) return;
   floor.RaiseTo(before);

@@ -68,6 +68,7 @@ class Expirer {
   bool PullMissedKey(Slot slot);
   // Returns false if nothing can have expired.
   bool ExpireSome(Slot slot, WallMs now);
+  void Begin(Slot slot, SlotTransaction::View view);
   void RaiseFloor(Slot slot, OutcomeFloor floor);
 
   Context& context_;

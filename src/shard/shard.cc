@@ -425,6 +425,15 @@ KeyCounts Shard::CountKeyLookups() const {
   return counts;
 }
 
+std::optional<double> Shard::StandbyLag() const {
+  const auto is_followed = [](const Replica& one) {
+    return one.IsOwner() && one.role().IsStandby();
+  };
+  if (std::ranges::none_of(tablets_.replicas().All(), is_followed)) return std::nullopt;
+  const Instant current_at = group_->node_state()->standby_current_at;
+  return current_at == Instant::min() ? HUGE_VAL : Seconds(MonotonicNow() - current_at);
+}
+
 Vitals Shard::TakeVitals() const {
   return {.meters = meters_,
           .map_version = map().version(),
@@ -439,6 +448,7 @@ Vitals Shard::TakeVitals() const {
           .requests_waiting = waitlist_.size(),
           .records = store_.RecordCount(),
           .change_log_bytes = change_log_.MemoryBytes(),
+          .standby_lag = StandbyLag(),
           .filled = tablets_.fills().Totals(),
           .slots_incomplete = tablets_.fills().SlotsIncomplete(),
           .busy_time = scheduler_.busy_time(),

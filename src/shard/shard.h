@@ -144,6 +144,7 @@ class Shard : private TabletEvents, private NodeView {
   bool CannotSave() const;
   bool FollowsTheMap() const;
   KeyCounts CountKeyLookups() const;
+  std::optional<double> StandbyLag() const;
   void AddBackgroundTasks();
   void Advance();
   void RunPostedTasks();

@@ -28,6 +28,7 @@ SharedReader::Outcome SharedReader::TryRead(uint16_t shard, const Call& call, Ar
 SharedReader::Outcome SharedReader::RunLatched(SharedSlot& slot, const Call& call, Args args,
                                                Reply& reply) {
   if (slot.records == nullptr || call.route.spans_slots) return Outcome::kDeclined;
+  if (slot.replica->role().IsStandby()) return Outcome::kDeclined;
   if (!slot.replica->IsOwner() && !call.backups_may_read) return Outcome::kDeclined;
   if (slot.entries_in_doubt.load(std::memory_order_acquire) > 0 &&
       !Planted("shared_read.passes_entries_in_doubt")) {

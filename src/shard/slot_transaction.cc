@@ -82,6 +82,8 @@ void SlotTransaction::Begin(const Replica& replica, Slot slot, const Copy& copy,
   glimpsed_head_.reset();
   depends_on_ = {};
   missed_slot_.reset();
+  wanted_role_.reset();
+  wanted_epoch_ = {};
   looked_up_ = false;
   hits_ = misses_ = 0;
   if (wrote()) DiscardWrites();

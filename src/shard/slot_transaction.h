@@ -59,6 +59,13 @@ class SlotTransaction final : public Transaction {
   uint32_t ScanPositionOf(const Key& key) const override {
     return copy_->records->IndexHashOf(key);
   }
+  RegionRole role() const override { return replica_->role(); }
+  SlotRange StartedTablet() override {
+    if (!replica_->HasStarted()) missed_slot_ = slot_;
+    return replica_->ref().slots;
+  }
+  void AskForRole(RegionRole role) override { wanted_role_ = role; }
+  void AwaitEpoch(Epoch least) override { wanted_epoch_ = least; }
   void NoteGoal(const Key& page, std::string_view goal) override;
   void NoteExpiry(const Key& key) override {
     if (key.space == KeySpace::kUser) expired_.emplace_back(key.bytes);
@@ -90,6 +97,9 @@ class SlotTransaction final : public Transaction {
   // Nor does it if it scanned or counted this slot, which is still filling or whose epoch has not
   // started; or if it needed the time before this shard had heard its peers' clocks.
   std::optional<Slot> missed_slot() const { return missed_slot_; }
+
+  const std::optional<RegionRole>& wanted_role() const { return wanted_role_; }
+  Epoch wanted_epoch() const { return wanted_epoch_; }
 
   // Whether the command read any key. A plain SET does not.
   bool looked_up() const { return looked_up_; }
@@ -165,6 +175,8 @@ class SlotTransaction final : public Transaction {
   // The latest head of a collection with pages that was found only as a glimpse.
   std::optional<MissedKey> glimpsed_head_;
   mutable std::optional<Slot> missed_slot_;
+  std::optional<RegionRole> wanted_role_;
+  Epoch wanted_epoch_{};
   bool looked_up_ = false;
   uint32_t hits_ = 0;
   uint32_t misses_ = 0;

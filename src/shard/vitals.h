@@ -34,6 +34,8 @@ struct Vitals {
   size_t requests_waiting = 0;
   uint64_t records = 0;
   size_t change_log_bytes = 0;
+  // In seconds, if it owns slots of a standby. It is infinite until a follower has caught up.
+  std::optional<double> standby_lag;
 
   FillCounts filled;
   uint64_t slots_incomplete = 0;

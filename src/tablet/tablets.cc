@@ -259,8 +259,9 @@ std::vector<ReplicaStatus> Tablets::UnsettledReplicas() const {
   for (const Replica& replica : replicas_.All()) {
     const Owner* owner = replica.IsOwner() ? static_cast<const Owner*>(&replica) : nullptr;
     const bool worn = owner != nullptr && owner->IsWorn();
+    const bool wants = owner != nullptr && owner->wanted_epoch() != Epoch{};
     const Tablet* known = context_.map.FindTablet(replica.ref().slots.first);
-    if (known != nullptr && known->settled >= replica.ref().epoch && !worn) continue;
+    if (known != nullptr && known->settled >= replica.ref().epoch && !worn && !wants) continue;
     const Fill& fill = *fills_.Find(replica.ref());
     statuses.push_back({.tablet = replica.ref(),
                         .started = owner != nullptr && owner->HasStarted(),
@@ -268,7 +269,9 @@ std::vector<ReplicaStatus> Tablets::UnsettledReplicas() const {
                         .worn = worn,
                         .slots_incomplete = fill.slots_incomplete,
                         .slots_lost = fill.slots_lost,
-                        .filled = fill.counts});
+                        .filled = fill.counts,
+                        .wanted_role = wants ? owner->wanted_role() : RegionRole{},
+                        .wanted_epoch = wants ? owner->wanted_epoch() : Epoch{}});
   }
   return statuses;
 }

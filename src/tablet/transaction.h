@@ -13,6 +13,7 @@
 #include "store/record/record.h"
 #include "store/slot_snapshots.h"
 #include "tablet/work_meter.h"
+#include "wire/region_role.h"
 
 namespace gimbal {
 
@@ -96,6 +97,15 @@ class Transaction {
     Duration known_for{};
   };
   virtual DiskCount CountDisks(Slot last_slot, Version after, Version version) = 0;
+
+  // For SLOTROLE and SLOTFOLLOW, at an owner.
+  virtual RegionRole role() const { return {}; }
+  // The tablet's slots. This needs its epoch to have started.
+  virtual SlotRange StartedTablet() { return kAllSlots; }
+  // Asks for a next epoch that has this role, unless this one has.
+  virtual void AskForRole(RegionRole /*role*/) {}
+  // Asks for an epoch that is at least this, and has the command run again in the next.
+  virtual void AwaitEpoch(Epoch /*least*/) {}
 
   // kNone says that the command only takes data away, so that a full server may allow it.
   enum class Growth : uint8_t { kAny, kNone };

@@ -1,4 +1,5 @@
 #include "transfer/snapshots.h"
+#include "transfer/file/input.h"
 
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
@@ -201,6 +202,17 @@ Tally VisitKeysOfSlot(std::span<const std::string_view> runs,
     }
   }
   return tally;
+}
+
+absl::Status CheckIsEmpty(Options options) {
+  options.on_progress = [](double, const Tally&) {};
+  const auto refuse = [](std::span<const std::string_view> runs) -> absl::StatusOr<Tally> {
+    if (VisitKeysOfSlot(runs, [](const Record&) {}).records == 0) return Tally{};
+    return absl::FailedPreconditionError(
+        "the cluster has keys, which following would delete: add --overwrite if that is meant");
+  };
+  const auto beside = std::filesystem::path(TemporaryFolder()) / "gimbal";
+  return ReadSnapshots(options, SlotsIn(kAllSlots), beside, refuse).status();
 }
 
 }  // namespace gimbal::transfer

@@ -20,6 +20,9 @@ using UseSlot = absl::FunctionRef<absl::StatusOr<Tally>(std::span<const std::str
 absl::StatusOr<Tally> ReadSnapshots(const Options& options, std::vector<Slot> slots,
                                     const std::filesystem::path& beside, UseSlot use);
 
+// What following asks of a cluster, unless its keys are to be overwritten.
+absl::Status CheckIsEmpty(Options options);
+
 // Gives the keys in such runs, a large collection as its parts and then its tag. One that lacks a
 // page is left out, and the tally names it.
 Tally VisitKeysOfSlot(std::span<const std::string_view> runs,

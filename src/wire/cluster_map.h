@@ -20,6 +20,7 @@
 #include "base/slot.h"
 #include "base/time.h"
 #include "wire/coverage.h"
+#include "wire/region_role.h"
 
 namespace gimbal {
 
@@ -191,6 +192,8 @@ struct Tablet {
   Nodes stand_ins;
   // Absentees that are members again, and so lack only what they missed.
   Nodes returned;
+  // Since format 8.
+  RegionRole role;
   // Only in the coordinator's draft, and never sent (see coordinator/ledger/log_members.h): at most
   // one shard, which takes the log to a third machine while the copies are on two.
   Nodes log_members;
@@ -201,7 +204,7 @@ struct Tablet {
   GIMBAL_FIELDS(slots, epoch, members, started, history, settled, filling, donors, absentees,
                 operation, next_members, rate_max, voids, recovery, frozen, third_machine_is_full,
                 saved_twice, cause, turn, bytes_expected, awaits_absentee, stand_ins, returned,
-                repair_cannot_end)
+                repair_cannot_end, role)
 
   bool Valid() const { return members.size() >= kCopies && AreWithin(voids, slots, epoch); }
   NodeId Owner() const { return members.front(); }

@@ -284,7 +284,8 @@ struct Install {
   Voids voids;
   // The log has every write that was acknowledged before then.
   WallMs sealed_at = 0;
-  GIMBAL_FIELDS(tablet, members, tails, last_writes, voids, sealed_at)
+  RegionRole role;
+  GIMBAL_FIELDS(tablet, members, tails, last_writes, voids, sealed_at, role)
 
   bool Valid() const {
     return members.size() >= kCopies && Cover(tails, tablet.slots) &&

@@ -47,7 +47,11 @@ struct ReplicaStatus {
   uint32_t slots_lost = 0;
   FillCounts filled;
   OnDisk on_disk = OnDisk::kNo;
-  GIMBAL_FIELDS(tablet, started, handover, worn, slots_incomplete, slots_lost, filled, on_disk)
+  // From the owner: a client has asked for a next epoch that has this role, and is at least that.
+  RegionRole wanted_role;
+  Epoch wanted_epoch{};
+  GIMBAL_FIELDS(tablet, started, handover, worn, slots_incomplete, slots_lost, filled, on_disk,
+                wanted_role, wanted_epoch)
 };
 
 // A copy that a shard is filling, or that it keeps as a donor.

@@ -221,6 +221,9 @@ std::string Describe(const Json& status) {
   text += ShowLoneCoordinator(status["servers"]) + ShowEtcd(status.value("etcd", Json::object()));
   text += ShowDisks(status) + ShowWrongClocks(status) + ShowSharedMachines(status) +
           ShowObstacles(status) + ShowMemoryForRepairs(status) + ShowZones(status);
+  if (status.value("standby", false)) {
+    text += "This cluster is a standby: it refuses writes until `gimbal promote`.\n";
+  }
   return text + fmt::format("{}. Coordinator {} is active; the balancer is {}.", Verdict(status),
                             status["coordinator"].get<std::string>(),
                             status["balancer"] ? "on" : "off");

@@ -68,14 +68,19 @@ void TransferFlags::AddKeepExisting(CLI::App& app) {
       "Leave keys that the cluster has already, however old");
 }
 
+transfer::Options TransferFlags::WithDefaults() const {
+  transfer::Options whole = options;
+  if (whole.cluster.seeds.empty()) whole.cluster.seeds = {{"127.0.0.1", 7000}};
+  return whole;
+}
+
 absl::Status TransferFlags::Run(
     std::string_view verb,
     const std::function<absl::StatusOr<transfer::Tally>(const transfer::Options&)>& work) const {
   const Instant began = SystemClock().Now();
   const auto tally = [&] {
     ProgressLine progress;
-    transfer::Options shown = options;
-    if (shown.cluster.seeds.empty()) shown.cluster.seeds = {{"127.0.0.1", 7000}};
+    transfer::Options shown = WithDefaults();
     shown.on_progress = [&](double done, const transfer::Tally& so_far) {
       progress.Show(done, Show(so_far));
     };

@@ -18,6 +18,8 @@ struct TransferFlags {
   void AddMaxRate(CLI::App& app);
   void AddKeepExisting(CLI::App& app);
 
+  transfer::Options WithDefaults() const;
+
   // With progress on standard error, and then the result, as in "Restored 12 records".
   absl::Status Run(
       std::string_view verb,

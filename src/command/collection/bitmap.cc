@@ -101,6 +101,12 @@ void Bitmap::PrepareToChange(size_t size) {
   });
 }
 
+void Bitmap::SetDeadline(WallMs deadline) {
+  PrepareToChange(size_);
+  deadline_ = deadline;
+  if (chunks_) chunks_->SetDeadline(deadline);
+}
+
 void Bitmap::GrowTo(size_t size) {
   if (size <= size_) return;
   PrepareToChange(size);

@@ -34,6 +34,7 @@ class Bitmap {
   // Bytes past the end are zeros. The view lasts until the next call of any method.
   std::string_view Read(size_t offset, size_t count);
 
+  void SetDeadline(WallMs deadline);
   // Adds zeros until it has at least this size, which must be within kValueBytesMax.
   void GrowTo(size_t size);
   // The bytes must lie within size().

@@ -66,7 +66,9 @@ std::string_view Collection::error() const {
 }
 
 // An earlier owner's clock may have been ahead of this one.
-WallMs Collection::AbsentThrough() const { return std::max(transaction_.Now(), ExpiredThrough()); }
+WallMs Collection::AbsentThrough() const {
+  return std::max({transaction_.Now(), least_now_, ExpiredThrough()});
+}
 
 bool Collection::IsHidden(uint64_t order) const {
   return MayHaveExpired() && order != 0 && std::cmp_less_equal(order, ExpiredThrough());

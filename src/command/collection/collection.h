@@ -65,6 +65,12 @@ class Collection {
     changed_ = true;
   }
 
+  // Makes absent the fields that expire by then, whatever the time is.
+  void ExpireThrough(WallMs time) {
+    least_now_ = time;
+    Expire();
+  }
+
   size_t Size();
   std::optional<Element> Find(std::string_view name);
   // Returns whether the element is new. Its bytes must last until Save(), as those of arguments and
@@ -136,6 +142,7 @@ class Collection {
   bool changed_ = false;
   bool aged_ = false;
   bool met_expired_fields_ = false;
+  WallMs least_now_ = 0;
   // Some field has gained, lost or changed its deadline.
   bool deadlines_changed_ = false;
   Transaction::Growth growth_ = Transaction::Growth::kNone;

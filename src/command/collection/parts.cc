@@ -208,6 +208,12 @@ bool IsLoadableHash(const Record& record, WorkMeter& meter) {
   return !names.empty() && std::ranges::adjacent_find(names) == names.end();
 }
 
+bool IsLoadableInto(Slot slot, const Record& record, WorkMeter& meter) {
+  return record.key.space == KeySpace::kUser && SlotOfKey(record.key.bytes) == slot &&
+         (record.type != ValueType::kHash || IsLoadableHash(record, meter)) &&
+         (record.type != ValueType::kCollection || IsLoadable(record, meter));
+}
+
 void LoadWhole(const Record& record, Transaction& transaction) {
   const Head head = *HeadOf(record);
   Collection collection(record.key, head.kind, std::nullopt, transaction);

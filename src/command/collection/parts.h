@@ -92,6 +92,9 @@ bool IsLastPartOrWhole(const Record& record);
 // the two trees of a collection disagree if a name is repeated.
 bool IsLoadableHash(const Record& record, WorkMeter& meter);
 
+// For a record of any type.
+bool IsLoadableInto(Slot slot, const Record& record, WorkMeter& meter);
+
 // For a ValueType::kCollection that a client has sent. The others may be called only if this holds.
 bool IsLoadable(const Record& record, WorkMeter& meter);
 void LoadWhole(const Record& record, Transaction& transaction);

@@ -67,6 +67,9 @@ SlotHandler HScan, SScan, ZScan, HRandField, SRandMember, ZRandMember, SPop;
 // slots.cc
 SlotHandler SlotDump, SlotSnapshot, SlotLoad, SlotFlush, SlotCount, SlotSync;
 
+// standby/standby_commands.cc
+SlotHandler SlotRole, SlotFollow;
+
 // versions.cc
 SlotHandler GetV, SetV, DelV, Once;
 

@@ -35,19 +35,13 @@ std::string_view CheckRecords(Slot slot, std::string_view run, Transaction& tran
   constexpr std::string_view kMalformed = "ERR the records are malformed, or not all of that slot";
   const size_t run_bytes = run.size();
   while (const std::optional<Record> record = TakeRecord(run)) {
-    if (record->key.space != KeySpace::kUser || record->IsTombstone() ||
-        (record->type == ValueType::kHash &&
-         !collection::IsLoadableHash(*record, transaction.meter())) ||
-        SlotOfKey(record->key.bytes) != slot) {
+    if (record->IsTombstone() || !collection::IsLoadableInto(slot, *record, transaction.meter())) {
       return kMalformed;
     }
     if (record->type != ValueType::kCollection) continue;
     // Loading a part can fail, and must then leave nothing written.
     const bool is_alone = EncodedSize(*record) == run_bytes;
-    if (!collection::IsLoadable(*record, transaction.meter()) ||
-        (collection::IsPart(*record) && !is_alone)) {
-      return kMalformed;
-    }
+    if (collection::IsPart(*record) && !is_alone) return kMalformed;
   }
   return run.empty() ? "" : kMalformed;
 }

@@ -35,7 +35,7 @@ NodeHandler ClusterSlots, ClusterShards, ClusterNodes, ClusterInfo, ClusterMyId,
 NodeHandler GimbalCluster, GimbalMap, GimbalDigest, GimbalSalvage;
 
 // command/feed/feed_commands.cc
-NodeHandler GimbalChanges, GimbalSlotState;
+NodeHandler GimbalChanges, GimbalSlotState, GimbalStandby;
 
 // server.cc
 NodeHandler Info, ConfigGet, ShowRole, Time;

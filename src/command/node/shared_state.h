@@ -43,6 +43,8 @@ struct SharedNodeState {
   ProcessUsage (*measure_process)() = [] { return ProcessUsage{}; };
   ScriptCache scripts;
   SlowLog slow_log;
+  // A standby has every write that its source acknowledged before this, as its follower last said.
+  std::atomic<Instant> standby_current_at = Instant::min();
   // A server's gateway has the same, so a user gains nothing by using both ports.
   std::shared_ptr<RateLimits> rate_limits = std::make_shared<RateLimits>();
   // A server's gateway has the same too, since only shards report.

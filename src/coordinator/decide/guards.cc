@@ -53,6 +53,8 @@ bool MayChange(const Context& context, const Tablet& tablet, Urgency urgency) {
 void CheckSuccessor(const Context& context, const Change& change, const Tablet& old,
                     const Tablet& next) {
   CheckFields(next);
+  CHECK(next.role == old.role || (change.sets_roles && next.epoch > old.epoch) ||
+        Planted("standby.role_ends_with_the_epoch"));
   CheckPriority(change.cause, old, next);
   CheckMachines(context, old, next);
   const auto bars_copies = [&](const Void& one) { return one.slots.Overlaps(next.slots); };

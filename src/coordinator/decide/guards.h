@@ -32,6 +32,8 @@ struct Change {
   // With a cause, the change may take tablets from other operations, which are told the reason.
   Cause cause = Cause::kNone;
   std::string_view reason;
+  // Their owners have asked for it, so the tablets may get other roles.
+  bool sets_roles = false;
 };
 
 // Aborts unless `next`, which is part of that change, may replace the slots it shares with `old`.

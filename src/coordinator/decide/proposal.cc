@@ -81,6 +81,7 @@ Tablet Propose(const Tablet& old, SlotRange slots, const Nodes& members) {
   CHECK(HasEpochsLeft(old) && old.slots.Contains(slots));
   Tablet next{.slots = slots, .epoch = Next(old.epoch), .members = members};
   next.settled = old.settled;
+  if (!Planted("standby.role_ends_with_the_epoch")) next.role = old.role;
   next.third_machine_is_full = old.third_machine_is_full;
   next.repair_cannot_end = old.repair_cannot_end;
   next.recovery = old.recovery;
@@ -163,7 +164,8 @@ std::vector<Tablet> WithRemainders(const Tablet& old, const std::vector<Tablet>&
 Tablet ProposeMerge(std::span<const Tablet> parts) {
   Tablet merged{.slots = {parts.front().slots.first, parts.back().slots.last},
                 .members = parts.front().members,
-                .settled = kEpochMax};
+                .settled = kEpochMax,
+                .role = parts.front().role};
   for (const Tablet& part : parts) {
     CHECK(HasEpochsLeft(part) && part.IsSettled() && part.Owner() == merged.Owner());
     CHECK(std::ranges::is_permutation(part.members, merged.members) && part.log_members.empty());

@@ -213,7 +213,8 @@ Tablet ProposeFromCuts(const Tablet& frozen, const Nodes& members, std::span<con
               .settled = frozen.settled,
               .filling = members,
               .voids = frozen.voids,
-              .recovery = RecoveryStage::kAtCut};
+              .recovery = RecoveryStage::kAtCut,
+              .role = frozen.role};
   std::ranges::copy(VoidsOf(cuts, next.epoch), std::back_inserter(next.voids));
   for (const Cut& cut : cuts) {
     std::ranges::copy(NotIn(next.donors, cut.sources), std::back_inserter(next.donors));

@@ -106,6 +106,7 @@ Tablet Settled(const Context& context, const Tablet& tablet) {
                        .settled = tablet.epoch,
                        .voids = may_shrink ? Shrunk(tablet.voids, tablet.slots) : tablet.voids,
                        .third_machine_is_full = tablet.third_machine_is_full,
+                       .role = tablet.role,
                        .log_members = tablet.log_members};
   // Servers learn that an epoch with a log member has settled only from the next.
   if (!tablet.log_members.empty() && !tablet.donors.empty() && tablet.next_members.empty() &&

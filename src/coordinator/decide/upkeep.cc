@@ -19,19 +19,28 @@ constexpr size_t kMergesAtOnceMax = 4;
 
 }  // namespace
 
-void RenewWornTablets(const Context& context) {
+void RenewEpochs(const Context& context) {
   std::vector<Tablet> renewed;
   for (const Tablet& tablet : context.map().tablets()) {
     const ReplicaStatus* status = context.reports.StatusOf(tablet.Owner(), tablet);
-    if (status == nullptr || !status->worn) continue;
+    if (status == nullptr || (!status->worn && status->wanted_epoch == Epoch{})) continue;
     // It cannot wait for the tablet to settle, since a capped move may last for days.
     const bool serves = context.IsSound(tablet) ||
                         (tablet.started && AroundAHub(context, tablet) == tablet.members);
-    if (!serves || !MayChange(context, tablet, Urgency::kVital)) continue;
+    const Urgency urgency = status->worn ? Urgency::kVital : Urgency::kOptional;
+    if (!serves || !MayChange(context, tablet, urgency)) continue;
     Mark("coordinator.renewed_epoch");
-    renewed.push_back(CarryOn(tablet, tablet.slots));
+    Tablet& next = renewed.emplace_back(CarryOn(tablet, tablet.slots));
+    if (status->wanted_epoch == Epoch{}) continue;
+    next.epoch = std::max(next.epoch, std::min(status->wanted_epoch, kSkippedEpochMax));
+    next.role = status->wanted_role;
+    if (tablet.slots.first == 0 && next.role.IsStandby() != tablet.role.IsStandby()) {
+      context.events.Add("operator", "the cluster {}",
+                         next.role.IsStandby() ? "becomes a standby" : "is promoted");
+    }
   }
-  context.operations->Write({std::move(renewed), Urgency::kVital});
+  context.operations->Write(
+      {.tablets = std::move(renewed), .urgency = Urgency::kVital, .sets_roles = true});
 }
 
 // A shard keeps two tablets, so that both of its backups can take over a part of its slots.
@@ -55,6 +64,7 @@ void MergeTablets(const Context& context) {
   for (size_t first = 0, end = 1; end < tablets.size(); first = end++) {
     while (end < tablets.size() && end - first < kTabletsPerMergeMax &&
            IsSameTeam(tablets[end].members, tablets[first].members) &&
+           tablets[end].role == tablets[first].role &&
            size_t{tablets[end].slots.last} - tablets[first].slots.first < slots_max &&
            may_merge(tablets[first]) && may_merge(tablets[end])) {
       ++end;

@@ -6,8 +6,9 @@ namespace gimbal::coordination {
 
 // New epochs that move nothing.
 
-// For tablets that are running out of sequence numbers.
-void RenewWornTablets(const Context& context);
+// For tablets that are running out of sequence numbers, or whose owner wants another role or a
+// higher epoch.
+void RenewEpochs(const Context& context);
 
 // Joins neighbours that have come to rest on the same shards.
 void MergeTablets(const Context& context);

@@ -115,6 +115,7 @@ void to_json(Json& json, const ClusterStatus& cluster) {
           {"coordinator", cluster.coordinator},
           {"map_version", cluster.map_version},
           {"balancer", cluster.balancer_on},
+          {"standby", cluster.is_standby},
           {"repairable_crashes", cluster.repairable_crashes},
           {"obstacles", cluster.obstacles},
           {"zones", zones},

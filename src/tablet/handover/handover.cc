@@ -169,7 +169,7 @@ std::optional<Install> Handover::Advance(Instant now) {
   Mark("handover.chose_a_log");
   LastWrites last_writes = ChooseLastWrites(*tails, answers_, last_writes_);
   return Install{ref(),           proposal_.members, std::move(*tails), std::move(last_writes),
-                 proposal_.voids, sealed_at_};
+                 proposal_.voids, sealed_at_,        proposal_.role};
 }
 
 }  // namespace gimbal

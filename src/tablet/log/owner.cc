@@ -48,6 +48,12 @@ bool Owner::CanOrder() const {
   return !draining_ && log().bytes() < kPendingBytesMax && SequenceOf(last()) < kSequenceMax;
 }
 
+void Owner::WantEpoch(Epoch least) {
+  if (least <= wanted_epoch_) return;
+  wanted_epoch_ = least;
+  context_.events.OnNews();
+}
+
 bool Owner::IsThirdMachineFull() {
   if (std::exchange(map_checked_, context_.map.version()) != context_.map.version()) {
     const Tablet* tablet = context_.map.FindTablet(ref().slots.first);

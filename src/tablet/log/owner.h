@@ -65,6 +65,16 @@ class Owner final : public Replica {
   Duration handover_time() const { return handover_time_; }
   bool IsWorn() const { return SequenceOf(last()) > kSequenceMax / 2; }
 
+  // Asks the coordinator for an epoch that is at least `least`. The wish ends with this epoch.
+  void WantEpoch(Epoch least);
+  void WantRole(RegionRole wanted) {
+    wanted_role_ = wanted;
+    if (wanted != role()) WantEpoch(Next(ref().epoch));
+  }
+  // 0 if nothing is wanted.
+  Epoch wanted_epoch() const { return wanted_epoch_; }
+  RegionRole wanted_role() const { return wanted_role_; }
+
  private:
   struct Follower {
     NodeId node;
@@ -113,6 +123,8 @@ class Owner final : public Replica {
   std::optional<Install> install_;
   Past past_;
   Duration handover_time_{};
+  Epoch wanted_epoch_{};
+  RegionRole wanted_role_ = role();
 };
 
 }  // namespace gimbal

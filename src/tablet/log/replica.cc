@@ -55,6 +55,7 @@ Replica::Replica(Context& context, SlotTable& slots, const Install& install)
     : context_(context),
       slots_(slots),
       ref_(install.tablet),
+      role_(install.role),
       members_(install.members),
       promises_(install.members, context.self),
       reservation_(context.pool),

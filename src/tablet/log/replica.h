@@ -28,6 +28,7 @@ class Replica {
   virtual ~Replica() = default;
 
   const TabletRef& ref() const { return ref_; }
+  const RegionRole& role() const { return role_; }
   const Nodes& members() const { return members_; }
   bool IsOwner() const { return members_.front() == context_.self; }
   const PendingLog& log() const { return log_; }
@@ -36,7 +37,7 @@ class Replica {
   // Counted since the last latency report.
   TabletTraffic& traffic() { return traffic_; }
   TabletTraffic TakeTraffic();
-  // For any thread. Other threads may use only this and the promises.
+  // For any thread. Other threads may use only this, the role and the promises.
   void CountSharedRead(uint16_t thread, bool skips_filling) {
     SharedReads& reads = shared_reads_[thread % shared_reads_.size()];
     (skips_filling ? reads.skipping : reads.exposed).fetch_add(1, std::memory_order_relaxed);
@@ -130,6 +131,7 @@ class Replica {
 
   SlotTable& slots_;
   TabletRef ref_;
+  const RegionRole role_;
   Nodes members_;
   PendingLog log_;
   Promises promises_;

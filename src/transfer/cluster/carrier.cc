@@ -1,5 +1,6 @@
 #include "transfer/cluster/carrier.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -94,6 +95,27 @@ absl::Status Carrier::Carry(std::span<const Slot> slots, Errand& errand,
   return std::exchange(failure_, {});
 }
 
+std::vector<Slot> Carrier::ASlotOfEachOwner() const {
+  std::vector<Slot> slots;
+  absl::flat_hash_set<const client::Remote*> seen{nullptr};
+  for (const Slot slot : kAllSlots.Each()) {
+    if (seen.insert(OwnerOf(slot)).second) slots.push_back(slot);
+  }
+  return slots;
+}
+
+void Carrier::AskOwners(std::span<const std::string_view> words, Duration timeout,
+                        absl::FunctionRef<void(const client::Result&)> on_result) {
+  for (const Slot slot : ASlotOfEachOwner()) {
+    router_.Submit({.verb = client::Verb::kAskServer,
+                    .key = ShortKeyOf(slot),
+                    .timeout = timeout,
+                    .words = words},
+                   [&](const client::Result& result) { on_result(result); });
+  }
+  PollUntil(Instant::max(), [this] { return router_.unfinished() == 0; });
+}
+
 // See the summary of SLOTSYNC for the reply.
 absl::StatusOr<RecoveryWatch::Answer> Carrier::AskForLastRecovery(SlotRange slots) {
   if (absl::Status ready = AwaitMap(); !ready.ok()) return ready;
@@ -149,6 +171,7 @@ Instant Carrier::Feed(uint32_t owner, Lane& lane) {
 
   const bool is_alone = lane.clients.is_idle() && !allowance_.HasClients(now);
   Gear gear = is_alone ? (errand_->writes() ? kWritingAlone : kReadingAlone) : kBesideClients;
+  if (errand_->access() == Errand::Access::kKeepsUp) gear = kKeepingUp;
   gear.job_cost = std::min(gear.job_cost, allowance_.job_cost_max());
   while (!lane.waiting.empty() && failure_.ok()) {
     const Instant due_at = std::max(lane.pace.DueAt(gear), allowance_.paid_at());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
 #include <atomic>
@@ -28,11 +29,14 @@ class Carrier {
   absl::Status AwaitMap();
   // Null if nobody is known to own the slot.
   client::Remote* OwnerOf(Slot slot) const;
+  std::vector<Slot> ASlotOfEachOwner() const;
 
   // Until the slots have no more jobs, the errand fails, or `stop` is set. Nothing that it has sent
   // can take effect after it has returned.
   absl::Status Carry(std::span<const Slot> slots, Errand& errand, const std::atomic<bool>& stop);
   absl::StatusOr<RecoveryWatch::Answer> AskForLastRecovery(SlotRange slots);
+  void AskOwners(std::span<const std::string_view> words, Duration timeout,
+                 absl::FunctionRef<void(const client::Result&)> on_result);
 
  private:
   // The work for one owner.

@@ -69,7 +69,7 @@ absl::Status Courier::Join(Carrier& carrier) {
 absl::Status Courier::Deliver(std::span<const Slot> slots, Errand& errand) {
   if (slots.empty()) return absl::OkStatus();
   if (absl::Status ready = carriers_.front().AwaitMap(); !ready.ok()) return ready;
-  for (size_t i = 0; errand.writes() && i < slots.size(); ++i) {
+  for (size_t i = 0; errand.access() == Errand::Access::kWrites && i < slots.size(); ++i) {
     if (absl::Status watched = recoveries_.Watch(slots[i]); !watched.ok()) return watched;
   }
   const std::vector<std::vector<Slot>> shares = Deal(slots);
@@ -82,6 +82,16 @@ absl::Status Courier::Deliver(std::span<const Slot> slots, Errand& errand) {
     if (!status.ok() && !stop.exchange(true)) first_failure = status;
   });
   return options_.stop.stop_requested() ? absl::CancelledError() : first_failure;
+}
+
+std::vector<Endpoint> Courier::Seeds() const {
+  std::vector<Endpoint> seeds = options_.seeds;
+  const Carrier& first = carriers_.front();
+  for (const Slot slot : first.ASlotOfEachOwner()) {
+    const absl::StatusOr<Endpoint> owner = Endpoint::Parse(first.OwnerOf(slot)->address());
+    if (owner.ok() && std::ranges::count(seeds, *owner) == 0) seeds.push_back(*owner);
+  }
+  return seeds;
 }
 
 std::vector<Slot> SlotsIn(SlotRange range) {

@@ -49,6 +49,15 @@ class Courier {
   absl::StatusOr<RecoveryWatch::Answer> AskForLastRecovery(SlotRange slots) {
     return carriers_.front().AskForLastRecovery(slots);
   }
+  // These two go by the map of the last Deliver(). Each owner is sent the command, which has no
+  // keys.
+  void AskOwners(std::span<const std::string_view> words, Duration timeout,
+                 absl::FunctionRef<void(const client::Result&)> on_result) {
+    carriers_.front().AskOwners(words, timeout, on_result);
+  }
+  // The user's, which may have died by now, and then the owners.
+  std::vector<Endpoint> Seeds() const;
+  const client::Login& login() const { return options_.login; }
 
  private:
   // The slots for each carrier. All those of one owner go to the same.

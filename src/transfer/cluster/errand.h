@@ -32,12 +32,18 @@ struct Job {
 // slot come in turn, but those about different slots may come from several threads at once.
 class Errand {
  public:
-  enum class Access : uint8_t { kReads, kWrites };
+  enum class Access : uint8_t {
+    kReads,
+    kWrites,
+    // It writes at the pace of a live source, and notices for itself what a recovery undoes.
+    kKeepsUp,
+  };
 
   explicit Errand(Access access) : access_(access) {}
   virtual ~Errand() = default;
 
-  bool writes() const { return access_ == Access::kWrites; }
+  Access access() const { return access_; }
+  bool writes() const { return access_ != Access::kReads; }
 
   // Fills in the slot's next job, of about that cost, or returns false if it has none. A job that
   // is to be sent afresh gets no reply, and is asked for again.

@@ -25,6 +25,8 @@ inline constexpr Gear kBesideClients{16 << 10, 64 << 10, 60ns};
 inline constexpr Gear kWritingAlone{128 << 10, 1 << 20, 0ns};
 // The window has 8 steps of snapshots, of which a shard keeps 32 open.
 inline constexpr Gear kReadingAlone{128 << 10, 256 << 10, 0ns};
+// The servers may be far away, so the window has a small request for every slot.
+inline constexpr Gear kKeepingUp{128 << 10, 32 << 20, 0ns};
 
 class LanePace {
  public:

@@ -30,17 +30,6 @@ absl::Status About(const Endpoint& server, const absl::Status& status) {
   return {status.code(), fmt::format("{}: {}", server.ToString(), std::string(status.message()))};
 }
 
-absl::Status CheckIsEmpty(Options options) {
-  options.on_progress = [](double, const Tally&) {};
-  const auto refuse = [](std::span<const std::string_view> runs) -> absl::StatusOr<Tally> {
-    if (VisitKeysOfSlot(runs, [](const Record&) {}).records == 0) return Tally{};
-    return absl::FailedPreconditionError(
-        "the cluster has keys, which following would delete: add --overwrite if that is meant");
-  };
-  const auto beside = std::filesystem::path(TemporaryFolder()) / "gimbal";
-  return ReadSnapshots(options, SlotsIn(kAllSlots), beside, refuse).status();
-}
-
 // Deadlines that are carried as times to live differ at each reading, and cannot be compared.
 absl::Status CheckTellsDeadlines(Link& link) {
   const auto reply = link.Call({"PEXPIRETIME", "any"});
