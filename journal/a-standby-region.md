@@ -3,6 +3,8 @@
 **The problem.** A cluster could be lost with its region, and applying [the feed](a-change-feed.md) with ordinary commands makes no standby. Its own clients could write to it, it would expire a key that the source had just renewed,
 a slot of 40 MB cannot be replaced in one entry, and nothing could stop the source's writes. [standby.md](../docs/standby.md) says what was built. The code is in `src/transfer/standby` and `src/command/standby`.
 
+It was first written beside 0.3.0, and left out of that. [The port](#the-port) says what changed; the sections before it are of the first version.
+
 ## Decisions
 
 Only the chosen designs were built. The others were rejected by argument, and have no figures.
@@ -56,3 +58,11 @@ added work with larger batches. The feed's own trial gave 7%. **The p99 of the s
 - It applies in rounds, so one tablet's failover at the standby holds up the others too.
 - At its start it waits for a cluster that is out of reach, since a service starts with its machine after a power cut. It exits instead if the standby says that it is none, with `--overwrite`, or if neither answers and the source has one address, which may be a Redis. So a wrong `--servers` is waited for too, with a message each time.
 - Servers of format 6 know no role, so a standby must not be downgraded.
+
+## The port
+
+- **It is a command of its own.** As a kind of `import --follow` it had to guess whether its source was Redis or Gimbal, also when that did not answer. SIGUSR1 switches, as it cuts over from Redis.
+- **A switch hung if the only seed had died**, because each step made a new connection from the seeds. The follower now keeps one courier for each cluster, and every step begins from the owners that it knows.
+- **A forced switch says what may be lost:** the least lag that any of the standby's servers was told, with the time since.
+- **No new pass in the coordinator.** A wanted epoch is granted where a worn one is renewed. That runs once a second, and a switch has three such steps while no writes are taken, so a report that wants one brings it forward to 20 ms.
+- The courier applies a round of over 2,048 slots with several threads.
