@@ -33,7 +33,8 @@ inline bool BeginInRole(const Route& route, SlotTransaction& transaction, Reply&
 
 // Passes on what a follower has asked for, and undoes what anyone else has written to a standby.
 // Returns false if the request must run again in the next epoch.
-inline bool KeepToRole(const Route& route, Replica& replica, SlotTransaction& transaction, Reply& reply) {
+inline bool KeepToRole(const Route& route, Replica& replica, SlotTransaction& transaction,
+                       Reply& reply) {
   if (IsOfAFollower(route)) [[unlikely]] {
     auto& owner = static_cast<Owner&>(replica);
     if (const auto& role = transaction.wanted_role()) owner.WantRole(*role);
