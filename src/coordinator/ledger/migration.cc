@@ -7,84 +7,27 @@
 namespace gimbal::coordination {
 namespace {
 
-// The layouts of formats 2 to 4, which had no tags. Never change them.
+// The layouts of formats 2 to 4, which had no tags, read into today's fields. Never change them.
 namespace untagged {
 
-struct Head {
-  uint32_t format = 0;
-  uint64_t term = 0;
-  uint64_t beat = 0;
-  uint64_t holder = 0;
-  std::string name;
-  std::string address;
-  MapVersion map_version = 0;
-  uint64_t reach = 0;
-  bool resigned = false;
-  GIMBAL_FIXED_FIELDS(format, term, beat, holder, name, address, map_version, reach, resigned)
-};
-
-struct Server {
-  ServerId id{};
-  std::string name;
-  std::string host;
-  std::string zone;
-  uint16_t port = 0;
-  uint16_t shards = 0;
-  uint64_t memory_budget = 0;
-  ServerState state{};
-  bool may_free_loaded = false;
+struct Server : ServerInfo {
   GIMBAL_FIXED_FIELDS(id, name, host, zone, port, shards, memory_budget, state, may_free_loaded)
 };
 
-struct Membership {
-  SlotRange slots;
-  Epoch epoch{};
-  Nodes members;
+struct Membership : gimbal::Membership {
   GIMBAL_FIXED_FIELDS(slots, epoch, members)
 };
 
-struct Tablet {
-  SlotRange slots;
-  Epoch epoch{};
-  Nodes members;
-  bool started = false;
-  std::vector<Membership> history;
-  Epoch settled{};
-  Nodes filling;
-  Nodes donors;
-  Nodes absentees;
-  OperationId move{};
-  Nodes next_members;
-  uint64_t rate_max = 0;
+// A recovery that was under way is left out, so it must be run again.
+struct Tablet : gimbal::Tablet {
+  std::vector<untagged::Membership> earlier;
   bool accept_loss = false;
-  GIMBAL_FIXED_FIELDS(slots, epoch, members, started, history, settled, filling, donors, absentees,
-                      move, next_members, rate_max, accept_loss)
+  GIMBAL_FIXED_FIELDS(slots, epoch, members, started, earlier, settled, filling, donors, absentees,
+                      operation, next_members, rate_max, accept_loss)
 };
 
-struct MapUpdate {
-  uint64_t cluster = 0;
-  MapVersion from = 0;
-  MapVersion to = 0;
-  std::vector<Server> servers;
-  std::vector<ServerId> servers_removed;
-  std::vector<Tablet> tablets;
-  bool balancer_on = false;
-  GIMBAL_FIXED_FIELDS(cluster, from, to, servers, servers_removed, tablets, balancer_on)
-};
-
-struct SkippedVersions {
-  MapVersion after = 0;
-  MapVersion before = 0;
+struct SkippedVersions : gimbal::SkippedVersions {
   GIMBAL_FIXED_FIELDS(after, before)
-};
-
-struct MoveRequest {
-  SlotRange slots;
-  std::string to;
-  bool new_backups = false;
-  Way way{};
-  uint64_t rate_max = 0;
-  GIMBAL_FIXED_FIELDS(slots, to, new_backups, way, rate_max)
 };
 
 struct Piece {
@@ -94,57 +37,15 @@ struct Piece {
   GIMBAL_FIXED_FIELDS(slots, epoch, fillers)
 };
 
-struct Move {
-  OperationId id{};
-  MoveRequest request;
-  OperationState state{};
-  std::string why;
-  bool handed_over = false;
-  uint64_t bytes = 0;
-  uint64_t records = 0;
-  uint64_t priority_pulls = 0;
-  uint64_t priority_keys = 0;
-  uint64_t bytes_total = 0;
-  Duration handover{};
-  Duration elapsed{};
-  ServerId target{};
-  WallMs began_at = 0;
-  std::vector<Piece> pieces;
-  Nodes donors;
-  MapVersion settled_in = 0;
-  GIMBAL_FIXED_FIELDS(id, request, state, why, handed_over, bytes, records, priority_pulls,
-                      priority_keys, bytes_total, handover, elapsed, target, began_at, pieces,
-                      donors, settled_in)
-};
-
-struct Leg {
-  SlotRange slots;
-  Nodes from;
-  Nodes to;
+struct Leg : coordination::Leg {
   GIMBAL_FIXED_FIELDS(slots, from, to)
 };
 
-struct Course {
-  std::vector<Leg> legs;
-  Way way = Way::kOwnershipFirst;
-  std::string why;
-  bool forced = false;
-  bool keeps_backups = false;
-  bool cancelled = false;
-  std::vector<Way> earlier_ways;
-  Duration reference{};
-  Duration network{};
-  Duration p99_before{};
-  Duration p99_during{};
-  Duration p99_after{};
-  GIMBAL_FIXED_FIELDS(legs, way, why, forced, keeps_backups, cancelled, earlier_ways, reference,
-                      network, p99_before, p99_during, p99_after)
-};
+bool Take(std::string_view& stored, auto&... fields) { return (Decode(stored, fields) && ...); }
 
-// Formats 3 and 4 each appended some fields, so a value may end before any of the later ones.
-template <typename First, typename... Later>
-bool Read(std::string_view stored, First& first, Later&... later) {
-  return Decode(stored, first) && ((stored.empty() || Decode(stored, later)) && ...);
+// Formats 3 and 4 each appended some fields, so a value may end before those.
+bool TakeLater(std::string_view& stored, auto&... fields) {
+  return stored.empty() || Take(stored, fields...);
 }
 
 }  // namespace untagged
@@ -204,94 +105,45 @@ void AddCauses(MapUpdate& update) {
 
 }  // namespace format6
 
-ServerInfo Translate(const untagged::Server& old) {
-  return {.id = old.id,
-          .name = old.name,
-          .host = old.host,
-          .zone = old.zone,
-          .port = old.port,
-          .shards = old.shards,
-          .memory_budget = old.memory_budget,
-          .state = old.state,
-          .may_free_loaded = old.may_free_loaded};
-}
-
-// A recovery that was under way is left out, so it must be run again.
-Tablet Translate(const untagged::Tablet& old) {
-  Tablet tablet{.slots = old.slots,
-                .epoch = old.epoch,
-                .members = old.members,
-                .started = old.started,
-                .settled = old.settled,
-                .filling = old.filling,
-                .donors = old.donors,
-                .absentees = old.absentees,
-                .operation = old.move,
-                .next_members = old.next_members,
-                .rate_max = old.rate_max};
-  for (const auto& [slots, epoch, members] : old.history) {
-    tablet.history.push_back({slots, epoch, members});
-  }
-  return tablet;
-}
-
-format6::Course Translate(const untagged::Course& old) {
-  format6::Course course{.way = old.way,
-                         .why = old.why,
-                         .keeps_backups = old.keeps_backups,
-                         .cancelled = old.cancelled,
-                         .earlier_ways = old.earlier_ways,
-                         .p99 = {old.p99_before, old.p99_during, old.p99_after}};
-  for (const auto& [slots, from, to] : old.legs) course.legs.push_back({slots, from, to});
-  return course;
-}
-
-format6::Move Translate(const untagged::Move& old) {
-  const auto& [slots, to, new_backups, way, rate_max] = old.request;
-  return {.status = {.id = old.id,
-                     .request = {slots, to, new_backups, way, rate_max},
-                     .state = old.state,
-                     .why = old.why,
-                     .handed_over = old.handed_over,
-                     .filled = {old.bytes, old.records, old.priority_pulls, old.priority_keys},
-                     .bytes_total = old.bytes_total,
-                     .handover = old.handover,
-                     .elapsed = old.elapsed},
-          .target = old.target,
-          .began_at = old.began_at,
-          .donors = old.donors};
-}
-
 std::optional<std::string> ReadUntaggedMove(std::string_view stored) {
-  untagged::Move move;
-  untagged::Course course;
-  Duration copy_time{};
-  std::vector<Nodes> origins;
-  if (!untagged::Read(stored, move, course, copy_time, origins)) return std::nullopt;
-
-  format6::Move record = Translate(move);
-  record.course = Translate(course);
-  record.copy_time = copy_time;
-  record.origins = std::move(origins);
+  using untagged::Take, untagged::TakeLater;
+  format6::Move move;
+  auto& [id, request, state, why, handed_over, filled, bytes_total, handover, elapsed] =
+      move.status;
+  format6::Course& course = move.course;
+  std::vector<untagged::Leg> legs;
+  // These are no longer used.
+  std::vector<untagged::Piece> pieces;
+  MapVersion settled_in = 0;
+  bool forced = false;
+  Duration reference{};
+  if (!Take(stored, id, request.slots, request.to, request.new_backups, request.way,
+            request.rate_max, state, why, handed_over, filled.bytes, filled.records,
+            filled.priority_pulls, filled.priority_keys, bytes_total, handover, elapsed,
+            move.target, move.began_at, pieces, move.donors, settled_in) ||
+      !TakeLater(stored, legs, course.way, course.why, forced, course.keeps_backups,
+                 course.cancelled, course.earlier_ways, reference, reference, course.p99.before,
+                 course.p99.during, course.p99.after) ||
+      !TakeLater(stored, move.copy_time) || !TakeLater(stored, move.origins)) {
+    return std::nullopt;
+  }
+  course.legs.assign(legs.begin(), legs.end());
   // Format 2 stored no course.
-  if (course.why.empty() && move.request.way == Way::kCopyFirst) {
-    record.course.way = Way::kCopyFirst;
-  }
+  if (course.why.empty() && request.way == Way::kCopyFirst) course.way = Way::kCopyFirst;
   // None of these formats had a state for it.
-  if (course.cancelled && move.state == OperationState::kOvertaken) {
-    record.status.state = OperationState::kCancelled;
-  }
-  return ToStored(record);
+  if (course.cancelled && state == OperationState::kOvertaken) state = OperationState::kCancelled;
+  return ToStored(move);
 }
 
 }  // namespace
 
 std::optional<Head> ReadHead(std::string_view stored) {
   if (IsTagged(stored)) return FromStored<Head>(stored);
-  untagged::Head old;
-  if (!untagged::Read(stored, old)) return std::nullopt;
-  return Head{old.term,    old.beat,        old.holder, old.name,
-              old.address, old.map_version, old.reach,  old.resigned};
+  uint32_t format = 0;
+  Head head;
+  const bool is_whole = untagged::Take(stored, format, head.term, head.beat, head.holder, head.name,
+                                       head.address, head.map_version, head.reach, head.resigned);
+  return is_whole ? std::optional(head) : std::nullopt;
 }
 
 std::optional<MapUpdate> ReadMapUpdate(std::string_view stored) {
@@ -300,20 +152,20 @@ std::optional<MapUpdate> ReadMapUpdate(std::string_view stored) {
     if (update) format6::AddCauses(*update);
     return update;
   }
-  untagged::MapUpdate old;
+  MapUpdate update;
+  std::vector<untagged::Server> servers;
+  std::vector<untagged::Tablet> tablets;
   std::vector<untagged::SkippedVersions> skipped;
-  uint64_t former_cluster = 0;
-  if (!untagged::Read(stored, old, skipped, former_cluster)) return std::nullopt;
-
-  MapUpdate update{.cluster = old.cluster,
-                   .from = old.from,
-                   .to = old.to,
-                   .servers_removed = old.servers_removed,
-                   .balancer_on = old.balancer_on,
-                   .former_cluster = former_cluster};
-  for (const untagged::Server& server : old.servers) update.servers.push_back(Translate(server));
-  for (const untagged::Tablet& tablet : old.tablets) update.tablets.push_back(Translate(tablet));
-  for (const auto& [after, before] : skipped) update.skipped.push_back({after, before});
+  if (!untagged::Take(stored, update.cluster, update.from, update.to, servers,
+                      update.servers_removed, tablets, update.balancer_on) ||
+      !untagged::TakeLater(stored, skipped) ||
+      !untagged::TakeLater(stored, update.former_cluster)) {
+    return std::nullopt;
+  }
+  for (auto& tablet : tablets) tablet.history.assign(tablet.earlier.begin(), tablet.earlier.end());
+  update.servers.assign(servers.begin(), servers.end());
+  update.tablets.assign(tablets.begin(), tablets.end());
+  update.skipped.assign(skipped.begin(), skipped.end());
   // That applies the checks of today's types.
   return ReadMapUpdate(ToStored(update));
 }
@@ -359,7 +211,7 @@ std::optional<std::string> ReadNote(std::string_view name, std::string_view stor
   if (name.starts_with(kMoveNotePrefix)) return ReadUntaggedMove(stored);
   // Every other note was a list of servers.
   std::vector<ServerId> servers;
-  if (!untagged::Read(stored, servers)) return std::nullopt;
+  if (!Decode(stored, servers)) return std::nullopt;
   return ToStored(servers);
 }
 
