@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 #include <string_view>
-#include <tuple>
+#include <utility>
 
 #include "base/marks.h"
 #include "coordinator/balance/goals.h"
@@ -23,12 +23,16 @@ constexpr double kNearlyOutOfRoom = 0.97;
 // Neighbours whose fullness differs by less are as even as pieces of tablets can make them.
 constexpr double kFullnessGapMin = 0.02;
 
-// The step that does most for the giver, to a server that is not among `avoid`. It serves a repair,
-// and so may make that server as full as a repair may.
-Shedding ChooseShedding(Plan& plan, ServerId giver, const Nodes& avoid) {
+// Takes the step that does most for the giver, to a server that is not among `avoid`. It serves a
+// repair, and so may make that server as full as a repair may.
+void Shed(Plan& plan, ServerId giver, const Nodes& avoid) {
   const MemoryAccount& memory = plan.census().memory();
   const double excess = memory.Excess(giver);
-  Shedding best;
+  // Whether its taker keeps some slack, since a step to the very limit often stops short and is
+  // called off; and how many it frees of the bytes that the giver must be rid of.
+  std::pair best_gain(false, 0.0);
+  Plan::Stock* best = nullptr;
+  Target step;
   size_t searches = 0;
   for (Plan::Stock& stock : plan.stocks()) {
     const Tablet& tablet = *stock.tablet;
@@ -41,19 +45,24 @@ Shedding ChooseShedding(Plan& plan, ServerId giver, const Nodes& avoid) {
     std::optional<SlotRange> slots = stock.slots;
     for (; slots; slots = memory.FirstHalf(*slots, giver)) {
       const double freed = std::min(excess, memory.SizeOf(*slots));
-      if (best.has_slack && freed <= best.bytes_freed) break;
-      if (++searches > kSearchesPerRoundMax && best.stock != nullptr) return best;
+      if (best_gain.first && freed <= best_gain.second) break;
+      if (++searches > kSearchesPerRoundMax && best != nullptr) break;
       const std::optional<Nodes> members =
           plan.placement().Complete(tablet, *slots, kept, Placement::Need::kRelief, avoid);
       if (!members || IsOnFewerMachines(plan.context(), *members, tablet.members)) continue;
       // The fills that wait would otherwise use up the copies that the giver may take part in.
       if (!plan.MayBeginACopy(stock, *members, Plan::Errand::kSafety)) break;
       const bool has_slack = memory.FitsWithin(kFullnessWithSlack, members->back().server, *slots);
-      const Shedding step{has_slack, freed, &stock, *slots, *members};
-      if (step.IsBetterThan(best)) best = step;
+      if (std::pair(has_slack, freed) <= best_gain) continue;
+      best_gain = {has_slack, freed};
+      best = &stock;
+      step = {*slots, *members};
     }
   }
-  return best;
+  if (best == nullptr) return;
+  Mark("coordinator.made_room_for_a_repair");
+  plan.Step(*best, step.slots, step.members,
+            plan.context().Server(giver).name + " needs the memory for a repair");
 }
 
 // The members without the last one that shares a machine, which is never the owner.
@@ -102,13 +111,7 @@ void ClearTheWayToPart(Plan& plan, const Tablet& tablet, const Nodes& servers, d
   }
   for (const NodeId giver : givers) {
     if (plan.census().memory().Room(giver.server) >= 0 || !plan.MaySplit()) return;
-    const Shedding step = ChooseCopyToPassOn(plan, giver.server, [&](const Plan::Stock& stock) {
-      return WhatFitsApart(plan, stock, takers, level);
-    });
-    if (step.stock == nullptr) continue;
-    plan.Step(*step.stock, step.slots, step.members,
-              context.Server(giver.server).name + " needs the memory to part copies");
-    return;
+    if (PassACopyOn(plan, giver.server, takers, level, "the memory to part copies")) return;
   }
 }
 
@@ -161,14 +164,7 @@ void PlanRoomToServe(Plan& plan) {
   if (!plan.steps().empty() || HasAStepUnderWay(context.map())) return;
   for (const Neighbours& pair : FindUnevenNeighbours(context)) {
     if (!plan.MaySplit()) return;
-    const Shedding step = ChooseCopyToPassOn(plan, pair.giver, [&](const Plan::Stock& stock) {
-      return NodeOn(stock.tablet->members, pair.taker)
-                 ? std::nullopt
-                 : WhatFitsOn(plan, stock, pair.taker, pair.level);
-    });
-    if (step.stock == nullptr) continue;
-    plan.Step(*step.stock, step.slots, step.members,
-              context.Server(pair.giver).name + " needs room to serve");
+    PassACopyOn(plan, pair.giver, {{pair.taker}}, pair.level, "room to serve");
   }
 }
 
@@ -215,12 +211,7 @@ void PlanRoomForRepairs(Plan& plan) {
     if (memory.HasAFillThatWaits(server->id)) waiting.push_back({server->id});
   }
   for (const NodeId giver : waiting) {
-    if (!memory.IsOverfilled(giver.server) || !plan.MaySplit()) continue;
-    const Shedding step = ChooseShedding(plan, giver.server, waiting);
-    if (step.stock == nullptr) continue;
-    Mark("coordinator.made_room_for_a_repair");
-    plan.Step(*step.stock, step.slots, step.members,
-              plan.context().Server(giver.server).name + " needs the memory for a repair");
+    if (memory.IsOverfilled(giver.server) && plan.MaySplit()) Shed(plan, giver.server, waiting);
   }
 }
 

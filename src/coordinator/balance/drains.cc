@@ -49,19 +49,8 @@ void ClearTheWay(Plan& plan, const Impasse& impasse) {
     (is_barred ? takers : givers).push_back(server);
   }
   for (const NodeId giver : givers) {
-    const auto find_part = [&](const Plan::Stock& stock) -> std::optional<Parting> {
-      const Nodes& old = stock.tablet->members;
-      for (const NodeId taker : takers) {
-        const Nodes members = OwnedBy(taker, Without(old, *NodeOn(old, giver.server)));
-        if (NodeOn(old, taker.server) || IsOnFewerMachines(context, members, old)) continue;
-        return WhatFitsOn(plan, stock, taker.server, kFullnessForAnyCopy);
-      }
-      return std::nullopt;
-    };
-    const Shedding step = ChooseCopyToPassOn(plan, giver.server, find_part);
-    if (step.stock == nullptr) continue;
-    return plan.Step(*step.stock, step.slots, step.members,
-                     context.Server(giver.server).name + " needs the memory for a drain");
+    if (PassACopyOn(plan, giver.server, takers, kFullnessForAnyCopy, "the memory for a drain"))
+      return;
   }
 }
 

@@ -1,7 +1,7 @@
 #include "coordinator/balance/passing_on.h"
 
 #include <algorithm>
-#include <map>
+#include <tuple>
 
 #include "coordinator/decide/proposal.h"
 #include "coordinator/decide/succession.h"
@@ -16,32 +16,6 @@ Nodes Substitute(const Plan& plan, const Tablet& tablet, Nodes members, ServerId
   place = place == members.front() ? plan.placement().OwnerShard(newcomer, tablet)
                                    : plan.placement().BackupShard(newcomer, tablet);
   return members;
-}
-
-Shedding ChooseLargestToPassOn(Plan& plan, ServerId giver, const std::vector<Plan::Stock*>& stocks,
-                               FindPart find_part) {
-  const Context& context = plan.context();
-  const MemoryAccount& memory = plan.census().memory();
-  Shedding best;
-  for (Plan::Stock* stock : stocks) {
-    const Tablet& tablet = *stock->tablet;
-    const std::optional<Parting> part = find_part(*stock);
-    if (!part || memory.SizeOf(part->slots) <= best.bytes_freed) continue;
-    Nodes members = tablet.members;
-    // As when an owner makes room for a repair, a backup takes over.
-    if (tablet.Owner().server == giver) {
-      members = OwnedBy(KeptWithout(context, plan.census(), tablet, tablet.Owner())[0], members);
-    }
-    members = Substitute(plan, tablet, members, giver, part->taker);
-    if (!memory.WouldAccept(part->taker, part->slots, kCopies) ||
-        !context.FitnessOf(part->taker).MayJoin() || context.AnyLimps({{part->taker}}) ||
-        context.detector.AnyBroken(members) ||
-        !plan.MayBeginACopy(*stock, members, Plan::Errand::kSafety)) {
-      continue;
-    }
-    best = {true, memory.SizeOf(part->slots), stock, part->slots, members};
-  }
-  return best;
 }
 
 }  // namespace
@@ -82,17 +56,48 @@ std::optional<Parting> WhatFitsOn(const Plan& plan, const Plan::Stock& stock, Se
   return slots ? std::optional(Parting{*slots, taker}) : std::nullopt;
 }
 
-Shedding ChooseCopyToPassOn(Plan& plan, ServerId giver, FindPart find_part) {
-  std::map<std::pair<bool, bool>, std::vector<Plan::Stock*>> by_cost;
+bool PassACopyOn(Plan& plan, ServerId giver, const Nodes& takers, double level,
+                 std::string_view purpose) {
+  const Context& context = plan.context();
+  const MemoryAccount& memory = plan.census().memory();
+  // A backup's copy goes first, since a new owner means redirecting clients. Of each kind, those
+  // that an operator has just placed go last.
+  std::optional<std::tuple<bool, bool, double>> least_cost;
+  Plan::Stock* best = nullptr;
+  Target step;
   for (Plan::Stock& stock : plan.stocks()) {
-    if (stock.used_up || !NodeOn(stock.tablet->members, giver)) continue;
-    by_cost[{stock.tablet->Owner().server == giver, stock.pinned}].push_back(&stock);
+    const Tablet& tablet = *stock.tablet;
+    const std::optional<NodeId> leaver = NodeOn(tablet.members, giver);
+    if (stock.used_up || !leaver) continue;
+    const auto taker = std::ranges::find_if(takers, [&](NodeId node) {
+      return !NodeOn(tablet.members, node.server) &&
+             !IsOnFewerMachines(context, OwnedBy(node, Without(tablet.members, *leaver)),
+                                tablet.members);
+    });
+    const auto part =
+        taker == takers.end() ? std::nullopt : WhatFitsOn(plan, stock, taker->server, level);
+    if (!part || memory.SizeOf(part->slots) <= 0) continue;
+    const std::tuple cost(leaver == tablet.Owner(), stock.pinned, -memory.SizeOf(part->slots));
+    if (least_cost && cost >= *least_cost) continue;
+    Nodes members = tablet.members;
+    // As when an owner makes room for a repair, a backup takes over.
+    if (leaver == tablet.Owner()) {
+      members = OwnedBy(KeptWithout(context, plan.census(), tablet, *leaver)[0], members);
+    }
+    members = Substitute(plan, tablet, members, giver, part->taker);
+    if (memory.WouldAccept(part->taker, part->slots, kCopies) &&
+        context.FitnessOf(part->taker).MayJoin() && !context.AnyLimps({*taker}) &&
+        !context.detector.AnyBroken(members) &&
+        plan.MayBeginACopy(stock, members, Plan::Errand::kSafety)) {
+      least_cost = cost;
+      best = &stock;
+      step = {part->slots, members};
+    }
   }
-  for (const auto& [cost, stocks] : by_cost) {
-    Shedding step = ChooseLargestToPassOn(plan, giver, stocks, find_part);
-    if (step.stock != nullptr) return step;
-  }
-  return {};
+  if (best == nullptr) return false;
+  plan.Step(*best, step.slots, step.members,
+            fmt::format("{} needs {}", context.Server(giver).name, purpose));
+  return true;
 }
 
 }  // namespace gimbal::coordination
