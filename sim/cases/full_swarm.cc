@@ -89,6 +89,8 @@ Tally RunFullMachinesSwarm(World& world) {
 
   // The first to return is given copies of the second, though its neighbour has them too.
   Nodes victims = cluster.TabletOf(random.Below(kSlotCount)).members;
+  // A step that gives a server room to serve adds a member, and three crashes may lose a tablet.
+  victims.resize(kCopies);
   victims.erase(victims.begin() + random.Below(kCopies));
   for (const NodeId victim : victims) scenario.faults.Crash(scenario.ServerOf(victim));
   for (const NodeId victim : victims) {
