@@ -67,6 +67,25 @@ TEST_P(Capacity, ALimpingServerWithMoreToDoIsStillOutWithin5s) {
   EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s5"}); }, 5s));
 }
 
+TEST_P(Capacity, SoIsOneThatAlsoSaysThatItsLinkIsFull) {
+  FormWithLinksFilledTo(0.3);
+  Heat("s5", 2);
+  Run(5s);
+  server("s5").limps = server("s5").link_is_full = true;
+  EXPECT_TRUE(RunUntil([&] { return ServesWithout({"s5"}); }, 5s));
+}
+
+TEST_P(Capacity, OneThatGoesOnHoldingItsClientsBackAfterItsReliefKeepsItsSeats) {
+  FormWithLinksFilledTo(0.55);
+  Heat("s5", 2);
+  server("s5").link_is_full = true;
+  Run(9s);
+  EXPECT_EQ(CountFull(), 0);
+  server("s5").link_is_full = false;
+  Run(10s);
+  EXPECT_FALSE(FoundALimp());
+}
+
 TEST_P(Capacity, ASilentLinkOfAFullServerIsNotBroken) {
   FormWithLinksFilledTo(0.55);
   const TabletStatus tablet = TabletAt(0);

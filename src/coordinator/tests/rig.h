@@ -45,6 +45,8 @@ class Rig : public testing::Test, public Clock, public Outbox, public MarkListen
     bool flushed = false;
     // Its pings take a hundred times as long as the others'. It takes `pings_` to show that.
     bool limps = false;
+    // It says that it holds its clients back for its link.
+    bool link_is_full = false;
     // Of a thousand segments, on each of its links. It takes `pings_` to show that.
     uint32_t segments_lost = 0;
     // A second, at the slots that it owns.

@@ -255,6 +255,7 @@ void Rig::SendLinks(Server& server) {
   const auto queues = [&](const Server& end) { return end.reads > reads_per_link_; };
   LinkReport report{.sent_per_second = static_cast<uint64_t>(
                         kBytesPerRead * std::min(server.reads, reads_per_link_))};
+  report.link_is_full = server.link_is_full;
   for (const auto& [id, peer] : servers_) {
     if (!peer.running || (pings_only_other_zones_ && peer.info.zone == server.info.zone)) continue;
     const uint32_t queued_us = (queues(server) ? 30'000 : 0) + (queues(peer) ? 30'000 : 0);

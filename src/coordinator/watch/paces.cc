@@ -162,9 +162,7 @@ void Paces::ReviewLimp(ServerId id, const SpeedEvidence& latest, size_t suspects
   const Duration unchanged_for = clock_.Now() - changed_at;
   const bool was_limping = evidence.limping_for.has_value();
   if (was_limping) evidence.limping_for = unchanged_for;
-  // A server goes on holding its clients back for some seconds after its link has room again.
-  const bool was_busy =
-      WasLatelyBusy(evidence, !budget_.IsWhole(clock_.Now()) || latest.link_is_full);
+  const bool was_busy = WasLatelyBusy(evidence, latest, budget_.IsWhole(clock_.Now()));
   // A handover costs less than an ejection, so it is made with twice as many suspects.
   if (lacks_capacity_ ||
       JudgeLimping(evidence, suspects, was_busy ? 2 * servers : servers) == was_limping)

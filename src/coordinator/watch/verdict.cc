@@ -233,8 +233,14 @@ bool JudgeLimping(const LimpEvidence& evidence, size_t suspects, size_t servers)
          *evidence.limping_for < kLimpTimeMin * (1 << 2 * relapses);
 }
 
-// In the first period after a relief its queues are still draining.
-bool WasLatelyBusy(const LimpEvidence& evidence, bool is_in_doubt) {
+// In the first period after a relief its queues are still draining. It goes on holding its clients
+// back for some seconds more, but its pings are then quick. And a link that has just shrunk passes
+// for busy only in the period in which it did.
+bool WasLatelyBusy(const LimpEvidence& evidence, const SpeedEvidence& latest,
+                   bool budget_is_whole) {
+  const bool is_recovering = latest.link_is_full && !HasSlowRoundTrips(latest, /*limping=*/false) &&
+                             std::popcount(evidence.busy_periods & kDrainingPeriods) > 2;
+  const bool is_in_doubt = is_recovering || !budget_is_whole;
   const bool stays_slow = (evidence.slow_periods & 0b11) == 0b11;
   return (evidence.busy_periods & (stays_slow && !is_in_doubt ? 0b11 : kDrainingPeriods)) != 0;
 }

@@ -187,7 +187,7 @@ bool IsSuspectedOfLimping(const LimpEvidence& evidence);
 // `suspects` is how many of the `servers` are suspected.
 bool JudgeLimping(const LimpEvidence& evidence, size_t suspects, size_t servers);
 // If so, a server that JudgeLimping() finds against only gives up some of its ownership.
-bool WasLatelyBusy(const LimpEvidence& evidence, bool is_in_doubt);
+bool WasLatelyBusy(const LimpEvidence& evidence, const SpeedEvidence& latest, bool budget_is_whole);
 Pace JudgePace(const LimpEvidence& evidence, uint32_t full_periods, bool answers_slowly);
 
 // A link is strained if its round trip is this much longer than is usual in the cluster.
