@@ -39,7 +39,7 @@ class Balancer:
             while self._api and not is_off and not ended.wait(pause):
                 pause = 1
                 if is_off := is_copying(self._api):
-                    self.set(False, f"it was copying after half of the time for the {name}")
+                    self.set(False, f"it was copying after half of the time for {name}")
 
         watcher = threading.Thread(target=watch, daemon=True)
         watcher.start()
@@ -49,4 +49,4 @@ class Balancer:
             ended.set()
             watcher.join()
             if is_off:
-                self.set(True, f"the {name} is over")
+                self.set(True, f"{name} has ended")

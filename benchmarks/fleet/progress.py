@@ -24,6 +24,7 @@ class Progress:
         self._bytes: dict[tuple[str, int], float] = {}
         self._filled_until: dict[tuple[str, int], float] = {}
         self._last_copies: dict[str, dict[int, float]] = collections.defaultdict(dict)
+        self._have_held: dict[int, set[str]] = collections.defaultdict(set)
         self._donors: set[str] = set()
         self._one_copy_until = 0.0
 
@@ -33,10 +34,12 @@ class Progress:
         followed = [each for each in tablets if not self._slots.isdisjoint(slots_of(each))]
         for each in (each for each in followed if each["filling"] and not each["queued"]):
             complete = holders(each) - set(each["filling"]) - self._gone
-            self._donors |= complete
             for slot in slots_of(each):
                 size = each["bytes"] / len(slots_of(each))
-                for name in each["filling"]:
+                self._have_held[slot].update(complete, each["absentees"])
+                # A stand-in copies nothing, and a member that comes back only what it missed.
+                for name in set(each["filling"]) - set(each["stand_ins"]) - self._have_held[slot]:
+                    self._donors |= complete
                     self._bytes[name, slot] = max(self._bytes.get((name, slot), 0), size)
                     self._filled_until[name, slot] = now
                 if len(complete) == 1:

@@ -7,8 +7,9 @@ from ..rig.generator import size
 
 OPERATIONS = ["rest", "move", "drain", "crashes", "return", "restarts", "settle"]
 # In seconds: of the whole run, of the stages that wait for something, and of the operations.
-LIMITS = {"all": 3600, "load": 600, "operate": 1200, "climb": 300, "verify": 300, "catch-up": 120,
-          "move": 290, "drain": 140, "crashes": 140, "return": 60, "restarts": 180, "settle": 180}
+LIMITS = {"all": 3600, "load": 600, "operate": 1200, "climb": 300, "overload": 180, "verify": 300,
+          "catch-up": 120, "move": 290, "drain": 140, "crashes": 140, "return": 60,
+          "restarts": 180, "settle": 180}
 
 
 def _limits(text: str) -> dict[str, int]:

@@ -75,10 +75,11 @@ STAGES: dict[str, Callable[[Run], None]] = {stage.__name__: stage for stage in (
 
 
 def play(run: Run, names: list[str]) -> None:
-    """No stage takes the time of a verify that comes after it."""
+    """No stage takes the time of an overload or a verify that comes after it."""
     limits = run.settings.limits
     for at, name in enumerate(names):
-        end = run.began + limits["all"] - limits["verify"] * ("verify" in names[at + 1:])
+        set_aside = sum(limits[each] for each in ("overload", "verify") if each in names[at + 1:])
+        end = run.began + limits["all"] - set_aside
         run.deadline = run.meeting.gather(
             None, lambda _: min(time.time() + limits.get(name, limits["all"]), end))
         STAGES[name](run)
