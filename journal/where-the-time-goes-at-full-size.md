@@ -54,3 +54,72 @@ The machines mostly waited, so the cure is to change how they coordinate.
 **The question.** Copies now go as segments at a pace for each link, repairs go by need, and plain clients go through gateways. Each was measured on at most 21 servers with 182 M records, or on 60 with 60 M.
 With three billion, do a move, a drain and a repair end within twice their limits? Does the cluster rest, and how many keys a second does it serve?
 A machine has at most 32 GiB, so 60 cannot hold the 2.2 TB. The smallest cluster that has room to repair two crashes has 90 servers. A rehearsal on nine small machines tries the scripts first.
+
+### The run
+
+It is one run, of b773a5a8. **Nothing was lost or wrong, and every operation ended. The cluster still does not rest, and requests fail whenever a robbed server stays a member.**
+All 3,000,000,000 records were verified, 162 M written keys were read back, and `gimbal check` passed. The overload came after those checks; its answers were right.
+
+| | |
+|---|---|
+| servers | 90 and a spare, in three zones; each with 8 cores, 32 GiB, three shards, two gateway threads and no disk. A copy took 248 bytes, so they were 79% full. |
+| clients | 4,000 plain ones on 24 machines of 4 cores, through all gateways; Zipf 0.8; 1.35 M keys a second during the operations |
+| network | the same tunnel. One stream carried 181 MB/s for the median pair, and 76 to 261 among them; three into the spare carried 228. |
+| taken by the hosts | 0.4 to 0.9 cores of the median server, and 3 to 5 of the worst. Which servers are *robbed* like that changes within seconds. |
+| the balancer | on, except for the last 23 to 31 s of the load, the repair, the crashed servers' return and the reading |
+
+Cores are those of the median server, of its 8, unless a server is named. No machine used a disk.
+
+| phase | took; 0.3.0 | the limit, and how it is counted | half; 90%; the last | computing, sending, waiting | why the last were last |
+|---|---|---|---|---|---|
+| loading | **240 s**; 244 on 105 servers | 123 s: a server's 22 GB through one stream | 159; 212; 240 s | Up to the half: shards 1.5, page faults 0.4, the loader 0.5, the tunnel 1.1, stolen 0.4, idle 4. **150 MB/s each way, which is 83% of a stream.** | Four of the last ten loaders ran on machines among the eleven most robbed. The other six were not traced. **The balancer copied 68 GB meanwhile**, since it took the loaders' uneven progress for uneven data. |
+| a move of 20 GB | **144 s**; no end | 111 s by one stream, and 88 by the three into the spare | of the bytes: 56; 115; 143 s | The target computed on 3.1 cores, and received about 190 MB/s for 90 s. Then it waited, at 20 to 150 MB/s. | A source was found limping after 75 s, which sent slots back to wait for their waves. Why the rate stayed low after its return was not traced. |
+| its drain | **28 s**; no end | 9 s: 20 GB from 12 donors | of the fillers: 14; 25; 28 s | The drained server sent 228 MB/s. The last two fillers took 103 and 115 MB/s. | They had the most to fetch, twice the median filler's, and one of them lost 2.4 cores. |
+| two crashes in one team | **95 s**; no end | 41 s: two survivors each had the only copy of 7.4 GB | of the fillers: 57; 92; 95 s | Those two sent about 220 and 190 MB/s for 45 s, and **30 to 140 after that**, on 3.1 cores. The last four fillers averaged 36 to 46 MB/s. | Both new members of a tablet fetch from its one survivor, so that sends everything twice, and **some tablets had one copy for 91 s**. Once their rivals had ended, the last fillers took 80 MB/s at most, also one that was not robbed. |
+| two restarts | 32 and 35 s | none: with no disk, each server's data was copied away | | | |
+| reading every record | 91 s | 40 s: 7.3 GB through one stream, which the median machine beat | 33; 47; 91 s | The reader 1.9, shards 1.0, the tunnel 1.4; 233 MB/s each way | The last two ran on two of the three most robbed machines. The balancer took 227 steps, and 63 GB were copied. |
+
+The first report counted stand-ins as fillers, so the times of fillers above include a few of those. It no longer does.
+
+| at 1.35 M keys a second | at rest | the move | the drain | the repair | the restarts |
+|---|---|---|---|---|---|
+| auctions: median; p99, ms | 44; 283 | 42; 166 | 46; 175 | 46; 192 | 48; 185 |
+| failed requests | 3,080 | 350 | 0 | 0 | 0 |
+| seconds in which a tablet lacked a copy | 30 of 31 | 144 of 144 | 29 of 29 | 96 of 96 | 67 of 67 |
+| GB copied, for all causes | 13 | 92 | 23 | 63 | 97 |
+
+The steps came next, while the balancer refilled the four servers that had come back empty. A step that failed was played again with the balancer off, though its copies under way went on.
+**The limit is about 21 M keys a second**, which the overload served, at 124 MB/s out of the median server.
+
+| keys a second; for | failed | auctions: median; p99, ms | gateway; shards; tunnel | K packets; MB out | the server whose gateway's writes were slowest: stolen cores; its mean, ms; the median server's |
+|---|---|---|---|---|---|
+| 2.7 M; 6 s | 0 | 80; 225 | 0.5; 0.7; 1.6 | 20; 18 | 3.9; 112; 57 |
+| 5.4 M; 6 s | 0.6% | 831; failed | 0.7; 0.9; 1.5 | 21; 34 | 5.1; 693; 93 |
+| the balancer off | 0.2% | 104; 668 | 0.6; 0.9; 1.5 | 22; 34 | 4.7; 426; 71 |
+| 8.1 M; 6 s | 0 | 130; 603 | 0.7; 1.1; 1.5 | 23; 50 | 4.2; 235; 82 |
+| 10.8 M; 6 s | 16% | 698; failed | 0.9; 1.2; 1.6 | 22; 58 | 4.5; 1,525; 95 |
+| the balancer off | 0.002% | 142; 2,146 | 0.9; 1.3; 1.6 | 23; 66 | 4.2; 502; 87 |
+| 13.5 M; 6 s | 0.035% | 167; 2,537 | 0.9; 1.3; 1.6 | 24; 82 | 2.9; 1,050; 92 |
+| the balancer off | 0.008% | 159; 2,001 | 1.0; 1.4; 1.6 | 24; 82 | 2.9; 811; 90 |
+| 8.1 M; 60 s | 0.015% | 117; 1,002 | 0.7; 1.1; 1.6 | 23; 50 | 2.1; 232; 78 |
+| the balancer off | 0.6% | 141; failed | 0.8; 1.1; 1.6 | 23; 50 | 3.1; 616; 83 |
+| 27 M; 45 s | 19% | 4,547; failed | 1.4; 1.7; 1.6 | 24; 124 | all alike: 672; 615 |
+
+At 13.5 M a profiled server was idle for 56% of its time, and no function of Gimbal's took over 2.1%; the first two were `SlotStore::Prefetch` and `MoveSurvivors`. The coordinator used half a core.
+The overload's worst second served 13.6 M. At 5.7 M afterwards, failures ended after 9 s, but the p99 was still 4 s after 10 s, and 0.6 s after 15.
+
+### The largest gaps
+
+The machines mostly waited, and for the few that were robbed. **Failures go by those, and hardly by the rate or the balancer.**
+
+1. **Under load, a robbed server is found late or never.** Four began to lose 3 to 5 cores during the steps. They were found limping after 10 s, 11 s, 40 s or more, and not in 48 s, and most failures fell in those spells.
+   None was filling. Which of the detector's excuses applied was not traced.
+2. **One such server slows all.** With one of 90 in that state, the *median* auction took 0.7 to 0.8 s, and once 16% of all requests failed. An auction's 40 keys reach some tens of them.
+3. **At a low rate such servers are ousted, and that costs a copy.** In the 204 s of traffic before any fault there were 19 verdicts, and 497 changes of members for them. The median spell of the run lasted 32 s.
+   Every write was still on three servers, through stand-ins, but the older records were on two members and the absentee. The load's 240 s had no verdict, and lacked no copy.
+4. **A rule still waited for a calm cluster.** The two crashed servers joined again at once, but their `/readyz` waited for every tablet to be whole, and had not answered 200 after 60 s.
+5. **The last copies** are sent twice by their one survivor, and the pace of the last fillers does not recover.
+6. **The balancer follows jobs that pass**, such as a load or a scan of every record. The load left servers between 22 and 29 GB. In the 204 s after it, the balancer took 89 steps to join tablets again, 68 for work and 34 for data.
+
+**Wrong guesses.** We expected the rate to bind, as it did among sixty; 90 servers have a third to spare at 13.5 M. The replays without the balancer were meant to isolate its cost, but the hosts changed more between two steps than it did.
+In the rehearsal a load took 27.5, 20.5 and 24.9 s with 3, 8 and 20 threads for each loader, once each, so it has 8. The run cost 313 core-hours.
