@@ -52,7 +52,8 @@ void ARecoveryUnderLoadNeedsFewRoundTrips(Story& s) {
 }
 
 // Both backups die. The owner's link is what the repair waits for, and its two fillers would each
-// need all of it.
+// need all of it. One of them may have other tablets to fill, and so get far less of the link.
+template <bool kOneIsSlower>
 void TheLastCopyIsSentOnce(Story& s) {
   constexpr int kKeys = 320;
   const std::string value(4000, 'v');
@@ -66,29 +67,38 @@ void TheLastCopyIsSentOnce(Story& s) {
     for (const SlotPart& part : chunk.parts) sent += part.records.size();
   });
   s.world.network.weather.bulk_delay = 5ms;
+  const auto slower = s.Hold<SlotChunk>(20ms, [&](const Envelope& envelope) {
+    const Nodes& filling = s.tablet().filling;
+    return kOneIsSlower && envelope.from == members[0] && filling.size() == 2 &&
+           envelope.to == filling[1];
+  });
   s.Crash(members[1]);
   s.Crash(members[2]);
   s.Await("the repair", [&] {
     return s.tablet().IsSettled() && !Includes(s.tablet().members, members[1]) &&
            !Includes(s.tablet().members, members[2]);
   });
-  Expect(sent < kKeys * value.size() * 3 / 2, "it sent {} bytes", sent);
+  Expect(sent < kKeys * value.size() * 5 / 4, "it sent {} bytes", sent);
   for (int i = 0; i < kKeys; ++i) s.See(s.console.Send({"GET", key(i)}), value);
 }
 
 }  // namespace
 
 std::vector<Script> PaceStories() {
-  return {{"the-last-copy-is-sent-once", TheLastCopyIsSentOnce, {.chunk_bytes = 1024 * 1024}},
-          {"a-recovery-under-load-needs-few-round-trips",
-           ARecoveryUnderLoadNeedsFewRoundTrips,
-           {.tablets_per_shard = 4, .chunk_bytes = 1024 * 1024, .disks = true}},
-          {"servers-that-stop-for-long-move-at-a-useful-rate",
-           ServersThatStopForLongMoveAtAUsefulRate,
-           {.chunk_bytes = 1024 * 1024}},
-          {"throttled-servers-move-at-a-useful-rate",
-           ThrottledServersMoveAtAUsefulRate,
-           {.chunk_bytes = 1024 * 1024}}};
+  return {
+      {"the-last-copy-is-sent-once", TheLastCopyIsSentOnce<false>, {.chunk_bytes = 1024 * 1024}},
+      {"the-last-copy-is-sent-once-to-unequal-fillers",
+       TheLastCopyIsSentOnce<true>,
+       {.chunk_bytes = 1024 * 1024}},
+      {"a-recovery-under-load-needs-few-round-trips",
+       ARecoveryUnderLoadNeedsFewRoundTrips,
+       {.tablets_per_shard = 4, .chunk_bytes = 1024 * 1024, .disks = true}},
+      {"servers-that-stop-for-long-move-at-a-useful-rate",
+       ServersThatStopForLongMoveAtAUsefulRate,
+       {.chunk_bytes = 1024 * 1024}},
+      {"throttled-servers-move-at-a-useful-rate",
+       ThrottledServersMoveAtAUsefulRate,
+       {.chunk_bytes = 1024 * 1024}}};
 }
 
 }  // namespace gimbal::sim

@@ -26,6 +26,8 @@ constexpr Duration kProbeAfter = 100ms;
 constexpr Duration kColdPoolWait = 200us;
 // Bounds the work of one chunk when slots are nearly empty.
 constexpr size_t kSlotsPerPullMax = 128;
+// Where its two fillers meet, both fetch the slots that they have in flight.
+constexpr size_t kPullsOfALastCopy = 32;
 // Bounds the search for slots that a donor has not refused.
 constexpr size_t kSlotsSkippedMax = 4 * kSlotsPerPullMax;
 // Choosing looks at every fill, and there may be thousands. A more urgent fill that appears waits
@@ -81,9 +83,7 @@ void BulkPuller::Advance() {
     const size_t bytes = window_.NextPullBytes(BytesInFlight());
     if (bytes == 0) return;
     if (fill->pulled_at == Instant::min()) {
-      std::ranges::stable_partition(fill->ready, [&](const SlotTask& task) {
-        return !donors_.FetcherOf(lineage, task.slot);
-      });
+      if (donors_.PartnerIn(lineage) > context_.self) std::ranges::reverse(fill->ready);
       fill->pulled_at = now;
     }
     const SlotTask& first = fill->ready.front();
@@ -176,11 +176,15 @@ void BulkPuller::StartPull(Fill& fill, NodeId donor, size_t bytes, Instant now) 
   // Slots that this donor has refused keep their places and do not end the pull. In a recovery they
   // lie all over the queue, and each would cost a round trip.
   std::vector<SlotTask> skipped;
-  while (!fill.ready.empty() && pull.tasks.size() < slots_per_pull_ &&
+  const bool has_partner = donors_.PartnerIn(lineage).has_value();
+  const size_t slots_max = std::min(
+      slots_per_pull_, has_partner ? 1 + lineage.slots.Size() / kPullsOfALastCopy : SIZE_MAX);
+  while (!fill.ready.empty() && pull.tasks.size() < slots_max &&
          skipped.size() < kSlotsSkippedMax) {
     SlotTask& task = fill.ready.front();
     if (task.donor.value_or(donor) != donor || NeedsNoDonor(task)) break;
     if (!pull.tasks.empty() && Includes(task.passed_over, donor)) break;
+    if (has_partner && !pull.tasks.empty() && donors_.PickForSweep(lineage, task) != donor) break;
     if (Includes(task.refused, donor)) {
       skipped.push_back(std::move(task));
     } else {
@@ -315,7 +319,10 @@ bool BulkPuller::Merge(Fill& fill, Pull& pull, const SlotPart& part) {
                    .passed_over = std::move(task.passed_over),
                    .have_only_the_whole = std::move(task.have_only_the_whole)};
     again.refused.push_back(pull.donor);
-    fill.ready.push_back(std::move(again));
+    // A partner's refusal would be out of date by the end of the queue.
+    const Tablet* lineage = fills_.Lineage(fill);
+    const bool is_next = lineage != nullptr && donors_.PartnerIn(*lineage) == pull.donor;
+    fill.ready.insert(is_next ? fill.ready.begin() : fill.ready.end(), std::move(again));
     pull.tasks.pop_front();
     return true;
   }

@@ -22,16 +22,13 @@ bool DonorChoice::IsGood(const Tablet& tablet, NodeId node) const {
           (Includes(tablet.members, node) && node != context_.self));
 }
 
-std::optional<NodeId> DonorChoice::FetcherOf(const Tablet& tablet, Slot slot) const {
-  // The map may have split the tablet before this fill is sealed.
-  if (!tablet.slots.Contains(slot)) return std::nullopt;
+std::optional<NodeId> DonorChoice::PartnerIn(const Tablet& tablet) const {
   const auto is_good = [&](NodeId node) { return IsGood(tablet, node); };
   if (tablet.filling.size() != 2 || context_.map.CountCompleteCopies(tablet) != 1 ||
       std::ranges::any_of(tablet.donors, is_good) || !tablet.returned.empty()) {
     return std::nullopt;
   }
-  const NodeId fetcher = tablet.filling[2 * (slot - tablet.slots.first) / tablet.slots.Size()];
-  return fetcher == context_.self ? std::nullopt : std::optional(fetcher);
+  return tablet.filling[tablet.filling[0] == context_.self ? 1 : 0];
 }
 
 std::optional<NodeId> DonorChoice::Pick(const Tablet& tablet, const Nodes& refused) const {
@@ -49,13 +46,13 @@ std::optional<NodeId> DonorChoice::PickForSweep(const Tablet& tablet, const Slot
       }
     }
   }
-  return Best(tablet, task.refused, task.passed_over, FetcherOf(tablet, task.slot));
+  return Best(tablet, task.refused, task.passed_over, PartnerIn(tablet));
 }
 
 // Those that were `passed_over` come last.
 std::optional<NodeId> DonorChoice::Best(const Tablet& tablet, const Nodes& refused,
                                         const Nodes& passed_over,
-                                        std::optional<NodeId> fetcher) const {
+                                        std::optional<NodeId> partner) const {
   const Instant now = context_.clock.Now();
   const auto cost = [&](NodeId node) {
     const auto found = experience_.find(node);
@@ -65,7 +62,7 @@ std::optional<NodeId> DonorChoice::Best(const Tablet& tablet, const Nodes& refus
     const bool was_away_too =
         is_good && Includes(tablet.returned, context_.self) && Includes(tablet.donors, node);
     return std::tuple(std::max(known.shunned_until, now), Includes(passed_over, node),
-                      node != fetcher, !is_good, was_away_too, last_holders_.contains(node.server),
+                      node != partner, !is_good, was_away_too, last_holders_.contains(node.server),
                       known.in_flight, known.last_asked);
   };
   std::optional<NodeId> best;

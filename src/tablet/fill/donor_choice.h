@@ -20,9 +20,9 @@ class DonorChoice {
   std::optional<NodeId> Pick(const Tablet& tablet, const Nodes& refused) const;
   // The same for a sweep, which spares the links of servers that have a tablet's last copy.
   std::optional<NodeId> PickForSweep(const Tablet& tablet, const SlotTask& task);
-  // The last complete member should send each slot once. So its two fillers fetch a half each, and
-  // then get the other half from each other. This is the other filler, if `slot` is in its half.
-  std::optional<NodeId> FetcherOf(const Tablet& tablet, Slot slot) const;
+  // The last complete member should send each slot once. So its two fillers begin at opposite
+  // ends, and ask each other first for every slot. This is the other filler of such a tablet.
+  std::optional<NodeId> PartnerIn(const Tablet& tablet) const;
   // Whether `node` is a live candidate, and likely to have all the data.
   bool IsGood(const Tablet& tablet, NodeId node) const;
 
@@ -45,7 +45,7 @@ class DonorChoice {
   };
 
   std::optional<NodeId> Best(const Tablet& tablet, const Nodes& refused, const Nodes& passed_over,
-                             std::optional<NodeId> fetcher) const;
+                             std::optional<NodeId> partner) const;
 
   Context& context_;
   // Of some tablet, as of this map.
