@@ -122,6 +122,13 @@ std::optional<NodeId> Stragglers::FindSlow(const Tablet& tablet) const {
   const ReplicaStatus* status = context_.reports.StatusOf(tablet.filling.front(), tablet);
   const size_t most = std::max(kSlowSlotsMin, tablet.slots.Size() * 2 / 3);
   if (status == nullptr || status->slots_incomplete <= most) return std::nullopt;
+  // One that gets nowhere, or is short of memory, waits for something. The other causes cover that.
+  const ServerId id = tablet.filling.front().server;
+  if (status->slots_incomplete == tablet.slots.Size() ||
+      context_.reports.Find(id)->memory_used >
+          kFullnessWithSlack * context_.Server(id).memory_budget) {
+    return std::nullopt;
+  }
   return tablet.filling.front();
 }
 
