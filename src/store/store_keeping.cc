@@ -61,7 +61,10 @@ void SlotStore::RebuildIndex(const KeptSlot& kept) {
 KeptPages Store::Leave(std::string_view notes) { return arena_.Leave(notes); }
 
 std::vector<std::unique_ptr<SlotStore>> Store::Adopt(std::span<const KeptSlot* const> kept) {
+  size_t count = 0;
+  for (const KeptSlot* slot : kept) count += slot->log.segments.size() + slot->index.tables.size();
   std::vector<Extent> extents;
+  extents.reserve(count);
   for (const KeptSlot* slot : kept) {
     for (const auto& segment : slot->log.segments) extents.push_back(segment.extent);
     if (!slot->index.HasThisLayout()) continue;

@@ -48,6 +48,7 @@ SlotIndex::Kept SlotIndex::Describe() const {
 
 void SlotIndex::Adopt(const Kept& kept) {
   size_ = kept.size;
+  for (const IndexTable::Kept& one : kept.tables) account_.arena().PrefetchHeader(one.extent);
   for (const IndexTable::Kept& one : kept.tables)
     tables_.Append() = IndexTable::Adopt(account_, one);
   if (!kept.pieces.empty()) pieces_ = std::make_unique<Pieces>();

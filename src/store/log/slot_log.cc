@@ -105,7 +105,13 @@ SlotLog::Kept SlotLog::Describe() {
 void SlotLog::Adopt(const Kept& kept) {
   end_ = kept.end;
   tombstones_from_ = kept.tombstones_from;
+  const auto prefetch = [&](size_t i) {
+    if (i < kept.segments.size()) account_.arena().PrefetchHeader(kept.segments[i].extent);
+  };
+  size_t next = 0;
+  while (next < Arena::kHeadersAhead) prefetch(next++);
   for (const KeptSegment& one : kept.segments) {
+    prefetch(next++);
     while (segments_.Size() <= one.number) segments_.Append();
     Segment& segment = segments_[one.number];
     segment = {.block = account_.Claim(one.extent),

@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "store/memory/block.h"
 #include "store/memory/extent.h"
 #include "store/memory/hole_lists.h"
@@ -42,6 +43,9 @@ class Arena {
   // If they do not fit the pages, it frees everything and returns false.
   bool KeepOnly(std::vector<Extent> extents);
   Block Claim(Extent extent) { return Block(HeaderOf(extent)); }
+  // Each header is a cache miss, and there may be millions.
+  static constexpr size_t kHeadersAhead = 12;
+  void PrefetchHeader(Extent extent) const { PrefetchLines(HeaderOf(extent), 1); }
 
   // For what a slot keeps outside the arena. The change may wrap around.
   void CountHeap(size_t change) { pool_.used_.fetch_add(change, std::memory_order_relaxed); }
