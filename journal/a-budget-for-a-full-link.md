@@ -46,7 +46,7 @@ It takes the last two together, and a backlog that has grown by 100 ms. If deep 
 - **Output is what fills a link.** At five times the load, the writes filled the input first. A refused write has been read all the same, and stock clients send it again. So refusals have a share of their own, and stock clients are refused as late as the 2 s allow.
 - **Replies can be charged as they are sent.** Reads that were held for a promise cost nothing when they were let in, and came out at 100 MB/s. They are now charged the usual reply at once.
 - **The backlog ends with the surge.** A stock client that keeps its connection has seconds of requests in its own send buffer, which look fresh when they arrive. After 20 s of surge they took over 11 s to clear.
-  Refusals now go on until the socket is empty, and a connection that never gets there is closed.
+  Refusals now go on until the socket is empty, and may take all the input that is left. At first they had half of it, and a connection that never got there [was closed](a-door-at-the-gateway.md#direct-clients).
 - **Every client is best kept waiting.** Gimbal's client took the silence for a fault: 258,000 second attempts in 20 s. So it was refused after 0.1 s, and told to wait 1 s.
   Among 60 machines whose hosts stole their CPUs, that failed gateways' requests at rates that could be sustained, in 5 steps of 14. It is now 0.6 s and 0.2 s until refusals have gone on for 0.7 s, and the backlog that sets a limit went from 30 to 100 ms.
 - **Small reads bound the replies.** A long read that was to be refused could run out of its slice, and the rest was then served: a megabyte at once. Gimbal's client got 22 to 34% of the capacity, and had not recovered 12 s later. A turn now serves a bounded number of requests.
@@ -76,8 +76,9 @@ In the runs with Gimbal's client, and with three shards a server, the generator 
 - **Plain clients.** A gateway forwards everything, and the shards' budgets cannot see its bytes. At five times, 35% of the capacity was served, and 0.3% as whole auctions; see below.
 - **An overload of the CPUs** is [as it was](leaving-sockets-unread.md), and was not measured again.
 
-## A door at the gateway, which is not in the program
+## A first door at the gateway
 
+[Another](a-door-at-the-gateway.md) has replaced it. The shares below are of the direct clients' capacity, which is twice that of plain ones.
 It refuses whole commands before they leave, beyond a window of requests in flight. It closes only once requests are timing out anyway: among 60 busy machines auctions took up to a second and all succeeded.
 Its last form is in the history. These are single runs of 15 to 30 s at five times, including the 4 s before it closes.
 

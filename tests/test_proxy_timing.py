@@ -237,3 +237,20 @@ def test_wait_needs_no_server(cluster):
     proxy = connect_to_proxy(cluster, "--timeout-ms", 5000)
     pause_together(cluster.servers)
     assert proxy.call("WAIT", 1, 100) == 2
+
+
+def test_a_crowds_auctions_that_are_long_overdue_are_refused_whole(cluster):
+    first = connect_to_proxy(cluster, "--threads", 1, "--timeout-ms", 30_000)
+    crowd = [cluster.connect("p1") for _ in range(32)]
+    keys = [key_in(slot, "x" * 200) for slot in range(0, 16_000, 400)]
+    for one in crowd:
+        assert one.call("MGET", *keys) == [None] * len(keys)
+    cluster["p1"].pause()
+    for one in crowd:
+        one.socket.sendall(encode("MGET", *keys))
+    time.sleep(2)
+    cluster["p1"].resume()
+    replies = [{str(element) for element in one.read()} for one in crowd]
+    assert {"TRYAGAIN 200 overloaded"} in replies
+    assert all(reply in ({"None"}, {"TRYAGAIN 200 overloaded"}) for reply in replies)
+    assert first.call("MGET", "k", *keys[:2]) == ["v", None, None]

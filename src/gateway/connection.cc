@@ -108,6 +108,12 @@ void Connection::Read() {
 
 size_t Connection::Receive(std::string_view input) {
   is_deep_ = input.size() >= kDeepBytes || (is_deep_ && session_->stalled());
+  // Only input that piles up is worth a time stamp.
+  if (is_deep_ && !std::exchange(stamps_arrivals_, true)) stream_.socket().StampArrivals();
+  if (stamps_arrivals_) {
+    const EventLoop& loop = services_.loop;
+    session_->NoteInputAge(loop.woke_at() - loop.ArrivalOf(stream_.socket().received_at()));
+  }
   return session_->Receive(input);
 }
 

@@ -122,6 +122,7 @@ class Connection final : private Watcher,
   Instant quiet_since_;
   // The last input was too long for an auction.
   bool is_deep_ = false;
+  bool stamps_arrivals_ = false;
   // It has been told of another gateway.
   bool is_moving_ = false;
   uint64_t work_counted_ = 0;

@@ -9,6 +9,7 @@
 
 #include "base/time.h"
 #include "command/command.h"
+#include "gateway/door.h"
 #include "gateway/shared_flush.h"
 #include "gimbal/client.h"
 
@@ -32,6 +33,7 @@ struct Lane {
 
   client::Client& cluster;
   SharedFlush flush{cluster};
+  Door door;
   // Those that have requests in the library.
   size_t sessions_in_flight = 0;
 };

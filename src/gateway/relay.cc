@@ -12,6 +12,7 @@
 #include "command/arguments.h"
 #include "command/multi/multi.h"
 #include "command/multi/watch_guard.h"
+#include "gateway/door.h"
 
 namespace gimbal::gateway {
 namespace {
@@ -143,7 +144,8 @@ void WriteTimeOut(const RelayedRequest& request, std::string_view why, Reply& re
     // A client would try again without its watches. Told of a change, it starts over.
     return reply.NilArray();
   }
-  if (request.is_over_its_rate) return ReplyTryAgain(reply, why);
+  if (request.refusal == Refusal::kOverItsRate) return ReplyTryAgain(reply, why);
+  if (request.refusal == Refusal::kOverloaded) return reply.Raw(Door::kRefusal);
   const std::string error = fmt::format("TRYAGAIN {} the cluster has not answered in time{}{}",
                                         kRetryHintMs, why.empty() ? "" : ": ", why);
   if (request.form != Form::kMGet) return reply.Error(error);

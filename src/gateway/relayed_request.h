@@ -17,6 +17,9 @@
 namespace gimbal::gateway {
 
 // A place in a connection's order of replies. Most are requests that the cluster must answer.
+// Why a request is not even sent.
+enum class Refusal : uint8_t { kNone, kOverItsRate, kOverloaded };
+
 struct RelayedRequest {
   enum class State : uint8_t {
     kBlocked,    // It waits for earlier requests of its connection.
@@ -67,8 +70,8 @@ struct RelayedRequest {
   bool writes_any_key = false;
   // It was refused because an earlier request was.
   bool was_stopped = false;
-  // Its user has passed its max-rate, so it is refused in its turn.
-  bool is_over_its_rate = false;
+  // It is refused in its turn.
+  Refusal refusal = Refusal::kNone;
   bool may_share_result = false;
   // See Run.
   bool may_join_a_run = false;

@@ -21,7 +21,7 @@ bool ShowsAVersion(Args request) {
 
 // A deadline for writes, or a name that may be a repeat, would bind the whole run.
 bool MayJoin(const RelayedRequest& request) {
-  return request.may_join_a_run && !request.is_over_its_rate &&
+  return request.may_join_a_run && request.refusal == Refusal::kNone &&
          request.too_old_at == Instant::max() && request.repeat_by == Instant::max();
 }
 

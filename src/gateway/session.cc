@@ -12,7 +12,6 @@
 #include "command/multi/multi.h"
 #include "command/script/scripts.h"
 #include "command/table.h"
-#include "gateway/rate_guard.h"
 #include "gateway/relay.h"
 #include "gateway/request_kinds.h"
 #include "gateway/run.h"
@@ -110,7 +109,7 @@ size_t Session::Receive(std::string_view input) {
        work += kWorkPerRequest) {
     status = parser_.Parse(input);
     if (status == RequestParser::Status::kRequest && !parser_.args().empty()) {
-      work += Dispatch(parser_.args());
+      work += Dispatch(parser_.args(), /*is_last=*/input.empty());
     } else if (status == RequestParser::Status::kError) {
       local_reply_.clear();
       Reply(local_reply_, client_.protocol).Error(parser_.error());
@@ -136,6 +135,7 @@ void Session::NoteFlushed() {
     output_stuck_since_ = now;
   } else {
     excused_ += now - *std::exchange(output_stuck_since_, std::nullopt);
+    output_stuck_at_ = now;
   }
 }
 
@@ -152,7 +152,7 @@ void Session::ResendFirst() {
   unblocked_.push_front(&requests_.front());
 }
 
-Duration Session::Dispatch(Args args) {
+Duration Session::Dispatch(Args args, bool is_last) {
   if (client_.is_passed_on && !header_) return NoteHeader(args);
   ++services_.traffic.commands;
   places_.Next();
@@ -160,10 +160,12 @@ Duration Session::Dispatch(Args args) {
   Reply reply(local_reply_, client_.protocol);
   const Route route = Resolve(args, reply);
   route_ = route;
-  is_over_its_rate_ = !MayRunForItsRate(route, args, client_, now_);
+  refusal_ = WhyTurnedAway(args, is_last);
   Duration work = std::ssize(args) * 30ns + std::exchange(client_.matching_work, {});
   if (route.command == nullptr) {
     Answer(local_reply_);
+  } else if (route.must_be_split && refusal_ == Refusal::kOverloaded && IsMGet(args)) {
+    RefuseKeys(args.size() - 1);
   } else if (route.must_be_split) {
     BeginSpreading(*route.command, args);
   } else if (route.slot && route.command->on_slot != handlers::EvalSha) {
@@ -232,7 +234,7 @@ RelayedRequest& Session::Enqueue(Form form, Args args, bool is_read) {
   ++unanswered_;
   request.form = form;
   request.counted_as = route_.counted_as;
-  request.is_over_its_rate = is_over_its_rate_;
+  request.refusal = refusal_;
   request.key_at = route_.key_at;
   request.writes = route_.writes;
   request.writes_any_key = route_.writes && terms_.is_ordered();
@@ -310,7 +312,7 @@ void Session::Send(RelayedRequest& request) {
            {.outcome = Outcome::kUncertain, .error = "this attempt is too old to be run"});
     return;
   }
-  if ((!stops_.empty() && IsStopped(request)) || IsRefusedForItsRate(request)) return;
+  if ((!stops_.empty() && IsStopped(request)) || IsTurnedAway(request)) return;
   ReviewDeadline(request);
   const bool may_go = now_ < request.deadline && (request.bytes <= kSmallBytesMax ||
                                                   services_.orphaned_bytes < kOrphanedBytesMax);

@@ -106,6 +106,8 @@ class Session {
   // Goes on with what had to wait for room, and then reads requests from `input` for as long as it
   // is Ready(), or for one turn's worth of work. Returns how many bytes it has finished with.
   size_t Receive(std::string_view input);
+  // Before Receive(): for how long that input has lain in its socket.
+  void NoteInputAge(Duration age) { input_age_ = age; }
   // Some output has been sent, or the client has taken none.
   void NoteFlushed();
   Backlog& backlog() { return backlog_; }
@@ -207,7 +209,7 @@ class Session {
   bool IsSurveying() const { return client_.procedure != nullptr; }
 
   // Returns an estimate of the work that it did here.
-  Duration Dispatch(Args args);
+  Duration Dispatch(Args args, bool is_last);
   Duration NoteHeader(Args words);
   Route Resolve(Args& args, Reply& reply);
   Duration RunLocally(const Command& command, Args args, Duration budget);
@@ -264,7 +266,11 @@ class Session {
   void FinishRun(RelayedRequest& first, const client::Result& result);
   // If so, it has been answered.
   bool IsStopped(RelayedRequest& request);
-  bool IsRefusedForItsRate(RelayedRequest& request);
+  bool IsTurnedAway(RelayedRequest& request);
+  // These are about the request that was read last.
+  Refusal WhyTurnedAway(Args args, bool is_last);
+  bool IsAdmitted(Args args, bool is_last);
+  void RefuseKeys(size_t count);
   void StopOthersIfRefused(const RelayedRequest& request, std::string_view reply);
   // Returns false if the library has no room for it.
   bool Submit(RelayedRequest& request);
@@ -309,7 +315,13 @@ class Session {
   Route route_;
   // Of the next request, if the client is a shard.
   std::optional<PassedRequest> header_;
-  bool is_over_its_rate_ = false;
+  Refusal refusal_ = Refusal::kNone;
+  // The round whose reads of single slots the door has judged, and its verdict.
+  uint64_t judged_round_ = 0;
+  bool is_admitted_ = true;
+  Duration input_age_{};
+  Instant was_stale_at_;
+  Instant output_stuck_at_;
   uint64_t work_done_ = 0;
   bool survey_sleeps_ = false;
   std::string local_reply_;

@@ -9,7 +9,9 @@ void Session::Count(const RelayedRequest& request, const client::Result& result,
   const Duration waited = now_ - request.arrived;
   work_done_ += 1 + reply.size() / kSmallBytesMax;
   Traffic& traffic = services_.traffic;
-  traffic.late += result.outcome == client::Outcome::kTimedOut && !request.is_over_its_rate;
+  const bool is_late = result.outcome == client::Outcome::kTimedOut;
+  traffic.late += is_late && request.refusal != Refusal::kOverItsRate;
+  if (now_ >= request.deadline && result.reply == nullptr) terms_.lane().door.NoteTimeOut();
   traffic.uncertain += result.outcome == client::Outcome::kUncertain;
   (request.is_read ? traffic.reads : traffic.writes).Record(waited);
   services_.commands.counts().NoteReply(request.counted_as, reply);

@@ -25,7 +25,7 @@ constexpr size_t kGetsExpected = 4;
 
 // Large values would be copied once more, and take their room all at once.
 bool Session::MayUseRows() const {
-  return stops_.empty() && !catch_up_.IsOn(now_) && !is_over_its_rate_ &&
+  return stops_.empty() && !catch_up_.IsOn(now_) && refusal_ == Refusal::kNone &&
          last_reply_bytes_ <= kSmallBytesMax;
 }
 
@@ -53,7 +53,7 @@ bool Session::AddToRow(Slot slot, std::string_view key, bool is_one_command) {
 }
 
 bool Session::GetInARow(Slot slot, std::string_view key) {
-  if (terms_.is_ordered() || is_over_its_rate_) return false;
+  if (terms_.is_ordered() || refusal_ != Refusal::kNone) return false;
   if (open_row_ != nullptr && AddToRow(slot, key, /*is_one_command=*/false)) return true;
   SendRow();
   return OpenRow(Form::kPlain, slot, key, kGetsExpected);

@@ -1,6 +1,5 @@
 // The part of a session that stops a pipeline at a refusal.
 
-#include "gateway/rate_guard.h"
 #include "gateway/session.h"
 
 namespace gimbal::gateway {
@@ -11,12 +10,6 @@ bool Session::IsStopped(RelayedRequest& request) {
   Finish(request, request.round,
          {.outcome = client::Outcome::kTimedOut,
           .error = "an earlier request on this key or its slot was not run"});
-  return true;
-}
-
-bool Session::IsRefusedForItsRate(RelayedRequest& request) {
-  if (!request.is_over_its_rate) return false;
-  Finish(request, request.round, {.outcome = client::Outcome::kTimedOut, .error = kOverItsRate});
   return true;
 }
 

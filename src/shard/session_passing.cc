@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "base/marks.h"
 #include "shard/executor.h"
 #include "shard/session.h"
 
@@ -72,7 +71,6 @@ void Session::OpenPassage(Protocol protocol) {
 
 void Session::PassOn(std::unique_ptr<Request> request) {
   if (request->IsStopped(services_.clock)) return Complete(*request);
-  Mark("request.passed_on");
   has_passed_a_write_ |= request->call.route.writes;
   if (!passing_since_) passing_since_ = services_.clock.Now();
   in_flight_.NoteSent(*request, Passage::kShard);

@@ -103,6 +103,7 @@ void BatchReader::Flight::OnReply(FirstAttempt& read, Remote& from, const RespVa
                                   std::string_view encoded, Duration round_trip, Instant now) {
   read.pipeline = nullptr;
   reader.StopSharing(read);
+  reader.router_.CountAnswer(now - began);
   RoutingPolicy& policy = *reader.router_.policy_;
   if (std::exchange(reader.last_round_trip_, round_trip) == round_trip) {
     policy.OnAnsweredAlongside(from, round_trip);

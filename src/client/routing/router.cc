@@ -265,6 +265,11 @@ std::string Router::WhatHeldUp(const Request& request) const {
 
 void Router::OnReply(Request& request, Remote& from, const RespValue& reply, Duration round_trip) {
   policy_->OnAnswered(request, from, round_trip);
+  if (reply.type != RespValue::Type::kError) {
+    if (!request.is_large) CountAnswer(environment_.polled_at() - request.began);
+  } else if (reply.text.ends_with(" overloaded")) {
+    CountAnswer(Duration::max());
+  }
   const bool is_of_latest_attempt = request.awaited.back() == &from;
   if (!StillWanted(request, from, requests_)) return;
   NoteForks(request);

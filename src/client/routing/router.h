@@ -60,6 +60,13 @@ class Router final : Request::Owner, Environment::Flushable {
  private:
   friend BatchReader;
 
+  void CountAnswer(Duration took) {
+    // A lost packet takes this long, and so does a queue of several auctions' time.
+    constexpr Duration kSlowAnswer = 200ms;
+    ++troubles_.counters.answers;
+    troubles_.counters.slow_answers += took > kSlowAnswer;
+  }
+
   void OnAlarm(Request& request) override;
   void OnReply(Request& request, Remote& from, const RespValue& reply,
                Duration round_trip) override;

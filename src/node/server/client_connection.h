@@ -128,7 +128,6 @@ class ClientPort::Connection final : private Watcher,
   // request leaves so much behind.
   static constexpr size_t kIdleBytesMax = size_t{64} * 1024;
 
-  static constexpr Duration kRefusingTimeMax = 2s;
   // Gimbal's client heeds a refusal's hint, but takes a long silence for a fault, and asks others.
   static constexpr Duration kMultiplexedRefusedAfter = 600ms;
   static constexpr Duration kSwampedRefusedAfter = 100ms;
@@ -190,13 +189,11 @@ class ClientPort::Connection final : private Watcher,
             !MustQueue());
   }
 
-  // Refusals go on until the socket is empty, since what waited at the client is as old. If that
-  // does not come, only a new connection rids the link of a backlog that nobody waits for.
+  // Refusals go on until the socket is empty, since what waited at the client is as old.
   void FollowRefusals(Instant now) {
     const bool refuses = IsRefused() || (refused_since_ && port_.link_budget().IsLimited());
     if (!refuses || !(bursts_.has_more() || input_.stalled)) return refused_since_.reset();
     refused_since_ = refused_since_.value_or(now);
-    broken_ |= now - *refused_since_ > kRefusingTimeMax;
   }
 
   uint64_t BytesReplied() const {
@@ -224,8 +221,7 @@ class ClientPort::Connection final : private Watcher,
     session_->SetRefusal({});
     input_.stalled = taken < input.size() && session_->requests() - requests_before >= requests_max;
     const size_t replied = std::max(BytesReplied(), bytes_before) - bytes_before;
-    refuses ? link.NoteRefusals(taken, replied)
-            : link.NoteAnswers(answers() - answers_before, replied);
+    refuses ? link.NoteRefusals(replied) : link.NoteAnswers(answers() - answers_before, replied);
     ChargeOutput();
     return taken;
   }

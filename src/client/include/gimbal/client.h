@@ -191,6 +191,10 @@ struct Counters {
   uint64_t map_loads = 0;
   // Its cluster had stopped answering, and a seed led it to another.
   uint64_t cluster_changes = 0;
+  // Servers' answers to small requests, whether or not they were still awaited; and those of them
+  // that came over 200 ms after the request was made, or refused it for an overload.
+  uint64_t answers = 0;
+  uint64_t slow_answers = 0;
 };
 
 class ReadBatch;

@@ -1,0 +1,61 @@
+# A door at the gateway
+
+## The problem
+
+A gateway forwarded all that its clients sent. At five times what the links carry, every auction waited behind all others until its time was up, and 3% of the capacity came back as whole auctions.
+Among 60 and 90 machines the excess waited in the clients' connections instead: the median auction took 4.5 to 6.4 s, and the p99 was still 3 to 4 s when the load had been normal for 10.
+
+[A first door](a-budget-for-a-full-link.md#a-first-door-at-the-gateway) either shut sound requests out in a fault, or gained little.
+
+## What is built
+
+`gateway/door` has the rules, and [the manual](../docs/gateway.md#in-an-overload) their effect.
+
+- **It judges by the servers' answers**, which the client library counts. The first door timed the gateway's own results, so the sound keys of an auction looked as slow as its dead one.
+- **It closes only once requests fail anyway.** That is why a load that can be carried meets no refusal. It costs the first 4 s of an overload.
+- **A backlog in the sockets is a sign of its own**, by the kernel's time stamps. There the servers answer quickly, since a session already limits what it has in flight.
+- **A connection's lone command on one slot always passes**, so a crowd cannot shut a simple client out.
+
+## Measured
+
+`./dev bench surge --limit links --kinds plain --servers 6 --capacity 3300`, unpinned, on a machine with a load of 50 to 90. Each row is one run of 30 or 40 s at five times, unless it says otherwise.
+
+The capacity was found by steady runs of 20 s without a door: 3,024 keys a second had no failure, 3,360 lost 0.1% of the auctions, and 3,570 lost 13%.
+Earlier figures were shares of 6,420, which direct clients get. A gateway sends half of the values over two links.
+
+| the window | keys; whole auctions, % of the capacity | normal after, s |
+|---|---|---|
+| none | 51; 3 | 3.5 |
+| keeps the mean round trip at 200, 100 and 50 ms | 71; 6, 84; 21 and 84; 65 | 4, 4.5 and 2.5 |
+| fixed at 60 keys | 85; 71 | 2 |
+| cut while a tenth of the answers are slow; grows by 2, 5 and 10% in 0.1 s | 92; 77, 93; 82 and 79; 65 | 2, 0.5 and 1.5 |
+| the second of those, and opens if cuts halve the rate | 64; 19, 74; 40 and 63; 14 | 9.5, 4.5 and 4 |
+| **as built**, three runs of 60 s | **88; 80.3, 88; 80.5 and 89; 80.9** | **0.5, 1 and 1.5** |
+
+### Wrong guesses
+
+- **The mean round trip shows the queue.** It shows only the attempts that were answered. The window grew to 1,200 keys while the mean stayed at 100 ms, since the rest were lost, refused by a full link, or waiting to be sent again.
+  An answer is now timed from when its request was made, and a shard's `overloaded` counts as a slow one.
+- **A rate that falls shows that cuts are in vain.** The rate before the door closes is up to five times the capacity: the own server answers through memory, and its values pile up on the way to the clients.
+  Slowness that lasts 4 s without time-outs now only lets the window grow again.
+- **The library knows what is in flight.** After a time-out a session sends keys singly, and only once it has read all its input. So hundreds passed a window of 70.
+- **A window that is not full should stay as it is.** It then refused chance bursts for 6 to 11 s after the overload.
+
+## Direct clients
+
+A shard whose link was full closed a connection that it could not refuse fast enough, where `TRYAGAIN` is promised. Refusals had half of the input, and a refused write is as long as any. With stock clients at five times 6,420:
+
+| | keys, % of the capacity | normal after, s |
+|---|---|---|
+| closed after 2 s | 81 | 7.5 |
+| not closed | 93 | not in 12 |
+| not closed, and served again after 2 s | 90 | not in 12 |
+| not closed; refusals have three quarters of the input | 81 | 7 |
+| not closed; all of it, two runs | 81 and 82 | 6.5 and 3.5 |
+| as built, with no limit of their own; 60 s, in which the generator fell 2.2 s behind | 70 | 8.5 |
+
+## What stands in the way
+
+- **The first 4 s** serve almost no auction, which is 7 points of a minute. Closing sooner would refuse bursts that can be carried.
+- **Short deadlines.** The door lets answers take up to 0.2 s.
+- **Short values.** A refused auction of 40 keys has a reply of 1 KB.
