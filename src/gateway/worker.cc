@@ -94,6 +94,7 @@ Worker::Needs Worker::FinishTurn() {
   if (services_.handover && !leave_by_) FollowHandover();
   if (began >= drain_at_) DrainConnections();
   RunOneCostlyCommand();
+  const bool is_busy = !services_.woken.empty() || !sessions_.costly.empty();
   FinishConnectionsTurns();
   services_.unread.EndTurn();
   if (const uint64_t late = sessions_.traffic.late; late != late_noted_) {
@@ -108,7 +109,8 @@ Worker::Needs Worker::FinishTurn() {
   const Instant wake_at = std::min({now + sleep, services_.unread.ReadyAt(), spread_at_});
   const bool has_work = !services_.woken.empty() || !sessions_.costly.empty();
   FollowCpuWait(now);
-  return {has_work ? Instant{} : wake_at, beat_.length(), std::max(kInputTimeMin, now - began)};
+  return {has_work ? Instant{} : wake_at, beat_.length(), std::max(kInputTimeMin, now - began),
+          is_busy};
 }
 
 void Worker::FollowCpuWait(Instant now) {

@@ -98,11 +98,12 @@ class Worker final : private NodeView {
     Duration beat{};
     // Input gets as much time as replies took, or large replies would starve it.
     Duration input_time{};
+    // It has just worked for a client, so the thread's time is not spare.
+    bool is_busy = false;
   };
   // These are for the thread that runs it, which must poll that loop between any two turns.
   const std::shared_ptr<EventLoop>& loop() const { return shared_loop_; }
   Needs FinishTurn();
-  void NoteHost(bool has_backlog) { services_.unread.NoteHost(has_backlog); }
 
  private:
   std::shared_ptr<Lane> OpenLane(const Lane::Key& key);

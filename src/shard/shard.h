@@ -84,6 +84,9 @@ class Shard : private TabletEvents, private NodeView {
   // Runs some of the requests that did not fit in earlier turns, which can take as long as
   // kRequestWorkMax. Returns whether there were any.
   bool RunQueuedRequests();
+  // See RunQueue.
+  bool HasQueuedRequests() const { return run_queue_.HasAny(); }
+  void ExpectMoreInput() { run_queue_.ExpectMoreInput(); }
   // Runs timers and the requests that can go on, and then whatever background work the scheduler
   // chooses. After each it calls `send`, which should send what is in the outbox and the sessions'
   // replies. `input_found_at` is as for Scheduler::BeginTurn().

@@ -17,6 +17,10 @@ namespace {
 
 // Bulk data that has arrived takes memory until it is merged.
 constexpr int kBulkShares = 4;
+// Auctions make shorter ones even at saturation. A megabyte for hundreds of clients takes 100 ms.
+constexpr Duration kLongGatewayTurn = 5ms;
+// In a longer turn the whole process has probably stood still.
+constexpr Duration kGatewayPauseMax = 200ms;
 
 constexpr Duration kTimeToReport = 20ms;
 
@@ -233,9 +237,22 @@ void ShardThread::NoteCpuWait(Duration total) {
 void ShardThread::SendAll() {
   mesh_.Flush(LinkTicks(shard_, clients_.input_queue()));
   clients_.Flush(shard_.scheduler().GathersOutput());
-  if (gateway_ == nullptr) return;
-  gateway_->NoteHost(/*has_backlog=*/clients_.HasBacklog());
+  if (gateway_ != nullptr) RunGateway();
+}
+
+// The shard and the gateway each do only so much of their ordinary work in a turn. So one that had
+// long work in every turn would starve the other, which therefore gets as much time afterwards.
+void ShardThread::RunGateway() {
+  const bool has_work = shard_.HasQueuedRequests() || clients_.CanResume() || loop_.Behind();
+  if (has_work && loop_.Now() < gateway_due_at_) {
+    gateway_needs_ = {.wake_at = Instant{}};
+    return;
+  }
   gateway_needs_ = gateway_->FinishTurn();
+  if (gateway_needs_.is_busy) shard_.ExpectMoreInput();
+  if (const Duration took = gateway_needs_.input_time; took > kLongGatewayTurn) {
+    gateway_due_at_ = loop_.Now() + std::min(took, kGatewayPauseMax);
+  }
 }
 
 void ShardThread::OnMessage(NodeId from, const Message& message) {

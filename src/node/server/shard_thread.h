@@ -81,6 +81,7 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
   void FollowDeparture();
   void CloseDisk();
   void SendAll();
+  void RunGateway();
   void FollowMap();
 
   void Send(NodeId to, const Message& message) override;
@@ -101,6 +102,7 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
   SystemClock clock_;
   gateway::Worker* const gateway_;
   gateway::Worker::Needs gateway_needs_;
+  Instant gateway_due_at_;
   const std::shared_ptr<EventLoop> shared_loop_;
   EventLoop& loop_ = *shared_loop_;
   Alarm link_tick_{loop_};
