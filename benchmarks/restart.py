@@ -5,6 +5,7 @@ With --redis it times a Redis process for each shard, which saves and loads its 
 """
 
 import argparse
+import contextlib
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -61,13 +62,15 @@ def restart_once(name: str, cluster: Cluster, generator: Generator,
     own_page = cluster.request(probes, "GET", "/metrics")[1]
     forgotten = sum(map(float, re.findall(r"^gimbal_filled_bytes_total\S* (\S+)", own_page, re.M)))
     copied_before, logged = copied_bytes(cluster) - forgotten, len(server.log())
-    with generator.driven(name, *load) as tell:
+    # As a pool or a monitor leaves one.
+    idle = cluster.connect_gateway(VICTIM) if cluster.gateways else contextlib.nullcontext()
+    with idle, generator.driven(name, *load) as tell:
         tell("event restart")
         tell("before")
         time.sleep(3)
         tell("during")
         began = time.time()
-        cluster.admin("restart", VICTIM, "--no-compare")
+        cluster.admin("restart", VICTIM)
         cluster.wait_admitted([server])
         cluster.wait_healthy()
         healthy = time.time() - began

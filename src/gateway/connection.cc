@@ -107,6 +107,7 @@ void Connection::Read() {
 }
 
 size_t Connection::Receive(std::string_view input) {
+  if (!draining_since_) quiet_since_ = services_.loop.woke_at();
   is_deep_ = input.size() >= kDeepBytes || (is_deep_ && session_->stalled());
   // Only input that piles up is worth a time stamp.
   if (is_deep_ && !std::exchange(stamps_arrivals_, true)) stream_.socket().StampArrivals();
@@ -269,9 +270,9 @@ void Connection::HandOver(Instant now) {
     is_moving_ = session_->TellToMove(handover.NextSuccessor());
     return;
   }
-  const bool has_the_last_reply = !stream_.Output().empty() && session_->Idle() &&
-                                  stream_.Unconsumed().empty() && !HasInputWaiting();
-  if (!has_the_last_reply || session_->IsInATransaction() || !HasNoInput(stream_.socket())) return;
+  const bool may_end = (!stream_.Output().empty() || handover.IsOverFor(quiet_since_, now)) &&
+                       session_->Idle() && stream_.Unconsumed().empty() && !HasInputWaiting();
+  if (!may_end || session_->IsInATransaction() || !HasNoInput(stream_.socket())) return;
   stream_.socket().HoldOutputForItsEnd();
   Drain(now);
 }

@@ -118,8 +118,8 @@ class Connection final : private Watcher,
   // The client will send no more, but may still want its replies.
   bool input_ended_ = false;
   std::optional<Instant> draining_since_;
-  // While it drains, since when the client has sent nothing.
-  Instant quiet_since_;
+  // Since when the client has sent nothing. Draining begins it anew.
+  Instant quiet_since_ = services_.loop.woke_at();
   // The last input was too long for an auction.
   bool is_deep_ = false;
   bool stamps_arrivals_ = false;

@@ -15,16 +15,21 @@ namespace gimbal::gateway {
 // - A client that follows MOVING is told of another gateway, and closes the connection itself.
 // - Any other gets the end in the same packet as a reply that leaves nothing unanswered. A pool
 //   sees it before the next request, and dials again.
-// - One that is silent until the time is over is unlikely to speak at that very moment.
+// - One that is silent until the time is over is unlikely to speak at that very moment. In a
+//   restart its earlier silence counts too, since the clients that have dialled again are waiting.
 class Handover {
  public:
   // It takes the successors in turn, from the one at `first`.
-  Handover(std::vector<ClientAddress> successors, size_t first, Instant now)
-      : successors_(std::move(successors)), next_(first), began_(now) {}
+  Handover(std::vector<ClientAddress> successors, size_t first, bool restarts, Instant now)
+      : successors_(std::move(successors)), next_(first), restarts_(restarts), began_(now) {}
 
+  bool restarts() const { return restarts_; }
   bool HasSuccessors() const { return !successors_.empty(); }
   const ClientAddress& NextSuccessor() { return successors_[next_++ % successors_.size()]; }
 
+  bool IsOverFor(Instant heard_at, Instant now) const {
+    return restarts_ && now - heard_at >= kTimeToSpeak;
+  }
   bool IsOver(bool some_are_moving, Instant now) const {
     return now - began_ >= (some_are_moving ? kTimeToMove : kTimeToSpeak);
   }
@@ -36,6 +41,7 @@ class Handover {
 
   std::vector<ClientAddress> successors_;
   size_t next_;
+  bool restarts_;
   Instant began_;
 };
 

@@ -257,11 +257,11 @@ void Worker::SetUsers(Users users) {
   loop_.Post([this, users = std::move(users)] { commands_.SetUsers(users); });
 }
 
-void Worker::HandOver() {
-  loop_.Post([this] {
+void Worker::HandOver(bool restarts) {
+  loop_.Post([this, restarts] {
     for (Acceptor& acceptor : acceptors_) acceptor.AcceptAllThatWait();
     acceptors_.clear();
-    services_.handover.emplace(inside_->peers.successors, index_, loop_.Now());
+    services_.handover.emplace(inside_->peers.successors, index_, restarts, loop_.Now());
     for (const auto& connection : connections_) connection->AskForTurn();
     // Those that were just accepted come first.
     loop_.Post([this] { has_taken_all_ = true; });
@@ -275,6 +275,11 @@ void Worker::FollowHandover() {
       handover.IsOver(/*some_are_moving=*/false, now) &&
       handover.IsOver(std::ranges::any_of(connections_, &Connection::IsMoving), now);
   if (is_over) return BeginLeaving();
+  // A silent connection has no turn otherwise. One that is ending needs one too.
+  if (handover.restarts() && now >= review_handover_at_) {
+    review_handover_at_ = now + kDrainInterval;
+    for (const auto& connection : connections_) connection->AskForTurn();
+  }
   has_left_ = has_taken_all_ && connections_.empty();
 }
 

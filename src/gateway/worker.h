@@ -83,7 +83,7 @@ class Worker final : private NodeView {
   // It answers the requests that it has read, and closes its connections.
   void Leave();
   // The same, after a Handover.
-  void HandOver();
+  void HandOver(bool restarts);
   bool HasLeft() const { return has_left_; }
 
   void Start();
@@ -173,6 +173,7 @@ class Worker final : private NodeView {
   std::optional<Instant> leave_by_;
   Instant drain_at_ = Instant::max();
   std::atomic<bool> has_left_ = false;
+  Instant review_handover_at_;
   bool has_taken_all_ = false;
   bool stopping_ = false;
   std::thread thread_;

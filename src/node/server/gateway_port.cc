@@ -130,8 +130,8 @@ void GatewayPort::Leave() {
   for (const auto& worker : workers_) worker->Leave();
 }
 
-void GatewayPort::HandOver() {
-  for (const auto& worker : workers_) worker->HandOver();
+void GatewayPort::HandOver(bool restarts) {
+  for (const auto& worker : workers_) worker->HandOver(restarts);
 }
 
 bool GatewayPort::HasLeft() const { return std::ranges::all_of(workers_, &Worker::HasLeft); }

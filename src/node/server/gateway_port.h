@@ -46,7 +46,7 @@ class GatewayPort {
   // It takes no more connections, answers what it has read, and ends those that it has.
   void Leave();
   // The same, after it has let its clients go at moments that suit them. See gateway::Handover.
-  void HandOver();
+  void HandOver(bool restarts);
   bool HasLeft() const;
   // Returns when its threads have ended.
   void Stop();

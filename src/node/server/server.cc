@@ -435,7 +435,7 @@ bool Server::HasLeft() {
   if (!stopped_ && std::ranges::all_of(shards_, may_stop)) {
     stopped_ = true;
     for (const auto& shard : shards_) shard->StopToLeave();
-    if (gateway_ != nullptr) gateway_->port().HandOver();
+    if (gateway_ != nullptr) gateway_->port().HandOver(/*restarts=*/keeps_memory_);
   }
   return std::ranges::all_of(shards_, &ShardThread::MayExit) &&
          (gateway_ == nullptr || gateway_->port().HasLeft());
