@@ -72,11 +72,9 @@ void ARestartWaitsForNoTimer(Story& s) {
   s.Await("the server to exit", [&] { return !server.alive(); });
   const Instant started_at = s.world.now();
   s.faults.EndAll();
-  s.Await("it to catch up", [&] { return !s.tablet().returned.empty(); });
-  s.Await("it to have caught up", [&] { return s.tablet().filling.empty(); });
-  const Duration took = s.world.now() - started_at;
-  Expect(took < kReportInterval, "it took {} ms to catch up", took / 1ms);
   data.AwaitTheFirstLayout();
+  const Duration took = s.world.now() - started_at;
+  Expect(took < kReportInterval, "it took {} ms to be as it was", took / 1ms);
   data.ExpectUncopied();
 }
 

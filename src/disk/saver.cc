@@ -347,9 +347,9 @@ Duration Saver::LongestWaitForASweep() const {
   return first == completed_.end() ? Duration{} : context_.clock.Now() - first->at;
 }
 
-bool Saver::HasSaved(SlotRange slots) const {
+bool Saver::HasBefore(StreamPosition position, SlotRange slots) const {
   return std::ranges::all_of(slots.Each(),
-                             [&](Slot slot) { return complete_from_[slot] <= stream_.done(); });
+                             [&](Slot slot) { return complete_from_[slot] <= position; });
 }
 
 }  // namespace gimbal

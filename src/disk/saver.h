@@ -76,7 +76,9 @@ class Saver final : public CopyWatcher {
     return stream_.run() != 0 && copy.saved.run == stream_.run();
   }
   // Whether complete copies of them all are synced, with the epoch that they are installed in.
-  bool HasSaved(SlotRange slots) const;
+  bool HasSaved(SlotRange slots) const { return HasBefore(stream_.done(), slots); }
+  // Whether the stream has those before that position.
+  bool HasBefore(StreamPosition position, SlotRange slots) const;
   // For how long a copy has been complete in memory only.
   Duration LongestWaitForASweep() const;
   size_t StreamBytes() const { return stream_.position() - needed_from_; }

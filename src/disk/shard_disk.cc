@@ -269,9 +269,17 @@ DiskStatus ShardDisk::Status() {
   return status;
 }
 
-OnDisk ShardDisk::StateOf(SlotRange slots) const {
+OnDisk ShardDisk::StateOf(SlotRange slots) {
   if (stream_.IsFailing()) return OnDisk::kNo;
-  return IsWorking() && saver_.HasSaved(slots) ? OnDisk::kYes : OnDisk::kSoon;
+  if (!IsWorking()) return OnDisk::kSoon;
+  if (saver_.HasSaved(slots)) return OnDisk::kYes;
+  // Once a member that is back has caught up, only this sync keeps its tablet from settling.
+  const Tablet* tablet = context_.map.FindTablet(slots.first);
+  if (tablet != nullptr && !tablet->returned.empty() && IsWriting() &&
+      saver_.HasBefore(stream_.position(), slots)) {
+    sync_answers_.SyncAndReport();
+  }
+  return OnDisk::kSoon;
 }
 
 }  // namespace gimbal

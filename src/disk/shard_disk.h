@@ -64,7 +64,7 @@ class ShardDisk {
   bool HasGivenUp() const;
 
   DiskStatus Status();
-  OnDisk StateOf(SlotRange slots) const;
+  OnDisk StateOf(SlotRange slots);
 
  private:
   ShardDisk(Context& context, Tablets& tablets, const Setup& setup, Loaded loaded);

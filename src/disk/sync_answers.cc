@@ -85,6 +85,11 @@ void SyncAnswers::OnQuery(NodeId from, const SyncQuery& query) {
   gathered_.emplace_back(from, std::move(later));
 }
 
+void SyncAnswers::SyncAndReport() {
+  gathered_.emplace_back(NodeId::Coordinator(0), SyncReply{});
+  next_poll_ = std::min(next_poll_, context_.clock.Now());
+}
+
 // A backup hears of a commit only with the next entry, unless it asks its owner.
 void SyncAnswers::AwaitCommit(NodeId from, const LogPoint& point) {
   const SlotState& state = slots_[point.slots.first];
@@ -122,8 +127,9 @@ void SyncAnswers::Advance(Instant now) {
   if (!early_.empty()) AnswerEarlyPoints();
   if (syncing_.empty() && gathered_.empty()) return;
   if (stream_.done() >= syncing_through_ || Planted("disk.answers_before_it_has_synced")) {
-    for (auto& [to, reply] : std::exchange(syncing_, {}))
-      context_.outbox.Send(to, std::move(reply));
+    for (auto& [to, reply] : std::exchange(syncing_, {})) {
+      to.IsCoordinator() ? context_.events.OnNews() : context_.outbox.Send(to, std::move(reply));
+    }
   }
   if (syncing_.empty() && !gathered_.empty()) {
     syncing_ = std::exchange(gathered_, {});

@@ -25,6 +25,8 @@ class SyncAnswers {
         stream_(stream) {}
 
   void OnQuery(NodeId from, const SyncQuery& query);
+  // For the coordinators, which get their answer as a report.
+  void SyncAndReport();
   // Call it at the end of a turn, with the stream polled if NextPoll() has come.
   void Advance(Instant now);
   Instant NextPoll() const { return next_poll_; }
