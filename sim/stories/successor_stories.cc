@@ -130,6 +130,26 @@ void ALatecomerFetchesOnlyWhatItMissed(Story& s) {
   data.ExpectAllAt(successor);
 }
 
+// It seems too late to be seated for its copies, and gets its tablets only as they are parted.
+void AThirdMachineKeepsItsOldCopyUntilItHasANewOne(Story& s) {
+  const RestingData data(s);
+  const NodeId crashed = std::ranges::max(s.tablet().members, {}, NumberOf);
+  CrashWithItsDisk(s, crashed);
+  AwaitRemoval(s, crashed);
+  s.See("SET missed 1", "+OK");
+  s.Await("the repair", [&] { return s.tablet().IsSettled(); });
+  s.cluster.ActiveCoordinator()->StepWallClock(2 * kChangesAreKeptFor);
+  auto pulls = s.Lose<SlotPull>();
+  s.faults.EndAll();
+  s.RunFor(2s);
+  const SlotTable& slots = s.ServerOf(crashed).loop(0).shard().tablets().slots();
+  const Copy* copy = slots[Story::kSlot].copy.get();
+  Expect(copy != nullptr && (copy->IsComplete() || copy->CompleteOlder() != nullptr),
+         "the third machine has freed its copy");
+  pulls.Lift();
+  AwaitItsSeat(s, NumberOf(crashed));
+}
+
 void WithTheBalancerOffALatecomerGetsNothing(Story& s) {
   const RestingData data(s);
   const NodeId crashed = s.tablet().members[1];
@@ -188,6 +208,9 @@ std::vector<Script> SuccessorStories() {
        {.shards = 2, .zones = 3, .disks = true}},
       {"a-third-machines-latecomer-fetches-only-what-it-missed",
        ALatecomerFetchesOnlyWhatItMissed,
+       {.servers = 11, .servers_per_machine = 5, .disks = true}},
+      {"a-third-machine-keeps-its-old-copy-until-it-has-a-new-one",
+       AThirdMachineKeepsItsOldCopyUntilItHasANewOne,
        {.servers = 11, .servers_per_machine = 5, .disks = true}},
       {"with-the-balancer-off-a-latecomer-gets-nothing", WithTheBalancerOffALatecomerGetsNothing,
        kDisks},

@@ -265,8 +265,12 @@ void SlotTable::FreeSome() {
     if (tablet.frozen) continue;
     const bool early = Planted("donor.frees_before_lineage_ends") && tablet.started;
     const Epoch settled = early ? tablet.epoch : tablet.settled;
-    const bool may_free_loaded = MayFreeLoaded(tablet);
-    const bool in_the_way = may_free_loaded && AreOldCopiesInTheWay(tablet);
+    const bool released = loaded_count_ > 0 && MayFreeLoaded(tablet);
+    const bool in_the_way = released && AreOldCopiesInTheWay(tablet);
+    // Until then it may be the only copy on a third machine, which is about to need it.
+    const bool may_free_loaded =
+        released && (context_.map.IsOnThreeMachines(tablet) || !context_.map.KnowsThreeMachines() ||
+                     Planted("disk.frees_the_third_machines_copy"));
     for (const Slot slot : slice.Intersect(tablet.slots).Each()) {
       SlotState& state = slots_[slot];
       CHECK(state.replica == nullptr || state.copy->installed >= settled);
