@@ -68,6 +68,25 @@ void AStandInAndItsAbsenteeOutliveTwoCrashes(Story& s) {
   data.ExpectAllAt(s.tablet().Owner());
 }
 
+// But not beside one that is down, whose tablets have only two copies.
+void ANewServerIsReadyBesideASlowOne(Story& s) {
+  constexpr ServerNumber kSpare = 9;
+  const RestingData data(s);
+  const NodeId slow = s.tablet().members[1];
+  const auto start_an_outsider = [&]() -> ServerProcess& {
+    s.cluster.StartServer(kSpare);
+    s.RunFor(1s);
+    return s.cluster.server(kSpare);
+  };
+  MakeLimp(s, slow);
+  Expect(start_an_outsider().IsReady(), "a slow server keeps it from being ready");
+  Expect(!s.tablet().stand_ins.empty(), "the slow server has no stand-in");
+  s.faults.Crash(s.cluster.server(kSpare));
+  s.Crash(slow);
+  s.RunFor(1s);
+  Expect(!start_an_outsider().IsReady(), "it is ready though a copy is lost");
+}
+
 void AStandInCopiesOnceItsAbsenteeIsGone(Story& s) {
   RestingData data(s);
   const Nodes members = s.tablet().members;
@@ -209,6 +228,9 @@ std::vector<Script> StandInStories() {
       {"a-limping-server-that-stalls-copies-nothing", AStallBesideALimpCopiesNothing<1>},
       {"a-stall-beside-a-limp-copies-nothing", AStallBesideALimpCopiesNothing<2>},
       {"a-stand-in-and-its-absentee-outlive-two-crashes", AStandInAndItsAbsenteeOutliveTwoCrashes},
+      {"a-new-server-is-ready-beside-a-slow-one",
+       ANewServerIsReadyBesideASlowOne,
+       {.spare_servers = 1}},
       {"a-stand-in-copies-once-its-absentee-is-gone", AStandInCopiesOnceItsAbsenteeIsGone},
       {"a-relapse-means-a-wait-and-no-copy", ARelapseMeansAWaitAndNoCopy},
       {"a-server-that-keeps-relapsing-is-given-up", AServerThatKeepsRelapsingIsGivenUp},

@@ -190,12 +190,22 @@ bool AnyTabletSharesAMachine(const ClusterMap& map) {
   return map.KnowsThreeMachines() && std::ranges::any_of(map.tablets(), shares);
 }
 
-bool IsFullyReplicated(const ClusterMap& map) {
+bool IsFullyReplicated(const ClusterMap& map, ServerId self) {
   const auto is_live = [&](NodeId member) { return map.IsLive(member.server); };
+  const auto is_another_that_stays = [&](NodeId donor) {
+    return donor.server != self && is_live(donor) &&
+           map.FindServer(donor.server)->state == ServerState::kUp;
+  };
+  // A slow server's copy and its stand-in's log make a complete copy. In a large cluster some
+  // server is always slow.
+  const auto only_stands_in = [&](const Tablet& tablet) {
+    return !tablet.stand_ins.empty() && tablet.stand_ins.size() == tablet.filling.size() &&
+           tablet.started && std::ranges::all_of(tablet.donors, is_another_that_stays);
+  };
   const bool knows_three_machines = map.KnowsThreeMachines();
   return std::ranges::all_of(map.tablets(), [&](const Tablet& tablet) {
     return std::ranges::all_of(tablet.members, is_live) &&
-           (tablet.IsSettled() || !map.IsRestoring(tablet)) &&
+           (tablet.IsSettled() || !map.IsRestoring(tablet) || only_stands_in(tablet)) &&
            (!knows_three_machines || map.IsOnThreeMachines(tablet));
   });
 }

@@ -105,8 +105,9 @@ class Departure {
 std::string_view Describe(Departure::Stage stage);
 
 // Whether one more server may be stopped or killed: every tablet's members are live, none is
-// being repaired, and each is on three machines if the cluster knows of three.
-bool IsFullyReplicated(const ClusterMap& map);
+// being repaired, and each is on three machines if the cluster knows of three. `self` must have
+// its seats back too.
+bool IsFullyReplicated(const ClusterMap& map, ServerId self);
 // The cluster knows of three machines, and some tablet has two copies on one.
 bool AnyTabletSharesAMachine(const ClusterMap& map);
 

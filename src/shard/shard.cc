@@ -173,7 +173,8 @@ void Shard::On(NodeId from, const MapUpdate& update) {
     return;
   }
   if (!has_seen_full_replication_ && map().IsLive(options_.server.id)) {
-    has_seen_full_replication_ = IsFullyReplicated(map()) || Planted("ready.ignores_repairs");
+    has_seen_full_replication_ =
+        IsFullyReplicated(map(), options_.server.id) || Planted("ready.ignores_repairs");
   }
   store_.SetCluster(map().cluster());
   if (IsShuttingDown()) {

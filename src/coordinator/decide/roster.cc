@@ -66,11 +66,15 @@ bool IsMissing(const Context& context, ServerId id) {
          !context.reports.Hears(id) && context.detector.VerdictOn(id) == ServerVerdict::kMissing;
 }
 
-// It has stopped for good, so its successor need not wait for its silence.
+// Its heir proves that it has stopped for good, and need not wait for its silence.
 bool HasMadeWay(const Context& context, const ServerInfo& server) {
-  return context.HasStopped(server.id) && context.map().FindServer(server.id) != nullptr &&
-         (context.HasSaved(server.id) || context.reports.HasHungUp(server.id, 0ms)) &&
-         context.reports.HasHeardRival(server);
+  const auto inherits = [&](const Reports::Shard& shard) {
+    return std::ranges::count(shard.report.disk.heir_of, server.id) > 0;
+  };
+  return context.reports.HasHeardRival(server) &&
+         std::ranges::any_of(context.reports.servers() | std::views::values, [&](const auto& heir) {
+           return std::ranges::all_of(heir.shards, inherits);
+         });
 }
 
 using Verdicts = std::map<ServerId, std::string_view>;
