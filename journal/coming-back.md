@@ -37,5 +37,5 @@ The test still failed now and then: in 4 of 8 instrumented runs the first write 
 then. The Install was that large because the backups had not yet heard that the last burst of writes had committed. A backup
 with over 32 KB pending now asks for the commit point at once.
 
-**Limits.** A server that was restarted after a crash is copied whole. So is one that comes back after the repair has settled,
-if the balancer gives it tablets again.
+**Limits.** A process that comes back after the repair has settled has freed its copy, and is copied whole if the balancer gives it tablets again.
+One that is started on its disk [need not be](a-successor-is-waited-for.md).

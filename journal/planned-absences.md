@@ -31,4 +31,4 @@ The unit at first sent it by default. We took that back: `systemctl restart` has
 
 The crash misses the aim of a tenth at this size. Its repair runs until the new process says that it is loading, and over loopback that moment was enough for 77 MB.
 With 335 MB and the balancer on, `gimbal restart` copied 1 MB. Six crashes copied 0.03, 0.06, 0.09, 0.13, 0.28 and 1.00 of it. In the last the server took 4.7 s to be ready, and we did not find out why.
-With a start 0.5 s after the crash, ten crashes on loopback copied 0.54 to 0.97, and each server was ready within 1.3 s. `tests/open/scripts/server_that_is_back_at_once_is_copied_nearly_whole.py` shows the copying.
+With a start 0.5 s after the crash, ten crashes on loopback copied 0.54 to 0.97, and each server was ready within 1.3 s. So now [a successor is waited for](a-successor-is-waited-for.md).

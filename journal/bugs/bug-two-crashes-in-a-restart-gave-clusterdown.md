@@ -12,5 +12,7 @@ The coordinator ends that plan if the server fell silent unsaved or is overdue, 
 
 `story/a-slot-that-awaits-a-restart-is-not-called-lost` and `story/a-slot-is-called-lost-once-a-restart-is-overdue` fail without the fix.
 
-**What is left** is the wait, which grows with the disk. Only a third copy in memory avoids it, and that is the handover of a SIGTERM or [the old process as a donor](../planned-absences.md), which was not tried.
+A server that keeps its memory is away for well under the 2 s, and its heir is [a donor from its first report](../a-successor-is-waited-for.md). The stories `two-crashes-as-a-restart-…` and `two-crashes-at-a-recall-…` have it away for a second.
+
+**What is left** is the wait for a server that cannot keep its memory, which grows with its disk.
 `known/two-crashes-in-a-restart-cost-under-2-s` is expected to fail.

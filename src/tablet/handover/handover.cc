@@ -62,13 +62,16 @@ void Handover::OnSealed(NodeId from, Sealed sealed) {
 // A promise runs out while the other answers are awaited, too. It ends with its holder.
 void Handover::CountDownPromises(Instant now) {
   const Duration passed = now - std::exchange(counted_down_to_, now);
+  // Only members can use a promise. So if all are sealed, any other holder is the ancestor of an
+  // heir among them, which has stopped for good. A recovery's history lacks those that it gave up.
+  const bool all_are_sealed = answers_.size() == past_.members.size() && !proposal_.IsRecovering();
   for (auto& [member, tails] : answers_) {
     for (LogTail& tail : tails) {
       for (OpenPromise& promise : tail.promises) {
         const ServerId holder = promise.holder.server;
-        const bool has_ended =
-            context_.map.HasDied(holder) ||
-            (!context_.map.IsLive(holder) && Planted("handover.takes_down_for_dead"));
+        const bool has_ended = context_.map.HasDied(holder) ||
+                               (!context_.map.IsLive(holder) &&
+                                (all_are_sealed || Planted("handover.takes_down_for_dead")));
         promise.remaining =
             has_ended ? Duration{} : std::max(promise.remaining - passed, Duration{});
       }
