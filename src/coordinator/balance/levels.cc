@@ -39,13 +39,15 @@ const Levels::Level* Levels::Find(NodeId id) const {
   return found != levels_.end() && found->id == id ? &*found : nullptr;
 }
 
+bool Levels::IsFar(const Level& level) {
+  return level.amount - level.share > std::max(level.noise, kStartOver * level.share) ||
+         level.share - level.amount > std::max(level.noise, kStartUnder * level.share);
+}
+
 std::vector<NodeId> Levels::Outliers() const {
   std::vector<NodeId> outliers;
-  for (const auto& [id, amount, share, noise, wavering] : levels_) {
-    if (amount - share > std::max(noise, kStartOver * share) ||
-        share - amount > std::max(noise, kStartUnder * share)) {
-      outliers.push_back(id);
-    }
+  for (const Level& level : levels_) {
+    if (IsFar(level)) outliers.push_back(level.id);
   }
   return outliers;
 }

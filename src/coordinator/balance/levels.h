@@ -34,6 +34,7 @@ class Levels {
   // Those that are far enough from their share to start moving. Transfers then go on to a narrower
   // band, so that one at the edge of either does not keep starting and stopping.
   std::vector<NodeId> Outliers() const;
+  static bool IsFar(const Level& level);
   // Outside the narrow band.
   bool IsOff(NodeId id) const;
 

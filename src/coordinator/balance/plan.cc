@@ -39,6 +39,14 @@ constexpr double kCostOfGrowthAtAllowance = 0.6;
 // server.
 constexpr size_t kRangesAllowed = 48;
 
+Nodes ExpectedMembers(const Tablet& tablet) {
+  Nodes members = FinalMembers(tablet);
+  for (size_t i = 0; i < std::min(tablet.stand_ins.size(), tablet.absentees.size()); ++i) {
+    std::ranges::replace(members, tablet.stand_ins[i], tablet.absentees[i]);
+  }
+  return members;
+}
+
 }  // namespace
 
 double Growth::CostOf(int added) const {
@@ -72,7 +80,7 @@ Plan::Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pa
     if (is_slow || context.reports.LatelyGotNoData(server->id)) KeepFree(server->id);
   }
   if (!willing_.empty()) {
-    const auto [ranges, tablets] = SizeOfFirstMap(willing_);
+    const auto [ranges, tablets] = SizeOfFirstMap(context.Willing());
     const size_t allowed = std::max(willing_.size(), std::min(ranges, kRangesAllowed));
     ranges_ = {1.0 - ranges, static_cast<double>(allowed)};
     tablets_ = {1.0 - tablets, static_cast<double>(tablets)};
@@ -86,7 +94,10 @@ Plan::Plan(const Context& context, const std::vector<SlotRange>& pinned, Pace pa
         (*zone(0) == *zone(1) || *zone(0) == *zone(2) || *zone(1) == *zone(2))) {
       short_of_a_zone += tablet.slots.Size();
     }
-    if (tablet.slots.first > 0) CountBorder(FinalMembers(*(&tablet - 1)), FinalMembers(tablet), 1);
+    // Stand-ins come and go, so the borders that they make are no reason to gather other slots.
+    if (tablet.slots.first > 0) {
+      CountBorder(ExpectedMembers(*(&tablet - 1)), ExpectedMembers(tablet), 1);
+    }
     if (context.IsCopying(tablet) && !IsCapped(tablet)) {
       ++copying_;
       if (tablet.cause == Cause::kBalancer) ++copying_to_balance_;
@@ -111,9 +122,8 @@ void Plan::DiscountAbsences() {
       for (const NodeId member : tablet.members) beside_absences_.insert(member.server);
     }
     Tablet expected = tablet;
-    for (size_t i = 0; i < std::min(tablet.stand_ins.size(), tablet.absentees.size()); ++i) {
-      const NodeId absentee = tablet.absentees[i];
-      std::ranges::replace(expected.members, tablet.stand_ins[i], absentee);
+    expected.members = ExpectedMembers(tablet);
+    for (const NodeId absentee : NotIn(tablet.members, expected.members)) {
       const ServerId present = context_.FindByName(context_.Server(absentee.server).name)->id;
       beside_absences_.insert(present);
       KeepFree(present);

@@ -325,6 +325,15 @@ void StepSearch::Consider(const Run& run, const Nodes& to) {
   };
   if (!serves(run.slots, whole) || !IsAllowed(run, to)) return;
 
+  // Or the other goals would undo it, and the map would have grown again.
+  for (const Change& change : purpose_ || within_ != nullptr ? Changes() : changes) {
+    for (const Quantity quantity : {kWork, kData, kOwnersWork}) {
+      Levels::Level after = *change.levels[quantity];
+      after.amount += change.Amount(quantity, whole);
+      if (Levels::IsFar(after) && !Levels::IsFar(*change.levels[quantity])) return;
+    }
+  }
+
   double room = whole.bytes;
   for (const NodeId newcomer : NotIn(run.units, to)) {
     room = std::min(room, plan_.census().memory().Room(newcomer.server));

@@ -14,8 +14,6 @@ namespace {
 constexpr double kBytesExpected = 32 * 1024 * 1024;
 // Or to go on arriving for this long. So neither does a bulk load that has reached only some slots.
 constexpr double kGrowthExpectedSeconds = 1800;
-// Of its budget. With one server as full as this, only the data that is there counts.
-constexpr double kNearlyFull = 0.75;
 constexpr double kWeightOfASlotMin = 16;
 
 // Requests a second. Lower rates are mostly chance, and hurt no shard.
@@ -23,10 +21,11 @@ constexpr double kBusyFrom = 200;
 // Of the mean work of a shard.
 constexpr double kOverloadedFrom = 2;
 
+// Once one eats into its room to serve, only the data that is there counts.
 bool AnyNearlyFull(const Context& context) {
   return std::ranges::any_of(context.Willing(), [&](const ServerInfo* server) {
     const Reports::Server* heard = context.reports.Find(server->id);
-    return heard != nullptr && heard->memory_used > kNearlyFull * server->memory_budget;
+    return heard != nullptr && heard->memory_used > kFullnessForAnyCopy * server->memory_budget;
   });
 }
 

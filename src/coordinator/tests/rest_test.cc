@@ -104,5 +104,36 @@ TEST_F(Rest, WhileAZoneIsAway) {
   ExpectRest();
 }
 
+TEST_F(Balance, RestsWhileSeveralServersLimp) {
+  zones_ = shards_ = 3;
+  pings_ = share_one_map_ = true;
+  requests_ = [](Slot) { return 100; };
+  Form(60);
+  SwitchOn();
+  for (auto& [id, server] : servers_) server.fills = false;
+  for (int i = 1; i < 60; i += 7) {
+    server(fmt::format("s{}", i)).limps = true;
+    Run(2s);
+  }
+  Run(4s);
+  ASSERT_TRUE(marks_.contains("coordinator.found_a_limp"));
+  for (const OperationStatus& operation : admin().Operations(/*with_ended=*/true)) {
+    EXPECT_NE(operation.cause, Cause::kBalancer) << operation.reason;
+  }
+}
+
+TEST_F(Balance, DoesNotChaseALoadThatEndsAtFourFifthsOfTheMemory) {
+  size_t loaded = 0;
+  records_ = [&](Slot slot) { return slot < loaded ? kRecordsPerSlot : 0; };
+  bytes_per_slot_ = 100'000;
+  memory_budget_ = kCopies * kSlotCount * bytes_per_slot_ / 12 * 5 / 4;
+  Form(12);
+  SwitchOn();
+  const MapVersion version = map().version();
+  for (loaded = 256; loaded <= kSlotCount; loaded += 256) Run(1s);
+  Run(10s);
+  EXPECT_EQ(map().version(), version);
+}
+
 }  // namespace
 }  // namespace gimbal::coordination
