@@ -74,10 +74,9 @@ It has two scales, contact and pace. One scale was tried on paper. A recall must
 On 60 machines whose hosts took up to two thirds of their CPUs, limpers' stand-ins came from all over their zones, which multiplied the links. A stand-in is now the server that needs the fewest new ones.
 The balancer chased what those servers managed to serve, so it gives a slow one nothing, and waits 15 s while all are full. The stand-ins have not been measured on many machines.
 
-**That did not calm the balancer.** In a later run on 60 such machines it took 2,855 steps in four minutes, and copied 4.8 GB during an overload, in which no server was replaced. Its steps were not traced.
+**That did not calm the balancer.** In a later run on 60 such machines it took 2,855 steps in four minutes, and copied 4.8 GB during an overload, in which no server was replaced. [The causes](a-balancer-that-rests.md) were elsewhere.
 
 ## Not built
 
-- Judging lost packets by zone. A lossy zone raises the typical loss with its own, so it needs evidence by pairs of zones, which nothing above has.
 - A spare member of the log whose acknowledgement can stand in.
 - One link that stays 0.5 s late is still called broken: `known/a-link-that-fills-up-again-changes-no-member`.

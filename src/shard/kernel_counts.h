@@ -12,6 +12,8 @@ class KernelCounts {
 
   // How long the thread has been on a CPU, in all.
   virtual Duration CpuTime() = 0;
+  // Of the whole machine's CPU time, what its host has taken in about the last second.
+  virtual uint8_t PercentStolen() = 0;
   // What all the threads of its process have sent, in all.
   virtual uint64_t BytesSent() = 0;
   // How many it has a connection to.

@@ -303,6 +303,8 @@ void Reporter::SendLinks(Instant now) {
   LinkReport report{.overloaded = overloaded >= kOverloadedShare * period,
                     .sent_per_second = static_cast<uint64_t>(sent / Seconds(period))};
   report.link_is_full = kernel_ != nullptr && kernel_->IsLinkFull();
+  if (kernel_ != nullptr && context_.self.shard == 0)
+    report.percent_stolen = kernel_->PercentStolen();
   for (const auto& [peer, link] : counts) report.links.push_back({peer, link});
   if (!report.links.empty()) Broadcast(std::move(report));
 }

@@ -281,7 +281,9 @@ struct LinkReport {
   uint64_t sent_per_second = 0;
   // It has held its clients back for lack of room on its link, which keeps its round trips short.
   bool link_is_full = false;
-  GIMBAL_FIELDS(overloaded, links, sent_per_second, link_is_full)
+  // Of its machine's CPU time, what the host has lately taken. Only from a server's first shard.
+  uint8_t percent_stolen = 0;
+  GIMBAL_FIELDS(overloaded, links, sent_per_second, link_is_full, percent_stolen)
 };
 
 // To a peer whose map is newer, from a shard that the coordinator has not reached.

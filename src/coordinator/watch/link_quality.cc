@@ -53,6 +53,7 @@ void LinkQuality::Take(ServerId from, const LinkReport& report) {
   output.sent_per_second +=
       (static_cast<double>(report.sent_per_second) - output.sent_per_second) / ++output.reports;
   output.link_is_full |= report.link_is_full;
+  output.percent_stolen = std::max(output.percent_stolen, report.percent_stolen);
   for (const auto& [peer, counts] : report.links) {
     if (peer != from) links_[std::minmax(from, peer)].front().Add(counts);
   }
@@ -95,6 +96,7 @@ std::map<ServerId, SpeedEvidence> LinkQuality::EndPeriod() {
 
   std::map<ServerId, SpeedEvidence> evidence;
   const double typical_bytes = LowerMedian(servers | std::views::values, &Samples::bytes);
+  const int typical_stolen = LowerMedian(outputs | std::views::values, &Output::percent_stolen);
   for (const auto& [id, samples] : servers) {
     SpeedEvidence one{
         .typical_loss = Share(all.segments_lost - samples.recent.segments_lost,
@@ -103,7 +105,9 @@ std::map<ServerId, SpeedEvidence> LinkQuality::EndPeriod() {
         .typical_bytes_per_second = typical_bytes / Seconds(kSpeedPeriod),
         .sent_per_second = outputs[id].sent_per_second,
         .typical_sent_per_second = strain_.typical_sent_per_second,
-        .link_is_full = outputs[id].link_is_full};
+        .link_is_full = outputs[id].link_is_full,
+        .percent_stolen = outputs[id].percent_stolen,
+        .typical_percent_stolen = typical_stolen};
     if (TakeMedians(samples.links, one)) evidence[id] = one;
   }
   if (evidence.empty()) return evidence;

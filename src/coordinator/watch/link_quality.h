@@ -41,6 +41,7 @@ class LinkQuality {
     double sent_per_second = 0;
     int reports = 0;
     bool link_is_full = false;
+    uint8_t percent_stolen = 0;
   };
   // Losses are rare, so they are counted over several periods. The current one is first.
   using Periods = std::array<LinkCounts, 3>;

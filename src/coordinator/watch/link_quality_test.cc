@@ -38,6 +38,25 @@ TEST(LinkQuality, BlamesNobodyForOneBadLink) {
   for (const auto& [id, evidence] : period) EXPECT_EQ(JudgeSpeed(evidence, false), Speed::kNormal);
 }
 
+TEST(LinkQuality, BlamesARobbedMachineOnlyIfItFallsBehindAndTheOthersAreNotRobbed) {
+  const auto speed_of_first = [](uint64_t sent, uint8_t stolen, uint8_t stolen_from_others) {
+    LinkQuality quality;
+    for (uint64_t from = 1; from <= 4; ++from) {
+      LinkReport report{.sent_per_second = from == 1 ? sent : 50'000'000,
+                        .percent_stolen = from == 1 ? stolen : stolen_from_others};
+      for (uint64_t to = 1; to <= 4; ++to) {
+        report.links.push_back({ServerId{to}, {10, from == 1 || to == 1 ? 200'000U : 80'000U}});
+      }
+      quality.Take(ServerId{from}, report);
+    }
+    return JudgeSpeed(quality.EndPeriod().at(ServerId{1}), false);
+  };
+  EXPECT_EQ(speed_of_first(33'000'000, 50, 9), Speed::kSlow);
+  EXPECT_EQ(speed_of_first(45'000'000, 50, 9), Speed::kNormal);
+  EXPECT_EQ(speed_of_first(33'000'000, 30, 9), Speed::kNormal);
+  EXPECT_EQ(speed_of_first(33'000'000, 50, 50), Speed::kNormal);
+}
+
 TEST(LinkQuality, SaysNothingOfAnOverloadedServer) {
   const auto period = Period([](uint64_t a, uint64_t) { return a == 1; }, 1);
   EXPECT_EQ(period.size(), 3);

@@ -186,9 +186,12 @@ void Paces::ReviewLimp(ServerId id, const SpeedEvidence& latest, size_t suspects
   evidence.limps = unchanged_for < kLimpCountsFor * evidence.limps ? evidence.limps + 1 : 1;
   events_.Add("server",
               "{} is limping: a round trip takes {:.1f} ms and {:.1f}% of packets are lost, "
-              "against {:.1f} ms and {:.1f}% for the others",
+              "against {:.1f} ms and {:.1f}% for the others{}",
               name, 1e3 * Seconds(latest.round_trip), 100 * latest.loss,
-              1e3 * Seconds(latest.typical_round_trip), 100 * latest.typical_loss);
+              1e3 * Seconds(latest.typical_round_trip), 100 * latest.typical_loss,
+              latest.percent_stolen > 2 * latest.typical_percent_stolen + 10
+                  ? fmt::format("; its host takes {}% of its CPU time", latest.percent_stolen)
+                  : "");
 }
 
 }  // namespace gimbal::coordination

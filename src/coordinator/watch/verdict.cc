@@ -56,6 +56,11 @@ constexpr Duration kRoundTripMargin = 8ms;
 constexpr double kLossMargin = 0.004;
 constexpr double kBytesPerSecondMargin = 10e6;
 
+// Under load all round trips are long, and those of a machine that has half its CPU time are no
+// longer three times the others'. Half as long again will do, if it also sends far less than they
+// do.
+constexpr int kPercentStolenMin = 40;
+
 // It limps once it has been slow in six periods of seven, which a host that steals its CPU for a
 // second or two does not cause. It is well after 30 periods in which it was not slow at all.
 constexpr uint32_t kRecentPeriods = (1 << 7) - 1;
@@ -198,7 +203,12 @@ bool LosesPackets(double loss, double typical_loss) {
 
 Speed JudgeSpeed(const SpeedEvidence& evidence, bool limping) {
   const double loss = limping ? evidence.loss : evidence.sure_loss;
-  if (!evidence.link_is_full && !HasSlowRoundTrips(evidence, limping) &&
+  const bool is_robbed =
+      2 * evidence.round_trip > 3 * evidence.typical_round_trip &&
+      evidence.percent_stolen >= std::max(kPercentStolenMin, 2 * evidence.typical_percent_stolen) &&
+      evidence.sent_per_second + kSentPerSecondMargin <
+          kRelievedTo * evidence.typical_sent_per_second;
+  if (!is_robbed && !evidence.link_is_full && !HasSlowRoundTrips(evidence, limping) &&
       !LosesPackets(loss, evidence.typical_loss)) {
     return Speed::kNormal;
   }

@@ -150,6 +150,8 @@ struct SpeedEvidence {
   double sent_briskly_per_second = 0;
   // See LinkReport.
   bool link_is_full = false;
+  int percent_stolen = 0;
+  int typical_percent_stolen = 0;
 };
 
 enum class Speed : uint8_t {

@@ -60,6 +60,25 @@ Duration ThreadCpuTime() {
 
 CpuWaitClock::CpuWaitClock() : file_(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)) {}
 
+// After the word "cpu" come eight kinds of time, of which the last is stolen.
+uint8_t TheftMeter::PercentAt(Instant now) {
+  if (now < next_reading_) return percent_;
+  next_reading_ = now + 1s;
+  std::ifstream file(stat_);
+  std::string word;
+  file >> word;
+  uint64_t all = 0;
+  uint64_t stolen = 0;
+  for (int kind = 0; kind < 8 && file >> stolen; ++kind) all += stolen;
+  if (!file) return percent_ = 0;
+  const bool has_grown = all_ticks_ > 0 && all > all_ticks_ && stolen >= stolen_ticks_;
+  percent_ =
+      has_grown ? std::min<uint64_t>(100, 100 * (stolen - stolen_ticks_) / (all - all_ticks_)) : 0;
+  all_ticks_ = all;
+  stolen_ticks_ = stolen;
+  return percent_;
+}
+
 // Nanoseconds on a CPU, nanoseconds waiting for one, and a count.
 Duration CpuWaitClock::Read() const {
   std::array<char, 64> text{};

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <utility>
 #include <vector>
 
 #include "base/time.h"
@@ -26,6 +27,23 @@ size_t CountCores(const std::filesystem::path& root = "/");
 
 // How long the calling thread has been on a CPU.
 Duration ThreadCpuTime();
+
+// The share of a virtual machine's CPU time that its host gives to others.
+class TheftMeter {
+ public:
+  explicit TheftMeter(std::filesystem::path stat = "/proc/stat") : stat_(std::move(stat)) {}
+
+  // Between the last two readings, which are a second apart or more: the kernel sums up every CPU
+  // for each. Zero if it does not say.
+  uint8_t PercentAt(Instant now);
+
+ private:
+  const std::filesystem::path stat_;
+  Instant next_reading_ = Instant::min();
+  uint64_t all_ticks_ = 0;
+  uint64_t stolen_ticks_ = 0;
+  uint8_t percent_ = 0;
+};
 
 // How long the thread that made it has been ready to run, but waiting for a CPU.
 class CpuWaitClock {

@@ -33,6 +33,20 @@ TEST_F(CountCoresTest, WithoutATighterQuotaItIsTheCpus) {
   }
 }
 
+using TheftMeterTest = CountCoresTest;
+
+TEST_F(TheftMeterTest, ReadsTheStolenShareOnceASecond) {
+  TheftMeter meter(root_ / "stat");
+  EXPECT_EQ(meter.PercentAt(Instant{1s}), 0);
+  Write("stat", "cpu  100 0 100 700 0 0 0 100 50 0");
+  EXPECT_EQ(meter.PercentAt(Instant{2s}), 0);
+  Write("stat", "cpu  200 0 200 900 0 0 0 500 90 0");
+  EXPECT_EQ(meter.PercentAt(Instant{2500ms}), 0);
+  EXPECT_EQ(meter.PercentAt(Instant{3s}), 50);
+  Write("stat", "cpu  200 0 200");
+  EXPECT_EQ(meter.PercentAt(Instant{4s}), 0);
+}
+
 TEST_F(CountCoresTest, OnlyWholeCoresOfTheTightestQuotaAboveItCount) {
   Write("proc/self/cgroup", "0::/pod/container");
   Write("sys/fs/cgroup/other/cpu.max", "100000 100000");

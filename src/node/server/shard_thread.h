@@ -17,6 +17,7 @@
 #include "node/server/bulk_port.h"
 #include "node/server/client_port.h"
 #include "node/server/coordinator_directory.h"
+#include "node/server/cpus.h"
 #include "node/server/disk_thread.h"
 #include "node/server/map_log.h"
 #include "node/server/witness.h"
@@ -91,6 +92,7 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
   std::optional<Address> Locate(NodeId peer) override;
   void OnDialFailed(const Address& address) override { resolver_.PassOver(address); }
   Duration CpuTime() override;
+  uint8_t PercentStolen() override { return theft_.PercentAt(loop_.Now()); }
   uint64_t BytesSent() override { return Socket::BytesSentByAll(); }
   uint16_t CountCoordinators() override { return mesh_.CountCoordinators(); }
   void TakeLinkCounts(LinkCountsByServer& counts) override { mesh_.TakeLinkCounts(counts); }
@@ -115,6 +117,7 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
   ClientPort clients_;
   MapLog map_log_;
   const std::function<void(const ClusterMap&)> on_map_;
+  TheftMeter theft_;
   uint64_t link_reviews_ = 0;
   MapVersion map_version_ = 0;
   std::optional<Departure::Stage> stage_logged_;
