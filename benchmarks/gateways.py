@@ -75,7 +75,7 @@ def flags_for(way: str, args: argparse.Namespace, cluster: Cluster) -> list[Any]
 
 
 def gateway_seconds(processes: list[Process]) -> float:
-    """The CPU time of their gateways' threads."""
+    """The CPU time of their gateways' threads. A server with no core to spare has none."""
     threads = (thread for process in processes
                for thread in Path(f"/proc/{process.pid}/task").iterdir())
     return sum(int((thread / "schedstat").read_text().split()[0]) for thread in threads

@@ -2,8 +2,75 @@
 
 ## The problem
 
-Where a server had one CPU, half of the plain clients' late auctions on [the bad day](a-bad-day.md) were "the gateway awaited its CPU". Among 18 such servers, gateways carried 9,000 to 11,000 auctions a second within a p99 of 3 ms.
+Where a server had one CPU, half of the plain clients' late auctions on [the bad day](a-bad-day.md) were "the gateway awaited its CPU". Among 18 such servers, gateways carried 9,000 to 11,000 auctions a second within a p99 of 3 ms, and Gimbal's client over 23,000.
+At 9,000, the two threads were ready to run but waiting for 760 to 800 µs of each auction, and took their CPU 17 times for it.
 
 ## What was built
 
-A server whose shards leave no core to spare runs the gateway's work in their turns. Among 18, in two runs, the p99 at 21,000 auctions a second was 2.0 and 2.6 ms, against 8.7 and 12 with a thread of its own.
+A server whose shards leave no core to spare gives the gateway no thread. Each shard's thread has one worker as a *guest*: the worker's sockets are in the shard's loop, and it ends its turn right after the shard has sent.
+A lane no longer asks the kernel for input in each turn, but only when that loop has found some or an alarm is due.
+
+With cores to spare the gateway keeps its threads. Guests everywhere would leave those cores idle, and would double the connections between servers, so that packets were emptier. That was not measured.
+
+## What each option gains
+
+A build with knobs, which the history keeps, on a quiet machine of 32 cores. 18 servers have a CPU each and no disks, and 300 plain clients enter at all of them. Steps last 1 s. Each cell has the median and the p99 in ms, of one run.
+
+| auctions a second | 9,000 | 15,000 | 21,000 | 27,000 |
+|---|---|---|---|---|
+| a thread of its own | 0.70; 2.0 | 1.2; 4.2 | 2.4; 8.7 | 3.8; 10 |
+| again | 0.64; 1.7 | 1.3; 5.2 | 3.5; 12 | 3.9; 10 |
+| **a guest** | 0.48; 1.1 | 0.68; 2.4 | 1.1; 2.6 | 1.8; 4.3 |
+| again | 0.45; 0.95 | 0.62; 1.4 | 0.90; 2.0 | 1.7; 3.7 |
+| a guest, and gateways' writes wait for [the log's tick](cheap-writes.md) | 0.48; 1.1 | 0.87; 2.0 | 1.4; 3.0 | 1.9; 4.2 |
+| a guest, with the program's code on huge pages | 0.48; 1.2 | 0.67; 1.8 | 1.2; 3.2 | 2.0; 4.6 |
+| a guest, with the heap on huge pages | 0.48; 1.1 | 0.66; 1.7 | 1.1; 2.7 | 1.8; 3.9 |
+
+**The gain is the waiting, and not the CPU time.** At 9,000 an auction took 1,380 to 1,400 µs of CPU time with a guest, and 1,490 to 1,520 with a thread. Both fall behind between 50,000 and 60,000 a second.
+The tick saved a tenth of the packets at 21,000 and no latency. None of the last three rows was kept.
+
+## A guest can starve its host
+
+The shard and the gateway each do a bounded amount of ordinary work in a turn, which is fair only while turns are short. The test of hostile clients, run with one CPU for each server, showed it: an innocent `SET` ended `UNCERTAIN` after 1.8 s.
+A value of a megabyte, fetched once for 200 clients, made each of the gateway's turns last 80 to 200 ms, and the shard got 0.2 ms after each.
+
+| | the innocent client's longest wait among 200 hostile ones, s |
+|---|---|
+| a thread of its own | 0.5 to 0.8 |
+| a guest | 1.8 to 1.9, with failures |
+| *the wrong guess:* each side's costly commands get at most half of the time | the same |
+| **after a turn of the gateway's of over 5 ms, a shard with work gets as long** | 0.4 |
+
+The shard's half of the wrong guess stays: while the gateway is busy, the shard's costly requests take at most half of the time.
+
+Another guess was that a client which has fallen behind would never catch up, since pipelines yield to short requests and nearly every shared turn has one. So they got half of the time unless the shard had a backlog.
+That changed nothing from 9,000 to 60,000 a second, nor after a pause of 60 ms, and was removed. After that pause a guest's p99 is worse than a thread's: 78 against 74 ms at 15,000, and 105 against 88 at 24,000, in one run each.
+
+## The beat and the gaps stay
+
+The hope was that one loop batches by itself, so that [rests and gaps](a-beat-on-a-saturated-cpu.md) could be deleted. Sixty servers on 20 CPUs, entering in one zone; one run each, with up to 1% of the time stolen:
+
+| auctions a second | 12,000 | 20,000 | 28,000 |
+|---|---|---|---|
+| **as it is** | 5.7; 13 | 9.9; 22 | 17; 41 |
+| without rests | 7.8; 18 | 19; 44 | 44; 174 |
+| without the gap that follows the queue | 6.4; 13 | 25; 53 | 33; 73 |
+| without rests or any gap | 7.8; 16 | 29; 80 | 191; 1,005 |
+| *on a quieter host:* as it is | | 7.5; 15 | 13; 30 |
+| the same, with a thread for the gateway | | 8.8; 22 | 13; 34 |
+| a guest, and shards ask for time slices of 0.2 ms | | 9.9; 23 | 17; 41 |
+
+Servers that share a CPU still take it from each other, so both are needed. Rests at a light load, for direct clients too, tripled a stock client's median, and the CPU time moved by -7 to +10%.
+
+## The direct path beside 0.3.0
+
+Nine servers of each version, with disks, ran at the same time on the same three CPUs, so that both had the same noise. 0.3.0's generator drove both at 400 auctions a second. Two runs, in µs of the servers' CPU time for an auction:
+
+| | 0.3.0 | now | more |
+|---|---|---|---|
+| a stock client | 1,457; 1,277 | 1,495; 1,311 | 3% |
+| Gimbal's client | 1,376; 1,303 | 1,455; 1,351 | 4 to 6% |
+| the same without writes | 601; 580 | 644; 597 | 3 to 7% |
+
+Packets were the same, within 2%. So the direct path costs 3 to 7% more, which does not explain the 14 to 21% fewer requests that were once seen on starved CPUs; that case was not run again.
+The profile shows no single cause. The largest new item is reading the thread's wait for its CPU every 5 ms, at 1.3%.
