@@ -59,6 +59,9 @@ struct SessionServices {
   // Once the proxy is stopping, no deadline is later than this, whatever time was excused. The
   // replies to writes that ran ahead must still get out.
   Instant answer_by = Instant::max();
+  // From then on the large results of reads are postponed, as if there were no room for them. One
+  // shared fetch may be copied for thousands of clients, and a shard's thread has pings to answer.
+  Instant copies_until = Instant::max();
 
   bool IsStopping() const { return answer_by != Instant::max(); }
   // With the time that the proxy's clock has missed, so that a freeze shows as a pause once a
@@ -291,6 +294,9 @@ class Session {
   void SettleAndWake();
   void AccountForWait(size_t reply_bytes, bool is_sweep);
   bool HasRoomForLargeReply(bool is_next) const;
+  bool MayTakeLargeRead(bool is_next) const {
+    return now_ < services_.copies_until && HasRoomForLargeReply(is_next);
+  }
   bool ReserveReply(RelayedRequest& request);
   bool HasRoomForReply(const RelayedRequest& request, const client::Result& result) const;
   // Returns the next request that may have the same result, if there is one.

@@ -50,7 +50,7 @@ bool Session::ReserveReply(RelayedRequest& request) {
 bool Session::HasRoomForReply(const RelayedRequest& request, const client::Result& result) const {
   if (result.outcome == client::Outcome::kRefused && result.error == client::Client::kNoRoom)
     return false;
-  return !request.is_read || HasRoomForLargeReply(&request == &requests_.front()) ||
+  return !request.is_read || MayTakeLargeRead(&request == &requests_.front()) ||
          ReplyBytesOf(result) <= kSmallBytesMax;
 }
 

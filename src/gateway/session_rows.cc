@@ -127,7 +127,7 @@ void Session::OnResultInRow(KeyRow& row, size_t key, const client::Result& resul
   if (is_large && is_first) PassOnKeys(place);
   if (result.outcome != Outcome::kOk && result.outcome != Outcome::kNotFound) {
     FailKey(place, key, result);
-  } else if (is_large && !HasRoomForLargeReply(/*is_next=*/is_first && key == row.next())) {
+  } else if (is_large && !MayTakeLargeRead(/*is_next=*/is_first && key == row.next())) {
     row.Postpone(key);
   } else {
     CountKeys(place, 1);

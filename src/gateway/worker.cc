@@ -17,6 +17,8 @@ constexpr Duration kDrainInterval = 25ms;
 // Connections with megabytes to send take turns within this, and all others are served every turn.
 constexpr Duration kBulkyTimePerTurn = 1ms;
 constexpr Duration kInputTimeMin = 200us;
+// Tens of megabytes, so that a postponed read's second fetch costs little beside them.
+constexpr Duration kGuestsCopyingTimeMax = 20ms;
 // A client that connects for each request finds its lane still open.
 constexpr Duration kUnusedLaneTime = 30s;
 // With fewer that have requests in flight, gathering saves next to nothing.
@@ -50,6 +52,7 @@ Worker::Worker(const Setup& setup, const Team& team, MemoryPool& pool)
       index_(team.size()),
       lane_options_(setup.cluster),
       has_users_(!setup.users.empty()),
+      is_guest_(setup.are_guests),
       keeps_a_lane_(setup.keeps_a_lane),
       inside_(setup.inside),
       pool_(pool),
@@ -151,7 +154,9 @@ void Worker::PollLanes() {
     close_lanes_at_ = now + kUnusedLaneTime;
     lanes_.CloseUnused(keeps_a_lane_);
   }
+  if (is_guest_) sessions_.copies_until = loop_.Now() + kGuestsCopyingTimeMax;
   for (SocketLane* lane : socket_lanes_) lane->Poll();
+  sessions_.copies_until = Instant::max();
   lanes_.NoteTimeMissed();
 }
 

@@ -137,6 +137,7 @@ class Worker final : private NodeView {
   const uint16_t index_;
   const client::Options lane_options_;
   const bool has_users_;
+  const bool is_guest_;
   const bool keeps_a_lane_;
   std::optional<Inside> inside_;
   const MemoryPool& pool_;

@@ -17,7 +17,7 @@ namespace {
 
 // Bulk data that has arrived takes memory until it is merged.
 constexpr int kBulkShares = 4;
-// Auctions make shorter ones even at saturation. A megabyte for hundreds of clients takes 100 ms.
+// Auctions make shorter ones even at saturation.
 constexpr Duration kLongGatewayTurn = 5ms;
 // In a longer turn the whole process has probably stood still.
 constexpr Duration kGatewayPauseMax = 200ms;
