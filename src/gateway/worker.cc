@@ -99,7 +99,7 @@ Worker::Needs Worker::FinishTurn() {
   RunOneCostlyCommand();
   const bool is_busy = !services_.woken.empty() || !sessions_.costly.empty();
   FinishConnectionsTurns();
-  services_.unread.EndTurn();
+  services_.unread.EndTurn(/*shares_its_cpu=*/false);
   if (const uint64_t late = sessions_.traffic.late; late != late_noted_) {
     commands_.shared().delay_notes->NoteGivenUp(late - std::exchange(late_noted_, late));
   }
