@@ -28,6 +28,17 @@ def assert_all_are(cluster, value, up=None):
     assert set(client.pipeline([("GET", key) for key in KEYS])) == {value}
 
 
+def state_of(pid):
+    return Path(f"/proc/{pid}/stat").read_text().split()[2]
+
+
+def damaged(file):
+    """In its values, and in the first block, which even an empty server has."""
+    spoiled = bytearray(file.replace(b"value", b"vxlue"))
+    spoiled[(2 << 20) + 16] ^= 1
+    return spoiled
+
+
 def stores_of(pid):
     stores = []
     for file in Path(f"/proc/{pid}/fd").iterdir():
@@ -70,8 +81,7 @@ class Restarts:
         self.use_script(f'exec {GIMBAL} "$@"', "kill -STOP $$")
         server = self.cluster[name]
         self.order(name)
-        state = Path(f"/proc/{server.pid}/stat")
-        wait_until(lambda: state.read_text().split()[2] == "T", "the script")
+        wait_until(lambda: state_of(server.pid) == "T", "the script")
         self.use_the_program()
         yield server
         if server.running():
@@ -96,7 +106,9 @@ def test_a_restart_takes_the_memory_over(new_cluster, disks):
     assert server.log().count(ADOPTED) == 2 == len(files)
     assert sorted(store.stat().st_ino for store in stores_of(server.pid)) == sorted(files)
     assert {store.stat().st_mode & 0o777 for store in stores_of(server.pid)} == {0o600}
-    assert [stores_of(witness) for witness in server.children()] == [[]]
+    # The last process's witness may have ended too late to be reaped.
+    alive = [pid for pid in server.children() if state_of(pid) != "Z"]
+    assert alive and not any(map(stores_of, alive))
     assert_all_are(cluster, "v" * 5000)
     cluster.assert_copies_identical()
 
@@ -122,7 +134,7 @@ def test_memory_that_is_damaged_stale_or_anothers_gives_no_wrong_answer(restarts
     for turn, (name, spoil, logged) in enumerate([
             ("s2", lambda _: earlier, ADOPTED),
             ("s3", lambda _: earlier, "was kept by s2"),
-            ("s2", lambda now: now.replace(b"value", b"vxlue"), "is damaged"),
+            ("s2", damaged, "is damaged"),
             ("s3", lambda now: bytes(100) + now[100:], "was not left by a clean stop")]):
         rig.cluster.wait_healthy()
         rig.cluster.admin("rebalance")
