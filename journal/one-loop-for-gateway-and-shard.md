@@ -43,6 +43,10 @@ A value of a megabyte, fetched once for 200 clients, made each of the gateway's 
 
 The shard's half of the wrong guess stays: while the gateway is busy, the shard's costly requests take at most half of the time.
 
+The next run of that test had the server declared down for 70 ms. The likely cause is one such turn right before a costly request, with no ping answered between them. So a guest now copies large results for 20 ms in a turn, and reads the rest again later.
+With 600 clients on one value of a megabyte, the shard's longest `PING` fell from 140 ms, in one run, to 65 and 100. The test then passed, in one run.
+**A guest still lengthens the worst turn.** On a CPU that others used too, the shard's own costliest requests took 230 to 340 ms, and the gateway added up to 115 to those turns.
+
 Another guess was that a client which has fallen behind would never catch up, since pipelines yield to short requests and nearly every shared turn has one. So they got half of the time unless the shard had a backlog.
 That changed nothing from 9,000 to 60,000 a second, nor after a pause of 60 ms, and was removed. After that pause a guest's p99 is worse than a thread's: 78 against 74 ms at 15,000, and 105 against 88 at 24,000, in one run each.
 
@@ -61,6 +65,30 @@ The hope was that one loop batches by itself, so that [rests and gaps](a-beat-on
 | a guest, and shards ask for time slices of 0.2 ms | | 9.9; 23 | 17; 41 |
 
 Servers that share a CPU still take it from each other, so both are needed. Rests at a light load, for direct clients too, tripled a stock client's median, and the CPU time moved by -7 to +10%.
+
+## Where the time goes
+
+18 servers with a guest each, at 21,000 auctions a second. The typical auction took 0.9 to 1.1 ms, and the slowest 1% over 2.0 to 2.6.
+
+| for an auction and its five writes | 21,000 a second | 50,000 |
+|---|---|---|
+| CPU time, µs | 820 to 830 | 350 |
+| **the limit:** [the bare model](a-beat-on-a-saturated-cpu.md#where-the-time-goes), whose packets are full | **217** | **217** |
+| ready, but waiting for a CPU, µs | 7 to 10; with a thread, 680 to 710 | |
+| the CPUs are busy | 96% | 98% |
+| median; p99, ms | 0.9 to 1.1; 2.0 to 2.6 | 14; 37 |
+| packets | 49 | 17 |
+| between the client and its gateway | 12.4 | |
+| between gateways and shards | 19.0 | |
+| the log and the pings | 15.1 | |
+| TCP's bare acknowledgements | 6.2 | |
+
+The four kinds were counted over a slightly longer time than their total, so they add up to more.
+
+- **Threads now compute, and do not wait.** A profile among three servers had 44% of the time in the kernel, most of it in `send`, and no function of Gimbal's over 3.2%.
+- **The cost is the packet, at 17 to 24 µs with the cold caches around it.** Only waiting fills packets: at 50,000 a second an auction is within twice the limit, and takes 14 ms. So the rate within 3 ms grows only with fewer packets.
+- **About 34 of them are for the five writes**: ten with the client, about nine with owners, and the log. Passing writes through the own zone's copy would save about seven, and was not built. It needs a relay between shards that keeps a write's deadline.
+- **The last auctions** were not traced. Not tried either: a cheaper `ONCE`, whose handler is 1.5% of the profile, and a build guided by profiles.
 
 ## The direct path beside 0.3.0
 
