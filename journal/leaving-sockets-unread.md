@@ -59,8 +59,8 @@ So a batch job now rests while short requests are late. With 15 servers on a few
 | with classes | 62 | 206 |
 | marked as batch (`--marked-reload`), and resting | 1.1 | 48 |
 
-Unmarked pipelines do not rest. On a machine that is crowded for other reasons, that would make them up to 32 times slower without their having asked.
-`InputQueueTest.KnownIssuePipelinesLeaveASharedCpuToShortRequests` shows the cost, and is expected to fail: 41% of its short requests wait over 1 ms, against under 10% beside a batch job.
+At first unmarked pipelines did not rest. On a machine that is crowded for other reasons, that makes them up to 32 times slower without their having asked.
+But in `InputQueueTest`'s model 41% of the short requests then waited over 1 ms, against under 10% beside a batch job. [They now rest too](sharing-a-cpu.md), while the thread shares its CPU.
 
 ## As it stands
 

@@ -41,6 +41,10 @@ the backup that answers notes what both have, and applies it only when a second 
 It took a silent zone for an overload, since a third of the servers were late, and waited 200 ms. And on few servers two auctions strand more reads than [its budget](one-budget-for-repeats.md) holds. Now reads leave a server or zone
 that has been silent for 3 ms at no cost, if no other server is late and the budget is not spent. In `crowd/surge` the servers got 374,109 messages in the surge, against 374,114 without that.
 
+Among 60 servers some other server is often a little late, and each client still had to find each dead server for itself. So once three of a zone's servers have been silent for 3 ms, none there has answered meanwhile, and
+no more are late elsewhere than on time, `routing/silent_zone` has the whole zone avoided, until it answers or for 1 s. In `story/a-crowd-leaves-a-silent-zone` that took the late auctions of a silence of 400 ms from 1.03% to none of 3,002.
+Clients that read in their own zone had none late either way, so it does nothing for [the days at fixed rates](a-bad-day.md#two-days-at-fixed-rates).
+
 ## What it gains
 
 `./dev bench silence --records 500K --seconds 14 --stall-every 7`: five servers, Zipf auctions at 200,000 keys a second, three runs in turn on a quiet machine. That load was not set to 70% of capacity.
