@@ -142,3 +142,7 @@ With three shards and 80 M records, once each; a throwaway build chose the numbe
 | 4 | 8 | 4.3 | 17 | 4.1 | 5.6; 7.4 |
 
 Four teams lower the limit by a quarter, and cost a tenth more packets at this light load. This pair of runs shows no gain in time, so the layout stays.
+
+## Shorter spells between machines
+
+**The question.** Spells on a far path are now as short as 10 round trips, where they were 50. Does a noisy link still carry as much, and does a capped one keep a shorter queue? Three senders and a receiver answer that.
