@@ -56,7 +56,7 @@ The window's growth also counted only bytes that arrived. A sweep for changes re
 
 ## A slow and quiet link
 
-**This is a miss, and worse than the window.** `./dev bench move short/link=140/mb=50/rate=200K`, three runs on a quiet machine of 32 cores: 94, 101 and 85 MB/s at **18, 24 and 12** times the p99 at rest (the last is void).
+**The first pace missed here, and was worse than the window.** `./dev bench move short/link=140/mb=50/rate=200K`, three runs on a quiet machine of 32 cores: 94, 101 and 85 MB/s at **18, 24 and 12** times the p99 at rest (the last is void).
 The p99 of all requests went from 0.3 to 0.4 ms to 2.4 to 4.3; the median move read 2.5 to 5.8, and 0.02 to 0.07% of auctions were late. [The window](the-tail-sets-the-pace.md) had 75 MB/s at 1.5, when such a move still copied first. It was not run again in turn.
 
 We had tuned to the model's mean and 95th percentile, and the promise is about the 99th. A trace of every sample in two runs (commit 2bd04953 has it, and the switches) showed:
@@ -80,10 +80,49 @@ These runs added `--seconds 9 --staying-mb 100`, so each has three to six moves,
 | the fourth row, but with each spell's own spread, twice | 74, 54 | 22*, 14 | 2.6, 3.1 |
 | **the best so far:** a path under 0.4 ms, a spread under 1 ms, and a further cut while under 0.93 of the pace arrives; three runs | 79, 78, 94 | 19*, 6.1, 3.6 | 6.1, 1.9, 2.4 |
 
-**It is not merged** (commit 54cd84d1). It still misses 1.5, as even the fixed pace did. And on loopback at 90% busy (`short/mb=300/rate=1000K`) it moved 459 MB/s for 710, once each, in turn. That may be noise: with the trace, the present rule had 416 on another machine, and two variants without the further cut 755 and 870.
+**It was not merged** (commit 54cd84d1). It still misses 1.5, as even the fixed pace did. And on loopback at 90% busy (`short/mb=300/rate=1000K`) it moved 459 MB/s for 710, once each, in turn. That may be noise: with the trace, the present rule had 416 on another machine, and two variants without the further cut 755 and 870.
 It keeps every bound of `link_pace_test`, and adds one for the start: in the model the longest queue falls from 2.4 to 11 ms to under 1. It has not run between machines.
 
-Next: repeat the loopback case with and without the further cut, since a sender that is bound by its CPU also falls short of its pace. Give the model a limit on the bytes in flight, without which it shows no standing queue.
+## Glances on a quiet path
+
+Whole clusters were too slow and noisy to tune on. So a rig sent three real connections through the same shaper, and read its queue from the kernel's stamps on small datagrams, which a busy machine hardly disturbs. It is in the history, as `lab/`.
+Its trace showed that **the bytes in flight reveal a queue at once, and the kernel's average of round trips about 2 ms later.** That lag was also what passed for held acknowledgements, and so for noise.
+
+On a path under 0.3 ms, the pace now grows by 2% in a millisecond at most. Each step follows a *glance*: four samples or more, which the relay takes between its writes. A glance is late if too much stayed in flight throughout.
+The start fades over four cuts, which demand 1, 1, 2 and then 4 late glances, and later ones 6. A burst may be less than a jumbo frame.
+
+| the rig's first move, of 0.5 s | MB/s | the queue's p99, µs |
+|---|---|---|
+| as it was | 116 | 1,474 |
+| with only the smaller bursts | 119 | 1,798 |
+| every spell 0.8 ms long, with a brake to match; twice | 90, 54 | 278, 268; the second connection stayed at 20 MB/s afterwards |
+| **glances beside the spells**, three times | 106 to 116 | 180 to 358 |
+
+| tried | what happened |
+|---|---|
+| short spells only | They learn no noise that lasts longer than they do, so each accident lowered the pace for good. |
+| allow a glance the spread of round trips | A few held acknowledgements raise that, and the p99 was 500 to 560 µs. It is now allowed what noise adds to a spell's *quickest*. |
+| trust the bytes in flight at distant samples | In the model, a receiver that reads every 3 ms got 3 to 5% of its link. |
+| a path that gets 0.3 ms longer | Glances saw what spells overlooked, and cut again. What a cut has not cured is now allowed. |
+
+**In whole clusters it is better, and still a miss.** These ran in turn on a machine of 32 cores, in this order, with `--seconds 8 --staying-mb 100`. Its host was busy: p99 at rest was 350 to 2,170 µs. A star marks a void run.
+
+| `short/link=140/mb=50/rate=200K` | MB/s | pooled | the median move; the worst |
+|---|---|---|---|
+| glances; the machine's first run | 86 | 16.2 | 4.8; 34 |
+| glances, copy first | 76 | 1.7* | 1.8; 2.5 |
+| the earlier pace | 85 | 10.4 | 7.9; 11.5 |
+| glances | 83 | 3.7 | 2.4; 6.3 |
+| glances | 82 | 4.7* | 2.6; 7.6 |
+| glances, copy first | 72 | 3.0* | 2.7; 4.4 |
+
+The moving slots read worst in every run, and a fixed pace had read 1.9, so misses are a part of it. The worst moves were not traced.
+The next step is the rig's probe beside this case on a quiet machine. We suspect a move's first moments, when the answers to misses, which have no pace, join a pace that was learned without them.
+
+On loopback, `whole/mb=1500/rate=520K` moved 224 and 1,219 MB/s with glances, and 1,248, 1,156 and 969 without. All but the first were void.
+The first was also the first to touch that much of the machine's memory, and such moves [have run at 270](../docs/benchmarks.md#moves); it was not repeated, so that cause is not shown.
+
+A server with no spare core samples only when it writes, so its glances see no queue under about 2 ms.
 
 ## Starved servers
 
@@ -101,6 +140,8 @@ When two members of a team died, both new members pulled everything from the sur
 |---|---|
 | The second waits until the first is complete | Simple, but a first filler that stalls leaves one copy while the second idles. |
 | **Each fetches half, and then the other half from the other** | Nobody waits. A slot that the other lacks is refused, and comes from the survivor after all, so a slow filler loses its share. |
+
+The fixed halves [have since gone](a-repair-yields.md#the-last-copy).
 
 ## Among 21 servers
 
@@ -129,7 +170,7 @@ The second had the brake's present rule, and neither had the last row of the tab
 In the repairs and drains, the median server's shards ran for 0.3 to 0.4 cores, the tunnel for 0.7, and its threads waited for a CPU for 0.1 to 0.2. The rest was idle, waiting for the links.
 Auctions' p99 was 26 and 31 ms at rest, 88 and 46 in the moves, and 50 to 433 in the drains and repairs. No request failed, and no answer was wrong.
 
-**Left.** Placement weighs a recruit's fullness above the work that it has been given, so an empty server takes most of a repair. A filler loses its share only when it limps, lacks memory or gets nothing at all.
+**Left then**, and [taken up since](a-repair-yields.md). Placement weighs a recruit's fullness above the work that it has been given, so an empty server takes most of a repair. A filler loses its share only when it limps, lacks memory or gets nothing at all.
 A slow donor keeps the slot that it has begun.
 
 **And for teams.** Do four teams a server repair faster than three, and what do they cost in packets? The same machines answer that with a third of the data.
@@ -146,3 +187,15 @@ Four teams lower the limit by a quarter, and cost a tenth more packets at this l
 ## Shorter spells between machines
 
 **The question.** Spells on a far path are now as short as 10 round trips, where they were 50. Does a noisy link still carry as much, and does a capped one keep a shorter queue? Three senders and a receiver answer that.
+
+A spell lasts 20 times the spread, within those bounds. In the model, that took the p95 of the queue on a path of 2 ms from 8 ms to under 2.
+The machines ran the pace alone, without servers: three senders of 4 cores and a receiver of 8, in trials of 5.5 s that took turns. An echo on a connection of its own gave the latencies, which are means over the senders and trials.
+
+| | no cap, MB/s, seven trials | their mean | capped at 100 MB/s, three | median; p99, ms |
+|---|---|---|---|---|
+| bare streams | 258, 402, 242, 554, 361, 529, 785 | 447 | 99, 100, 101 | 32; 49 |
+| the earlier pace | 341, 226, 197, 369, 199, 405, 767 | 358 | 87, 96, 92 | 5.7; 26 |
+| **the present one** | 243, 406, 435, 449, 165, 330, 580 | 373 | 86, 95, 92 | 4.2; 15 |
+| that, with spells of 50 round trips | 294, 252, 390, 408, 342, 685, 540 | 416 | 87, 94, 93 | 4.4; 22 |
+
+The hosts' noise hides any difference in speed: the means are 80, 83 and 93% of the bare streams'. The shorter spells had the shortest tail behind the cap in all three trials, so they stay.

@@ -63,6 +63,8 @@ The clusters also held different amounts of other data. The last also has its ha
 
 A drain now copies first where its new owner has to fill. That costs those tablets a fourth member and a second handover, and **still misses 1.5**.
 The third row may not, but it is one run. It also leaves all the drained server's requests with its backups until the balancer spreads them, and leaves a pause no waves to hold. It is the next thing to measure.
+Growth shows the same. One server of six was given 0.9 GB at 420,000 keys a second, in one run each way: **4.47** at 907 MB/s with ownership first, and **2.27** at 935 when the balancer's steps copied first. That is not the default yet; it is one condition in `ChooseWay`.
+Two more drains, to a complete backup and as they are, read 3.2 and 6.2, but the host made both void.
 A move of a tenth of a second misses the bound in every way that we have.
 
 **At 90% busy a single move cannot be judged on this machine.** At one rate, the hottest shard was 82 to 97% busy from one rest to the next. The rests before and after a move differed by up to 2.2, and shams read up to 1.28.
