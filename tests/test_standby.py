@@ -34,6 +34,25 @@ def test_the_example_of_the_manual(new_cluster, tmp_path):
         assert saved.returncode == 0 and " 2 records" in saved.stdout
 
 
+def test_a_standby_scans_past_what_has_expired_and_refuses_a_flush(new_cluster):
+    east, west = (new_cluster(servers=3, disks=False, gateways=True) for _ in range(2))
+    ours, theirs = east.connect_gateway("s1"), west.connect_gateway("s1")
+    ours.call("SET", "lasting", 1)
+    follower = Follower(east, west).start()
+    follower.wait_ready()
+    ours.call("SET", "brief", 1, "PX", 2000)
+    # Only the source deletes, and it is a standby from now on.
+    follower.switch()
+    wait_until(lambda: ours.call("GET", "brief") is None, "the key to expire")
+    cursor, keys = ours.call("SCAN", 0)
+    while cursor != "0":
+        cursor, more = ours.call("SCAN", cursor)
+        keys += more
+    assert keys == ["lasting"]
+    assert ours.call("FLUSHALL").code == "READONLY"
+    assert ours.call("GET", "lasting") == theirs.call("GET", "lasting") == "1"
+
+
 def test_a_switch_needs_neither_seed(new_cluster):
     east, west = (new_cluster(servers=4, disks=False) for _ in range(2))
     follower = Follower(east, west, seeds=1).start()

@@ -45,7 +45,8 @@ inline bool KeepToRole(const Route& route, Replica& replica, SlotTransaction& tr
     // A read hides what has expired, and deletes nothing. A repeat under ONCE has written nothing,
     // and so gets the outcome from before the switch.
     transaction.DiscardWrites();
-    if (route.writes) {
+    if (route.procedure != nullptr ? route.procedure->WhatStepsDo() == Procedure::Steps::kWrite
+                                   : route.writes) {
       reply.Discard();
       reply.Error("READONLY this cluster is a standby: write to the one that it follows");
     }

@@ -126,6 +126,7 @@ class FlushUnderALease final : public Procedure {
     return {};
   }
 
+  Steps WhatStepsDo() const override { return Steps::kWrite; }
   void RunStep(Slot slot, Transaction& transaction) override {
     flusher_.RunStep(slot, transaction);
   }
