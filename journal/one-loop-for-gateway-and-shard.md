@@ -27,7 +27,7 @@ A build with knobs, which the history keeps, on a quiet machine of 32 cores. 18 
 | a guest, with the heap on huge pages | 0.48; 1.1 | 0.66; 1.7 | 1.1; 2.7 | 1.8; 3.9 |
 
 **The gain is the waiting, and not the CPU time.** At 9,000 an auction took 1,380 to 1,400 µs of CPU time with a guest, and 1,490 to 1,520 with a thread. Both fall behind between 50,000 and 60,000 a second.
-The tick saved a tenth of the packets at 21,000 and no latency. None of the last three rows was kept.
+Redis was not run beside these, so the goal of 1.5 times its rate is still not judged. The tick saved a tenth of the packets at 21,000 and no latency. None of the last three rows was kept.
 
 ## A guest can starve its host
 
