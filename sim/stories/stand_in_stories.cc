@@ -100,6 +100,22 @@ void AStandInCopiesOnceItsAbsenteeIsGone(Story& s) {
   data.ExpectAllAt(s.tablet().Owner());
 }
 
+void OwnershipGoesBackDespiteASlowPeriod(Story& s) {
+  RestingData data(s);
+  const NodeId owner = s.tablet().Owner();
+  auto pulls = s.Lose<SlotPull>(From(owner));
+  s.Pause(owner);
+  AwaitRemoval(s, owner);
+  data.ChangeOthers();
+  s.ServerOf(owner).Resume();
+  s.Await("its return", [&] { return Includes(s.tablet().members, owner); });
+  s.faults.Slow(NumberOf(owner), 20ms);
+  s.RunFor(1s);
+  pulls.Lift();
+  s.Await("it to catch up", [&] { return s.tablet().IsSettled(); });
+  Expect(s.tablet().Owner() == owner, "the tablet is at rest under another owner");
+}
+
 void ARelapseMeansAWaitAndNoCopy(Story& s) {
   RestingData data(s);
   const NodeId away = s.tablet().members[1];
@@ -232,6 +248,7 @@ std::vector<Script> StandInStories() {
        ANewServerIsReadyBesideASlowOne,
        {.spare_servers = 1}},
       {"a-stand-in-copies-once-its-absentee-is-gone", AStandInCopiesOnceItsAbsenteeIsGone},
+      {"ownership-goes-back-despite-a-slow-period", OwnershipGoesBackDespiteASlowPeriod},
       {"a-relapse-means-a-wait-and-no-copy", ARelapseMeansAWaitAndNoCopy},
       {"a-server-that-keeps-relapsing-is-given-up", AServerThatKeepsRelapsingIsGivenUp},
       {"a-drain-ends-beside-a-repair", ADrainEndsBesideARepair, {.tablets_per_shard = 4}},

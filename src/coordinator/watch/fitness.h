@@ -26,8 +26,8 @@ enum class Pace : uint8_t {
   kLimping,
 };
 
-// All that a planner knows of a server's health: see Context::FitnessOf(). Of the tests, each
-// asks for what the one before it does, and more.
+// All that a planner knows of a server's health: see Context::FitnessOf(). Every test asks for
+// what MayJoin() does, and the last for what all the others do.
 struct Fitness {
   Contact contact = Contact::kSteady;
   Pace pace = Pace::kBrisk;
@@ -42,10 +42,11 @@ struct Fitness {
   bool MayJoin() const { return is_willing && contact <= Contact::kShaky; }
   // It may have the seats back that a fault has taken from it.
   bool MayReturn() const { return MayJoin() && pace == Pace::kBrisk; }
-  // And its ownership.
-  bool MayOwn() const { return MayReturn() && !loses_packets; }
+  // Then its ownership too. It need not still be brisk: the answers that its silence has held up
+  // make it slow for one period, which may begin only after it has its seats.
+  bool MayOwn() const { return MayJoin() && pace <= Pace::kSlow && !loses_packets; }
   // It is worth a change that nothing depends on.
-  bool IsSound() const { return MayOwn() && contact == Contact::kSteady; }
+  bool IsSound() const { return MayReturn() && MayOwn() && contact == Contact::kSteady; }
 };
 
 }  // namespace gimbal::coordination
