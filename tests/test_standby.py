@@ -49,7 +49,7 @@ def test_a_standby_scans_past_what_has_expired_and_refuses_a_flush(new_cluster):
         cursor, more = ours.call("SCAN", cursor)
         keys += more
     assert keys == ["lasting"]
-    assert ours.call("FLUSHALL").code == "READONLY"
+    assert "is a standby" in ours.call("FLUSHALL")
     assert ours.call("GET", "lasting") == theirs.call("GET", "lasting") == "1"
 
 
