@@ -208,6 +208,21 @@ void AnHeirOfKeptMemoryHandsItOver(Story& s) {
   ExpectTwoCrashesLoseNothing(s, data, members);
 }
 
+void AnHeirThatHearsNoCoordinatorTakesItsSeats(Story& s) {
+  RestingData data(s);
+  const ServerNumber restarted = NumberOf(s.tablet().members[1]);
+  StopFor(PlannedAbsence::kRestart, s, s.tablet().members[1]);
+  data.ChangeOthers();
+  for (uint16_t i = 0; i < s.cluster.shape().coordinators; ++i) {
+    s.faults.Cut(restarted, s.cluster.coordinator(i).host(), Direction::kIncoming);
+  }
+  s.cluster.StartServer(restarted);
+  const NodeId heir{s.cluster.server(restarted).info().id};
+  const auto is_seated = [&] { return Includes(s.tablet().members, heir) && s.tablet().started; };
+  Expect(s.RunUntil(is_seated, kRecoveryBound), "its tablet does not go on with it");
+  data.ExpectAllAt(s.tablet().Owner());
+}
+
 // The stream must go on from the kept copies, or begin anew if the folder has been emptied.
 template <bool kIsEmptied>
 void ADiskHasWhatWasKeptBesideIt(Story& s) {
@@ -341,6 +356,8 @@ std::vector<Script> PlannedAbsenceStories() {
        TwoCrashesBesideKeptMemoryCostUnder2s, kBoth},
       {"kept-memory-that-is-lost-is-repaired", KeptMemoryThatIsLostIsRepaired, kKeeps},
       {"an-heir-of-kept-memory-hands-it-over", AnHeirOfKeptMemoryHandsItOver, kKeeps},
+      {"an-heir-that-hears-no-coordinator-takes-its-seats",
+       AnHeirThatHearsNoCoordinatorTakesItsSeats, kKeeps},
       {"a-disk-goes-on-from-kept-memory", ADiskHasWhatWasKeptBesideIt<false>, kBoth},
       {"kept-memory-is-dropped-with-its-disk", ADiskHasWhatWasKeptBesideIt<true>, kBoth},
       {"maintenance-copies-nothing", APlannedAbsenceCopiesNothing<kMaintenance>, kDisks},

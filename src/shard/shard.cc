@@ -139,12 +139,12 @@ void Shard::OnMessage(NodeId from, const Message& message) {
   const bool heeds = TakesPart() || std::holds_alternative<StopAnyway>(message) ||
                      (FollowsTheMap() && std::holds_alternative<MapUpdate>(message));
   const bool donates = CannotSave() && IsForADonor(message) && !Planted("departure.gives_nothing");
+  const auto* ping = std::get_if<Ping>(&message);
+  // An heir is given seats on the strength of its reports, even if it hears no coordinator.
+  const bool is_ahead = heeds || donates ? !lobby_.Admits(from) : !stopped_ && map().version() == 0;
+  if (ping != nullptr && is_ahead) map_follower_.OnPeerVersion(from, ping->map_version);
   if (!heeds && !donates) return;
-  if (!lobby_.Admits(from)) {
-    const auto* ping = std::get_if<Ping>(&message);
-    if (ping != nullptr) map_follower_.OnPeerVersion(from, ping->map_version);
-    return lobby_.Hold(from, message);
-  }
+  if (is_ahead) return lobby_.Hold(from, message);
   served_a_peer_ |= IsOnBehalfOfAClient(message);
   const MapVersion version = map().version();
   std::visit(
