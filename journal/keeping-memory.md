@@ -1,0 +1,92 @@
+# The store outlives its process
+
+## The problem
+
+A restart of a server with 2 to 3 GB took 10 to 30 s. It redirected clients for a fixed 5 s, and then loaded its whole disk; without a disk it handed all of its data over, and came back empty.
+At 38 GB a server, a rolling upgrade of 60 servers is hours with a copy missing. And while the disk loaded, two crashes stopped a tablet for as long (F15).
+
+## Where the records can live
+
+Reads must not get slower, and the machine must need no setting. Linux's default gives shared memory no huge pages (`shmem_enabled` is `never`). One thread, 2 GiB, two runs each, on a shared machine:
+
+| | a random read, ns | faulting in, GB/s | giving back, ms | unmapping, ms |
+|---|---|---|---|---|
+| private huge pages, as in 0.3.0 | 158, 158 | 7.3, 7.8 | 13, 9 | |
+| a memfd | 329, 331 | 1.5, 1.5 | 378, 422 | 69, 76 |
+| **a memfd; touch one page, then `MADV_COLLAPSE`** | 159, 159 | 3.4, 3.4 | 11, 12 | 1, 1 |
+| the same, 8 MiB in each call | 156, 156 | 3.6, 3.8 | 12, 13 | 1, 1 |
+
+So reads are equal, a new mapping of the file gets the huge pages without asking, and faults cost twice as much. The pager takes those. Where a shard outruns it, the shard gets small pages, and the pager joins them later,
+one every 2 ms: the kernel's own thread joins only private ones. A shard does not ask for huge pages itself, because the call waits for work on other CPUs.
+
+These were not built:
+
+| | why not |
+|---|---|
+| a tmpfs with `huge=always` | It needs a mount, or a user namespace, which containers refuse by default. |
+| private pages, which a forked child holds while the successor copies them | Faulting and copying 30 GB takes seconds, even on memory that is warm. |
+| moving the store to shared memory when the restart is ordered | The same copying, beside writes. |
+| a keeper process, or a file in `/dev/shm` | Somebody must free the memory if no successor comes, and guard its name. A descriptor needs neither. |
+
+With the real store, a server of 3.3 GB had 99.8% of it on huge pages at the end of its load. The same program runs on private pages under `ulimit -f 1000000`, which allows a direct comparison.
+One run each, on a machine too busy to show a small difference:
+
+| | private | shared |
+|---|---|---|
+| keys a second on three shards, one at a time; in batches of 40 | 68,000; 212,000 | 78,000; 224,000 |
+| a move of 200 MB, MB/s | 315 | 312 |
+| the target's pager, ns a record: in the first move; in the median | 196; 34 | 274; 143 |
+| the target's shard, ns a record | 361 | 334 |
+
+## What is passed on
+
+- **To the protocol, kept memory is a disk after a clean stop.** It gives the same `Loaded`, and `Inheritance` is the part of `ShardDisk` that a server without a disk now needs too. The coordinator learns one bit, `keeps_memory`.
+  Memory does not outlast its machine, so it waits only 10 s for such a server.
+- **The disk's stream goes on.** Saving the copies anew would have been simpler, but for minutes the disk would lack the new writes. The notes have the stream's end, and the successor compares that with the last file.
+- **The heap is not kept.** Notes list each segment and table by its offset. The successor sorts them, writes new headers, and makes holes of the rest. So only the records' encoding and the tables' layout matter across versions.
+  If the layout's number differs, or a key no longer hashes as its entry says, the index is made again from the segments, in place. The builder of moved slots was not used: it copies the records.
+- **The old process asks the new program first** (`--would-adopt`). 0.3.0 would neither close the files nor get its ports, and a server without a disk would lose a copy to a change of `--threads`.
+- **A checksum covers every byte, twice.** It is the largest part of a restart. Only a clean stop writes the label, and reading it wipes it, so what a crash leaves is never used: an earlier trial had six kills in 12,000 corrupt a slot in silence.
+  One thread sums 6.6 to 6.8 GB/s with SSE2. The library's AVX-512 gave 5.8 to 6.1, and four streams at once 4.9 to 6.0, so memory binds.
+
+## Where the time goes
+
+`./dev bench restart`: four servers, and Zipf auctions of Gimbal's client. Seconds from the command until each step had ended. No request failed in any run.
+
+These ran in turn on a machine with twice as much work as CPUs, with two shards a server, 2 GB and disks. So compare them only with each other.
+
+| three restarts each | handed over | the new program runs | has its copies | healthy | copied |
+|---|---|---|---|---|---|
+| aa31933d | 5.1, 5.1, 5.1 | 6.7, 7.8, 6.9 | 17.9, 23.8, 18.6 | 20.0, 29.7, 22.9 | 0.3 to 0.4% |
+| kept memory | 0.4, 0.3, 0.5 | 1.4, 1.3, 1.3 | 2.6, 2.1, 2.2 | 5.1, 3.9, 3.7 | 0.04 to 0.06% |
+| Redis 8.8, a process for each shard and no replica: saved; loaded | | 12.6, 9.4, 11.6 | 26.0, 18.1, 20.9 | | |
+
+With less competition, and 3 GB without disks, two restarts were healthy after 0.88 and 0.87 s, and copied 0.01%. The auctions' p99 was 2.8 and 5.7 ms meanwhile, after 0.4 and 0.6. The second took:
+
+| | s | waiting for |
+|---|---|---|
+| the tablets go to stand-ins | 0.02 | the coordinator |
+| clients learn that | 0.13 | 0.1 s without a redirection |
+| notes are written, and the process takes itself apart | 0.16 | |
+| two checksums | 0.08 | memory, on 28 CPUs |
+| `exec` | 0.03 | |
+| adoption | 0.22 | a CPU for each shard |
+| it takes its seats, and catches up | 0.07 | the coordinator |
+
+The rest is the command's own start and polling.
+
+## Wrong guesses
+
+- We expected adoption to be nearly free, as in a bare trial that took 32 ms for 4 GB. But a slot of 240 KB has segments of about 6 KB, and each needs a descriptor and two visits to its header.
+  3 GB on two shards took 0.33 s; prefetching the headers and a radix sort made it 0.20 and 0.22 s, on a shared machine.
+- With the listening socket kept, one idle connection to the gateway made the clients that had dialled again wait a second longer. In a restart, silence from before the handover now counts.
+
+## A bug that the simulator found
+
+An heir is given its seats on its first report. One that heard no coordinator also ignored its peers, since it had no map, and its tablets waited for it. It now asks a peer that pings it for the map.
+
+## What is left
+
+- **Open connections are ended, and not passed on.** That needs each session's login, options and the writes that `WAITAOF` would wait for, in a form that another version reads; TLS sessions could not go at all.
+- The two checksums could run beside the describing and the adoption, if they left the blocks' headers out.
+- systemd's part has run only against a stand-in that speaks its protocol.
