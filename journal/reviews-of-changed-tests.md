@@ -167,3 +167,36 @@ It now also accepts a server that had room when the wait began, if no copy has t
 
 On a slow machine one story passed the 60 s after which a run is called hung. It takes 56 s under ASan and 7.5 s without, as it did before the change under test. The limit is now four times as long under ASan.
 A model that did not write that read it: the plain build runs the same cases and seeds at the old limit, so only a slowdown that ASan alone shows would now pass.
+
+## From 6bb6123d to f17269e9
+
+A model that wrote none of these changes read them, and ran nothing. No promise is weaker than 0.3.0's, and no planted bug, seed or judge was dropped. These cover less:
+
+| test | what is weaker | what would restore it |
+|---|---|---|
+| `test_passing.py`, for four scripts of libraries in a move | It makes 4 moves, where three of them made 25. redis-py's threads reordered 5 pipelines in 25 moves, so about half of its runs would miss that bug. The safe settings, which `follows-moved` still needs, are no longer tested. | 25 moves, and a case with `follows-moved`. |
+| The scripts of J105 and of a slot that comes back | Both bugs have remainders, which **no test shows**. | A script for each remainder. |
+| The script of J56 | Stories replace it, so only a benchmark counts what real processes copy. Nothing shows [the cases that are still copied whole](a-successor-is-waited-for.md#after-the-repair). | The script as a test that demands a tenth. |
+| `BulkDataNeverStopsAndALastCopyGetsMore` | The same shares are now demanded only for a tablet with one copy. Any other repair may get a 32nd of a busy shard, where it got an 18th. | Nothing: [that is the design](a-repair-yields.md), and no promise gives a rate. |
+
+Two known issues of a balancer that never rests were removed when only the model showed the last mends. [On 90 machines](a-balancer-that-rests.md#at-full-size) it had not come to rest.
+
+These are sound:
+
+| test | why |
+|---|---|
+| `test_lateness.py` | Its reader rests 1 ms, so that a stall's share of the reads no longer depends on the client's speed. Its set-up ends a report earlier. The counts and the events are the same. |
+| `test_the_cut_over_compares_a_key_that_is_copied_meanwhile` | Its wait could match the first snapshot. It demands the same. |
+| `swarm-of-full-machines` | It was wrong: of a tablet with four members it crashed three. Other runs are unchanged. |
+| The simulator's check of a leaver without a disk | It excuses only a restart that keeps its memory, which no older case has. |
+| `link_pace_test` | Stricter: the bounds that the last review missed are back, with the real `PullWindow`. Its senders now also look between their writes. |
+| `the-last-copy-is-sent-once` | Stricter: 1.25 times the data, for 1.5. |
+| `PipelinesLeaveASharedCpuToShortRequests` | An expected failure that must now pass, with a least share besides. |
+| `test_a_run_on_many_machines_climbs_…` | It picks its three rows by name, and demands the exact count of records. |
+| The bad day's spinners | They held a CPU for a tick, which no real machine would. **Figures from before dec2e25d are not comparable** with later ones. |
+
+The new process tests wait for states, and no race was found that would fail one. Like the older ones, those with a gateway fail if the machine stalls for its timeout. Three can pass without showing what they aim at:
+
+- `test_a_standby_has_every_kind_of_value_…` looks for " 0 slots taken whole", which the follower's first line says before it has taken any. It should demand that of every line.
+- `test_a_standby_scans_past_what_has_expired_…` meets no expired key if the switch takes over 2 s, since the source has deleted it by then.
+- `test_a_kill_at_any_step_of_a_restart_…` reads the log every 20 ms, so its kill may strike a later step.
