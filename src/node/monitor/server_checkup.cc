@@ -79,10 +79,8 @@ void AddShard(Metrics& out, size_t index, const Vitals& shard) {
   add("map_version", "The version of the map that it follows.", shard.map_version);
   add("stalls_total", "Background slices that took over 100 microseconds.", shard.meters.stalls);
   add("longest_slice_seconds", "The longest background slice yet.", shard.meters.longest_slice);
-  if (shard.standby_lag) {
-    add("standby_lag_seconds", "The standby has every write that its source took longer ago.",
-        *shard.standby_lag);
-  }
+  add("standby_lag_seconds", "A standby has every write that its source took longer ago.",
+      shard.standby_lag.value_or(0));
   add("slots_incomplete", "Slots that it is still filling.", shard.slots_incomplete);
   add("filled_bytes_total", "Key and value bytes of the slots filled.", shard.filled.bytes);
   add("priority_pulls_total", "Batches of keys that requests awaited.",
