@@ -105,7 +105,8 @@ def test_a_standby_has_every_kind_of_value_and_switches_both_ways(new_cluster):
     follower = Follower(east, west).start()
     change_and_compare(ours, theirs)
     follower.switch()
-    assert "Trying again" not in follower.log() and " 0 slots taken whole" in follower.log()
+    assert "Trying again" not in follower.log()
+    assert set(re.findall(r"(\d+) slots taken whole", follower.log())) == {"0"}
     assert ours.call("SET", "k", 1).code == "READONLY"
     copied, after = theirs.call("GETV", key_in(9))[1], theirs.call("SETV", key_in(9), "west")
     assert before < copied < after
