@@ -125,13 +125,14 @@ TEST_F(ManyTabletsTest, AHandoverDoesNotMakeEveryReplicaTickMoreOften) {
                  .from = 1,
                  .to = 2,
                  .tablets = {{last, Epoch{2}, {{ServerId{1}}, kOwner, {ServerId{3}}}}}});
-  // A backup asks in each tick about an entry that it has not seen committed.
+  // A backup asks about an entry that it has not seen committed, in the first tick that is 50 ms
+  // after its last look. So ticks of 20 ms ask every 60 ms, and those of 1 or 10 ms every 50.
   Commit(0, StartOf(Epoch{1}));
   Run(1ms);
   acks_ = 0;
   Run(1s);
-  EXPECT_GE(acks_, 20);
-  EXPECT_LE(acks_, 55);
+  EXPECT_GE(acks_, 15);
+  EXPECT_LE(acks_, 17);
 }
 
 TEST_F(ManyTabletsTest, LargeCommitsOfManyTabletsAreAppliedOverSeveralTurns) {
