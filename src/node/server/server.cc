@@ -100,7 +100,10 @@ struct Ports {
 };
 
 // Only those that it will take: any other might be in the way of a port that it is to bind.
-PassedFiles ListenersFor(const ServerOptions& options, PassedFiles files) {
+PassedFiles ListenersFor(const ServerOptions& options, const KeptMemory& kept, PassedFiles files) {
+  // A load can take minutes, and a client that is refused meanwhile asks elsewhere.
+  const bool lacks_some = std::ranges::count(kept, size_t{0}, &KeptPages::top) > 0;
+  if (lacks_some && !options.data_dir.empty()) return {};
   PassedFiles wanted;
   const auto keep = [&](uint16_t port) {
     const Endpoint at = options.identity.Bound(port);
@@ -252,10 +255,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
                                                       PassedFiles inherited) {
   if (absl::Status valid = options.Check(); !valid.ok()) return valid;
   KeptMemory kept = TakeMemoryOver(options.OwnerOfMemory(), options.memory_bytes, inherited);
-  // A load can take minutes, and a client that is refused meanwhile asks elsewhere.
-  if (!options.data_dir.empty() && std::ranges::count(kept, size_t{0}, &KeptPages::top) > 0)
-    inherited = {};
-  Ports ports{options.identity, ListenersFor(options, std::exchange(inherited, {}))};
+  Ports ports{options.identity, ListenersFor(options, kept, std::exchange(inherited, {}))};
   const bool keeps_memory = CanKeepMemory(options);
   KeyedHash::SetSecret({DrawIncarnation(), DrawIncarnation()});
   if (absl::Status free = AwaitPredecessor(options, ports.inherited); !free.ok()) return free;
