@@ -53,7 +53,7 @@ One run each, on a machine too busy to show a small difference:
 
 `./dev bench restart`: four servers, and Zipf auctions of Gimbal's client. Seconds from the command until each step had ended. No request failed in any run.
 
-These ran in turn on a machine with twice as much work as CPUs, with two shards a server, 2 GB and disks. So compare them only with each other.
+These ran one after another on a machine with twice as much work as CPUs, with two shards a server, 2 GB and disks. So compare them only with each other.
 
 | three restarts each | handed over | the new program runs | has its copies | healthy | copied |
 |---|---|---|---|---|---|
@@ -61,7 +61,7 @@ These ran in turn on a machine with twice as much work as CPUs, with two shards 
 | kept memory | 0.4, 0.3, 0.5 | 1.4, 1.3, 1.3 | 2.6, 2.1, 2.2 | 5.1, 3.9, 3.7 | 0.04 to 0.06% |
 | Redis 8.8, a process for each shard and no replica: saved; loaded | | 12.6, 9.4, 11.6 | 26.0, 18.1, 20.9 | | |
 
-With less competition, and 3 GB without disks, two restarts were healthy after 0.88 and 0.87 s, and copied 0.01%. The auctions' p99 was 2.8 and 5.7 ms meanwhile, after 0.4 and 0.6. The second took:
+At a quieter time on that machine, with 3 GB and no disks, two restarts were healthy after 0.88 and 0.87 s, and copied 0.01%. The auctions' p99 was 2.8 and 5.7 ms meanwhile, after 0.4 and 0.6. The second took:
 
 | | s | waiting for |
 |---|---|---|
