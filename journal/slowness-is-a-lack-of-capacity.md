@@ -76,6 +76,45 @@ The balancer chased what those servers managed to serve, so it gives a slow one 
 
 **That did not calm the balancer.** In a later run on 60 such machines it took 2,855 steps in four minutes, and copied 4.8 GB during an overload, in which no server was replaced. [The causes](a-balancer-that-rests.md) were elsewhere.
 
+## A full server that limps
+
+Holding its clients back for its link gave any slow server 8 s more, so the promise of 5 s had to leave full servers out. Those 8 s now take quick pings, and a link that has lately carried as much as the others.
+Before that change, one of nine real servers under traffic was out after 3.4 s when capped at 10 Mbit/s, 3.7 s at 14, and 3.8 s when it lost 4% of its packets; one run each. The gap was only for one that also sent as much as the others, which `capacity_test.cc` now has.
+
+## What was deleted later, and why that is not enough
+
+| deleted | lines |
+|---|---|
+| A struct and a copying function for each untagged format. They are read straight into today's types; old and new agreed on 150,000 random values. | 148 |
+| The rates that a rebalance froze. [The band for wavering rates](a-balancer-that-rests.md) ends one too. | 41 |
+| Three searches for a copy to pass on, for drains, parting and room to serve. There is one. | 33 |
+
+New rules took more: the coordinator has about 20,100 lines, against 18,145 in 0.3.0. A search for names that nothing uses found none.
+The six choosers of members already share `Placement::Complete` and `KeptWithout`. What differs is each one's conditions, for hubs, full memory and leavers. One ranking of memberships would have to carry those too, and was not tried.
+
+## Operations amid noise
+
+In the simulator `noise` passed six seeds of six among 200 servers. Among 1,000, in one run:
+
+| s | a move | five drains | twenty restarts | a hot server | growth by half |
+|---|---|---|---|---|---|
+| at rest | 8.00 | 1.31 | 28.05 | 7.85 | 15.30 |
+| while one more server limps every 4 s | 8.10 | 1.51 | 28.06 | 8.05 | 14.20 |
+
+Real processes had only four CPUs that other work wanted too, on a machine with a load of 50 to 130. So their times say little.
+
+| scene | held |
+|---|---|
+| a backup pauses in a move | 3 runs of 3 |
+| five restarts among 60, amid limps | 3 of 3 |
+| a crash on links that are 68% full | 2 of 2, with nobody found limping. In one, 3,195 requests failed. |
+| three times the load on links | 2 of 3, with no change of members in any. In one of those two, and in the third, nearly all auctions were late afterwards. |
+| a hot server and growth by half among 60, amid limps | **1 of 4** within 45 s. In the others the CPUs were at most 3% idle during the growth, and the new third got 14 to 26% of the data. |
+
+Two of those last runs also failed the final reading of all keys, which counts no answer as a wrong one. One kept its logs: no answer under traffic was wrong, and the five failures that it lists, of 1,256, are a server that did not answer. The other was not traced.
+Starved CPUs count as full links, and a new server that is only partly filled may then be left waiting; whether that slowed the growth is not known.
+Not run: 200 real processes, the status of 340 servers, and five times the capacity of the CPUs.
+
 ## Not built
 
 - A spare member of the log whose acknowledgement can stand in.
