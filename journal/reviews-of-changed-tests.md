@@ -200,3 +200,9 @@ The new process tests wait for states, and no race was found that would fail one
 - `test_a_standby_has_every_kind_of_value_…` looks for " 0 slots taken whole", which the follower's first line says before it has taken any. It should demand that of every line.
 - `test_a_standby_scans_past_what_has_expired_…` meets no expired key if the switch takes over 2 s, since the source has deleted it by then.
 - `test_a_kill_at_any_step_of_a_restart_…` reads the log every 20 ms, so its kill may strike a later step.
+
+## ab92f441
+
+A model that did not write it read the change to `AHandoverDoesNotMakeEveryReplicaTickMoreOften`, and ran nothing. **It is as strict against the two faults that it aims at, and weaker against others.**
+A backup now asks at most every 50 ms, so its questions no longer count the ticks: they show only how a tick divides 50 ms. Ticks of 1 or 10 ms give about 19, and still fail.
+But ticks of 8, 12 or 15 ms give 15 to 17 and pass, where any under 18 ms failed. The code has no such interval at this size. A count of the ticks themselves would restore that.

@@ -51,6 +51,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A proxy whose seeds are all gone does not find a cluster whose map was rebuilt](bug-a-proxy-without-a-seed-misses-a-rebuilt-map.md) | open | none |
 |  | [A rebalance under load outlasted a minute](bug-a-rebalance-under-load-outlasted-a-minute.md) | open | none |
 |  | [A repair that cannot fit makes no third copies at all](bug-a-repair-that-cannot-fit-makes-no-copies.md) | open | none |
+|  | [A restart that meets a crash never ends in a full cluster](bug-a-restart-and-a-crash-hang-a-full-cluster.md) | open | none yet |
 |  | [A restore after a loss cannot know what was lost](bug-a-restore-after-a-loss-cannot-know-what-was-lost.md) | open | none |
 |  | [`restore --keep-newer` undoes a write that agreed with the stale copy](bug-a-restore-undoes-a-write-that-changed-nothing.md) | open | none, since nothing was changed |
 |  | [A salvage leaves out some elements that a copy has](bug-a-salvage-leaves-out-some-elements.md) | partly fixed | a member that only the tree by order has takes two notes in the salvage file, each with its name. Not measured |
@@ -94,12 +95,10 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [Parting copies can fill a machine's last server, and so stop all writes](bug-parting-fills-a-machines-last-server.md) | partly fixed | On three machines or more, a server that is 97% full passes copies to a neighbour on its machine, even with the balancer off, and whatever filled it. If no other copy can go, that moves ownership, or a tablet that an operator has just placed. |
 |  | [Random choices never settled in a move](bug-random-choices-never-settled-in-a-move.md) | partly fixed | a script that has waited for eight pulls may see a TIME from up to 1.5 s earlier |
 |  | [Recoveries and rebalancing crawl on starved cores](bug-recoveries-and-rebalancing-crawl-on-starved-cores.md) | partly fixed | between throttled servers a move now builds a queue on a slow link, which a tester saw peak at 86 to 316 ms on links of 8 to 16 Mbit/s, against 8 to 214 before; the effect on requests is unmeasured. In a recovery, a tablet whose decider has not finished gets its other copies after the other repairs; that is unmeasured too |
-|  | [redis-py's asyncio client counts twice in a move](bug-redis-py-asyncio-counts-twice-in-a-move.md) | fixed | a hop for such programs, until they reload their map |
 |  | [redis-py's asyncio client repeats a pipeline](bug-redis-py-asyncio-repeats-a-pipeline.md) | open, and no server can mend it | none |
 |  | [redis-py 4.3.4's pipelines fail for good after a server has gone](bug-redis-py-pipelines-fail-for-good.md) | open, and no server can mend it | none |
 |  | [redis-py 4.3 scans and flushes past a primary](bug-redis-py-sweeps-past-a-primary.md) | open | none |
 |  | [ruby-redis left its watch behind in a move](bug-ruby-left-its-watch-behind-in-a-move.md) | partly fixed | a second round trip for reads of a slot that has left, on a connection that still has such a watch there; a test for each request. Not measured |
-|  | [ruby-redis's pipelines count twice in a move](bug-ruby-redis-repeats-a-pipeline-in-a-move.md) | fixed | a hop for such programs, until they reload their map |
 |  | [On saturated cores the check sees outages of over 2 s with no fault near](bug-saturated-cores-give-outages-of-over-2-s.md) | open | none |
 |  | [Separate restores hid newer data](bug-separate-restores-hide-newer-data.md) | partly fixed | a hidden record for 30 days for each `SLOTLOAD NEWER` that stores anything, and a look-up when a large collection is deleted. Not measured |
 |  | [Stand-ins filled their servers with tombstones](bug-stand-ins-filled-with-tombstones.md) | partly fixed | such a tablet is copied, and the server that was away does not get that seat back |
@@ -512,6 +511,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A second `gimbal recover` passed over tablets whose loss had not shown yet](bug-recover-passed-over-interrupted-tablets.md) | fixed | a tablet whose interrupted recovery might have ended by itself begins it again |
 |  | [`gimbal recover` took a move's donors, though no disk had the epoch that had been serving](bug-recover-took-the-donors-of-an-old-move.md) | fixed | `recover` refuses in one more case, in which the operator must bring a disk or run `gimbal accept-loss`. That includes a cut in the first tenths of a second of a move, if one of its members then has no files |
 |  | [In the middle of an upgrade, the way back from an emptied etcd hung](bug-recover-waits-for-older-servers.md) | fixed | the status has one more field; the older servers must still be restarted |
+|  | [redis-py's asyncio client counts twice in a move](bug-redis-py-asyncio-counts-twice-in-a-move.md) | fixed | a hop for such programs, until they reload their map |
 |  | [redis-py could not send a script under `ONCE`](bug-redis-py-could-not-send-a-script-under-once.md) | fixed | redis-py in cluster mode asks `COMMAND GETKEYS` before each `ONCE` command, which is one more round trip |
 |  | [A relayed read escaped `max-cost-ms`](bug-relayed-reads-ignored-max-cost.md) | fixed | one more field in a relayed read, in format 7 |
 |  | [Files that somebody had removed counted as saved](bug-removed-files-counted-as-saved.md) | fixed | up to nine `stat` calls for each sync, on the disk's thread; not measured |
@@ -521,6 +521,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A restore after a loss kept values that were older than the backup](bug-restore-kept-values-older-than-the-backup.md) | fixed | `SLOTLOAD` has a third mode, which servers of format 3 refuse with a syntax error |
 |  | [A restore kept an old value that an expired record had replaced](bug-restore-kept-what-an-expired-record-had-replaced.md) | fixed | none |
 |  | [Room that was made bit by bit on a full disk went to the server's own files](bug-room-made-bit-by-bit-was-eaten.md) | fixed | availability. After a failed write a disk stays stale until it has free space for 1.25 times the memory that the server's data takes, though somewhat less might have done. After failed rounds under heavy writes that is up to 3.75 times |
+|  | [ruby-redis's pipelines count twice in a move](bug-ruby-redis-repeats-a-pipeline-in-a-move.md) | fixed | a hop for such programs, until they reload their map |
 |  | [Scans from new client addresses keep failing while the cluster is scanned](bug-scans-from-new-addresses-keep-failing.md) | fixed | none |
 |  | [Some scripts gave other results than in Redis](bug-scripts-gave-other-results-than-redis.md) | fixed | each step of `pairs` looks for a metatable; not measured |
 |  | [Read-only scripts and costly reads waited for a silent member](bug-scripts-waited-for-a-silent-member.md) | fixed | a costly read whose entry is overdue is run twice; a read-only script keeps its arguments until it is answered; not measured |
