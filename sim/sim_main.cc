@@ -36,8 +36,8 @@ Case SwarmCase(std::string name, SwarmOptions options) {
   return {std::move(name), [options](World& world) { return RunSwarm(world, options); }};
 }
 
-std::vector<Case> AllCases() {
-  std::vector<Case> all = Stories();
+// The variants of the one general swarm.
+void AddGeneralSwarms(std::vector<Case>& all) {
   all.push_back(SwarmCase("swarm", {}));
   all.push_back(SwarmCase("swarm-with-disks", {.disks = true}));
   all.push_back(SwarmCase("swarm-compound", {.compound = true}));
@@ -86,6 +86,11 @@ std::vector<Case> AllCases() {
   all.push_back(SwarmCase("swarm-proxies-compound", {.compound = true, .proxies = true}));
   all.push_back(SwarmCase("swarm-proxies-sigterm-memory",
                           {.memory = true, .sigterms = true, .proxies = true}));
+}
+
+std::vector<Case> AllCases() {
+  std::vector<Case> all = Stories();
+  AddGeneralSwarms(all);
   all.push_back({"swarm-of-full-clusters", RunFullSwarm});
   all.push_back({"swarm-of-full-machines", RunFullMachinesSwarm});
   all.push_back(
