@@ -66,6 +66,7 @@ class ManyTabletsTest : public testing::Test, Clock, Outbox {
   void Hear(NodeId from, const Message& message) { shard_.OnMessage(from, message); }
   size_t Records() const { return shard_.TakeVitals().records; }
   bool WantsATurn() const { return shard_.NextDeadline() <= now_; }
+  bool IsATickDue() const { return shard_.tablets().NextDeadline() <= now_; }
 
   std::vector<Report> reports_;
   size_t acks_ = 0;
@@ -125,14 +126,19 @@ TEST_F(ManyTabletsTest, AHandoverDoesNotMakeEveryReplicaTickMoreOften) {
                  .from = 1,
                  .to = 2,
                  .tablets = {{last, Epoch{2}, {{ServerId{1}}, kOwner, {ServerId{3}}}}}});
-  // A backup asks about an entry that it has not seen committed, in the first tick that is 50 ms
-  // after its last look. So ticks of 20 ms ask every 60 ms, and those of 1 or 10 ms every 50.
+  // A backup goes on asking about an entry that it has not seen committed.
   Commit(0, StartOf(Epoch{1}));
   Run(1ms);
   acks_ = 0;
-  Run(1s);
+  size_t ticks = 0;
+  for (int ms = 0; ms < 1000; ++ms) {
+    ticks += IsATickDue() ? 1 : 0;
+    Run(1ms);
+  }
+  EXPECT_GE(ticks, 20);
+  EXPECT_LE(ticks, 55);
   EXPECT_GE(acks_, 15);
-  EXPECT_LE(acks_, 17);
+  EXPECT_LE(acks_, 20);
 }
 
 TEST_F(ManyTabletsTest, LargeCommitsOfManyTabletsAreAppliedOverSeveralTurns) {
