@@ -231,3 +231,46 @@ The zone's loss has the most late auctions in both days with gateways: 24 to 28%
   For one: the drain read 9.0; 1.8 against 3.6; 0.32, with less stolen, though it moved twice as fast.
 - **Among 60 the host is not the whole cause.** On a quiet host, Gimbal's client had 53% late without the zone and 4.1% in the crashes, where 0.3.0's earlier day had 14% and 0.04%. Lost packets and the zone's return were a little better than 0.3.0's.
   Nearly all of those late auctions awaited a CPU. That day has not been played without gateway traffic, which is the next run to make.
+
+## Days that count
+
+**The ruler had a fault.** Its idle-class spinners were said to yield to any thread. But the kernel picks such a thread now and then while others are ready, and nothing preempts it before the next tick, 4 ms later.
+They now offer the CPU back every few tens of microseconds. In one run each among 60, `steady` went from 6.5; 1.3; 0.37 to 0.66; 0.32; 0.04, and the zone's loss hardly changed. All figures above have the old spinners, and so have the searches for the rates, which stay.
+So do the "before" columns below, whose difference from "after" is therefore not all the product's.
+
+**The regression.** At 6bb6123d with `--kinds stock,gimbal,gimbal` and nothing stolen, the lost zone among 60 still made 52% late for Gimbal's client, against 0.3.0's 14%. So the gateways are not the cause. The CPUs went from 71 to 85% busy to 99% when the copying began.
+
+Before is 6bb6123d, under a profiler at 97 Hz. After is f3841c7f, with [quick resends](lost-packets.md), [time slices and resting pipelines](sharing-a-cpu.md), the gateway in the shard's thread, a repair that yields and a balancer that rests.
+Its four days ran in the order 18, 60, 18, 60, on one machine. The goal asks for three of each. Figures are % late for stock; plain; Gimbal's clients.
+
+| | 18, before | 18, first (**void**) | 18, second | 60, before | 60, first | 60, second |
+|---|---|---|---|---|---|---|
+| steady | 0.55; 0.13; 0 | 85; 59; 56 | 0.49; 0.05; 0 | 5.0; 1.3; 0.31 | 1.8; 0.37; 0.04 | 3.3; 0.21; 0 |
+| viral | 0.96; 0.52; 0.26 | 74; 43; 45 | 0; 0; 0 | 6.5; 1.9; 0.71 | 0.18; 0.37; 0.01 | 1.2; 0.21; 0.03 |
+| regions | 2.3; 1.4; 0.54 | 38; 10; 8.7 | 0.04; 0.02; 0 | 24; 10; 5.6 | 8.7; 4.8; 1.3 | 6.3; 0.79; 0.21 |
+| move | 1.6; 1.2; 0.15 | 68; 43; 44 | 1.4; 0.05; 0 | 4.7; 3.2; 2.0 | 10; 1.3; 0.37 | 5.4; 0.84; 0.07 |
+| drain | 3.7; 1.7; 0.38 | 7.4; 2.3; 1.5 | 0; 0.02; 0 | 15; 2.7; 1.1 | 4.8; 2.8; 0.63 | 5.2; 1.2; 0.04 |
+| reload | 15; 11; 4.3 | 0.94; 0.16; 0.01 | 0.24; 0.08; 0 | 56; 50; 31 | 27; 39; 8.9 | 13; 17; 3.6 |
+| restart | 1.2; 1.2; 0.45 | 12; 4.5; 3.7 | 0.05; 0.04; 0 | 19; 7.4; 3.9 | 2.5; 1.9; 0.35 | 2.0; 1.5; 0.29 |
+| crashes | 3.2; 2.9; 0.54 | 13; 3.1; 1.9 | 0.33; 0.07; 0.04 | 13; 4.8; 2.5 | 1.8; 0.79; 0.02 | 6.1; 1.1; 0.29 |
+| packet loss | 72; 14; 13 | 42; 5.5; 4.7 | 26; 0.05; 0.004 | 48; 0.65; 0.29 | 34; 6.7; 2.0 | 35; 1.2; 0.24 |
+| zone loss | 32; 30; 12 | 28; 5.3; 2.1 | 17; 1.4; 1.1 | 86; 73; 71 | 68; 71; 48 | 63; 70; 42 |
+| zone return | 10; 10; 3.1 | 6.5; 3.7; 2.1 | 0.02; 0.02; 0.02 | 23; 15; 8.8 | 24; 31; 21 | 9.9; 15; 7.8 |
+| **the day** | 11; 6.6; 2.9 | 29; 13; 12 | **3.6; 0.18; 0.12** | 27; 16; 12 | **16; 15; 7.9** | **13; 10; 5.3** |
+| stolen, %: the day; the worst event | 0.09; 0.24 | 3.7; 13 | 0.07; 0.27 | 0.03; 0.09 | 0.32; 0.64 | 0.02; 0.08 |
+| MB/s: the move; the drain | 33; 48 | 20; 39 | 33; 40 | 37; 35 | 14; 18 | 13; 21 |
+| the reload's writes a second | 186,000 | 291,000 | 333,000 | 196,000 | 193,000 | 217,000 |
+
+In all six no answer was wrong, all 6.4 M records were right, and `gimbal check` passed. **Worse among 60:** moves go at under half their speed, and lost packets and the zone's return are no better for plain clients, or worse. No repair of the zone ended within its 12 s.
+
+### What stands in the way
+
+1. **Among 18, the failover itself.** The lost zone has 80% of the plain clients' late auctions and 95% of Gimbal's. In shorter runs of that event none was late in the 0.6 s of silence, and nearly all were from 0.6 to 0.75 s, when the verdicts come.
+   By then every tablet has 0.6 s of writes waiting, about 30,000 in all. They are handed over, committed, answered or sent again at once, on CPUs that were 87 to 90% busy. That is 0.11 to 0.13% of the day by itself.
+   The next step is to let that backlog yield to reads, or to give a silent zone its verdict sooner. How it divides between handover and backlog was not traced.
+   The generators of Gimbal's client stall then too, each with 44 clients' writes, and are often named as the cause. But as many plain auctions are late, whose generators do not stall.
+2. **Among 60, the repair fills the CPUs.** They are 80 to 87% busy without the zone, and few auctions are late from 1.6 to 3.2 s. The copying takes them to 95% and more. With [an eighth of its least share](sharing-a-cpu.md#the-options) the event read 25; 5.1 for plain and Gimbal's clients, but that is no cure.
+3. **Among 60, the packets.** In `steady` the CPUs are 62% busy, two thirds of that in the kernel. The servers send each other 94,000 packets a second for 17,500 writes: 67,000 entries and acknowledgements, 15,000 pings and pongs, and 10,000 about commit points.
+   A ping could ride on the other side's pong. A link has too few writes for them to share packets.
+
+Reads do spread over the surviving copies: without the zone, among 18, the busiest CPU was 97 to 99% busy and the mean 91 to 95%.
