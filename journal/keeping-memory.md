@@ -87,6 +87,8 @@ An heir is given its seats on its first report. One that heard no coordinator al
 
 ## What is left
 
+- **A restart of 30 GB has not been timed.** One run loaded the records, but its time limit of 170 s ended it before it had printed any of its three restarts, and its logs were not kept. So nothing shows whether the load or a restart took the time.
+  The command is `./dev bench restart --no-disk --size 30G --room 1.25 --generators 6`, and it needs about 105 GB. Nor has shared memory been compared with private on a quiet machine.
 - **Open connections are ended, and not passed on.** That needs each session's login, options and the writes that `WAITAOF` would wait for, in a form that another version reads; TLS sessions could not go at all.
 - The two checksums could run beside the describing and the adoption, if they left the blocks' headers out.
 - systemd's part has run only against a stand-in that speaks its protocol.
