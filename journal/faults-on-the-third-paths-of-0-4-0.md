@@ -1,6 +1,6 @@
 # Faults on the third paths of 0.4.0
 
-A model that wrote none of the code tried restarts from kept memory, returns after a crash, requests that are passed on, the gateway in a shard's thread and in an overload, the standby, and slow fillers, on real processes (`ebc56395` to `f3841c7f`).
+A model that wrote none of the code tried restarts from kept memory, returns after a crash, requests that are passed on, the gateway in a shard's thread and in an overload, the standby, and slow fillers, on real processes (`ebc56395` to `6e6b01de`).
 The verdicts are that model's. **It saw no lost write, no wrong answer and no crash. It found two bugs**, one of them old. The CPUs were saturated throughout, so the 2 s of a recovery were not judged.
 
 | found | state |
@@ -58,6 +58,18 @@ No second reader has checked these two corrections.
 
 - In 598451 the feed's copy had 41 keys more than the cluster. The three that were printed expired in the last second before the reader began. The judge now waits for the last deadline, and two later runs with a feed were equal.
 - In the first run of 191, four counts seemed too low. The judge could draw one key twice for a pipeline, and then counted its replies twice, which is expected about that often. With that mended, the same run passed.
+
+## After the last fixes
+
+The same model made three more runs on `6e6b01de`, with new seeds. None had a lost write, a wrong answer or a crash, and each ended with equal copies.
+
+| aimed at | seed | |
+|---|---|---|
+| restarts without disks, also in moves, with two crashes; one CPU for each server | 364571 | Kept memory was adopted 22 times. |
+| most other faults, and the feed; one CPU for each server | 3491 | Three requests took 2.7 s, at a server that was paused. |
+| a standby with TLS | 417611 | 3 planned switches, 2 that were called off, and 13,600 reads |
+
+The first two had 63 faults, 1,385 moves, 271,000 requests and 3.4 M keys through gateways.
 
 ## Not covered
 

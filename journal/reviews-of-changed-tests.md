@@ -201,8 +201,8 @@ The new process tests wait for states, and no race was found that would fail one
 - `test_a_standby_scans_past_what_has_expired_…` meets no expired key if the switch takes over 2 s, since the source has deleted it by then.
 - `test_a_kill_at_any_step_of_a_restart_…` reads the log every 20 ms, so its kill may strike a later step.
 
-## ab92f441
+## ab92f441 and 46d52927
 
-A model that did not write it read the change to `AHandoverDoesNotMakeEveryReplicaTickMoreOften`, and ran nothing. **It is as strict against the two faults that it aims at, and weaker against others.**
-A backup now asks at most every 50 ms, so its questions no longer count the ticks: they show only how a tick divides 50 ms. Ticks of 1 or 10 ms give about 19, and still fail.
-But ticks of 8, 12 or 15 ms give 15 to 17 and pass, where any under 18 ms failed. The code has no such interval at this size. A count of the ticks themselves would restore that.
+A model that did not write them read the changes to `AHandoverDoesNotMakeEveryReplicaTickMoreOften`, and ran nothing. **After the second, it is as strict as before.**
+A backup now asks at most every 50 ms, so its questions no longer count the ticks. The first change only moved their bounds, and would have passed ticks of 8, 12 or 15 ms.
+The second counts the ticks themselves, within the old bounds of 20 to 55 a second, and bounds the questions too.
