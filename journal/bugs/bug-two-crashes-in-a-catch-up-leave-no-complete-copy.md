@@ -17,6 +17,10 @@ Looking up every later key at each query would be exact, but queries come four t
 
 **Tests.** `a-thinned-copy-counts-each-key-once` fails without the fix. In the tester's script both servers are recruited, the tablet has two complete copies and overwrites succeed: 3 runs of 3, with both orders of the crashes.
 
+**A second cause** left the thinned member filling for good in 7 of 18 seeds of `two-crashes-in-a-catch-up-lose-nothing`. It had asked for the slot's size before the crashes, and got no answer.
+So a new member's whole sweep was tried at once, as one whose donor never tells a size. The size came a millisecond later, but the sweep went on until the server was full, and the stand-in was never asked for the changes.
+A trial now ends when the first size shows that it cannot fit: 27 of 27 seeds pass. Our first guess, that tombstones in the new copy hid what was still to come, changed no seed.
+
 **Not covered.**
 
 - The member that thinned was still filling 20 s later in all three runs, so the tablet had two copies. That was not traced; it looks like [a full member that nobody can tell its changes](bug-nobody-can-tell-a-full-member-its-changes.md).

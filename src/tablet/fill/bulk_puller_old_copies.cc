@@ -79,7 +79,13 @@ size_t BulkPuller::BytesUntilReplaced(Slot slot) const {
 void BulkPuller::OnSize(const SizeReply& reply) {
   const auto asked = sizes_.find(reply.tablet.slots.first);
   if (asked == sizes_.end() || reply.tablet.slots.Size() != 1) return;
-  asked->second.bytes = std::min<uint64_t>(reply.bytes, context_.pool.Budget());
+  const uint64_t bytes = std::min<uint64_t>(reply.bytes, context_.pool.Budget());
+  const bool was_known = std::exchange(asked->second.bytes, bytes).has_value();
+  // It may be on trial because an earlier donor told no size. It would fill the server and stay,
+  // while another donor may have just the changes.
+  if (!was_known && BytesUntilReplaced(asked->first) > context_.pool.RoomForCopies()) {
+    replacing_.erase(asked->first);
+  }
 }
 
 // A donor that is not a complete member cannot say whether its changes will fit, and the part that
