@@ -206,3 +206,9 @@ The new process tests wait for states, and no race was found that would fail one
 A model that did not write them read the changes to `AHandoverDoesNotMakeEveryReplicaTickMoreOften`, and ran nothing. **After the second, it is as strict as before.**
 A backup now asks at most every 50 ms, so its questions no longer count the ticks. The first change only moved their bounds, and would have passed ticks of 8, 12 or 15 ms.
 The second counts the ticks themselves, within the old bounds of 20 to 55 a second, and bounds the questions too.
+
+## A flush under TSan
+
+`test_flushall_deletes_every_copy_and_versions_go_on_rising` failed 3 of 5 runs under TSan on a slow host. Its largest flush took 1.3 to 1.5 s there, and a request may take about 1.4.
+The optimised program takes 44 ms, and took 47 ms at 6bb6123d, so the test was timing the sanitizer. It still demands `OK` at the first try of the optimised program.
+Under the sanitizers it may now repeat the flush after that one documented answer, so ASan's run no longer checks the time.

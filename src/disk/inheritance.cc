@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/marks.h"
+#include "tablet/log/promises.h"
 #include "wire/timing.h"
 
 namespace gimbal {

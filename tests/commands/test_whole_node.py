@@ -75,15 +75,18 @@ def test_flushall_does_not_claim_keys_that_have_not_arrived(cluster, filling):
     assert connection.call("DBSIZE") == 0
 
 
-@pytest.mark.sanitized
-def test_flushall_deletes_every_copy_and_versions_go_on_rising(cluster):
+# Under TSan it takes forty times as long, which is about all the time that a request has.
+@pytest.mark.parametrize("tries", [1, pytest.param(5, marks=pytest.mark.sanitized)])
+def test_flushall_deletes_every_copy_and_versions_go_on_rising(cluster, tries):
     client = cluster.client()
     records = load(client, (0, 16383), 20_000) | load(client, (7, 7), 10_000)
     version = client.call("SETV", key_in(7), "v", "ONCE", 1, 1)
     nodes = [cluster.connect(server.name) for server in cluster.servers]
     assert sum(node.call("DBSIZE") for node in nodes) == len(records) + 1
 
-    assert [node.call("FLUSHALL") for node in nodes] == ["OK"] * len(nodes)
+    for node in nodes:
+        replies = (node.call("FLUSHALL") for _ in range(tries))
+        assert next((r for r in replies if "in the time that a request may take" not in r), None) == "OK"
     cluster.wait_for(lambda status: not any(s["records"] for s in status["servers"]), "no records")
     assert client.call("SETV", key_in(7), "v", "ONCE", 1, 1) == version
     assert client.call("SETV", key_in(7), "v", "NX") > version
