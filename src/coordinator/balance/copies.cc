@@ -74,26 +74,16 @@ Nodes WithoutASharer(const ClusterMap& map, const Nodes& members) {
   return members;
 }
 
-// As many of the stock's slots as fit on the first of `takers` that is on another machine.
-std::optional<Parting> WhatFitsApart(const Plan& plan, const Plan::Stock& stock,
-                                     const Nodes& takers, double level) {
-  const Context& context = plan.context();
-  const auto taker = std::ranges::find_if(takers, [&](NodeId candidate) {
-    return !SharesAMachineWith(context, candidate, stock.tablet->members);
-  });
-  if (taker == takers.end()) return std::nullopt;
-  return WhatFitsOn(plan, stock, taker->server, level);
-}
-
 // A server that keeps its room to serve comes before the taker that was found.
-std::optional<Nodes> MembersApart(const Plan& plan, const Tablet& tablet, const Parting& parting) {
+std::optional<Nodes> MembersApart(const Plan& plan, const Tablet& tablet, SlotRange slots,
+                                  ServerId taker) {
   const Context& context = plan.context();
   Nodes kept = WithoutASharer(context.map(), tablet.members);
-  std::optional<Nodes> members = plan.placement().Complete(
-      tablet, parting.slots, kept, Placement::Need::kOptional, tablet.members);
+  std::optional<Nodes> members =
+      plan.placement().Complete(tablet, slots, kept, Placement::Need::kOptional, tablet.members);
   if (members && IsOnFewerMachines(context, tablet.members, *members)) return members;
-  kept.push_back(plan.placement().BackupShard(parting.taker, tablet));
-  if (!context.FitnessOf(parting.taker).MayJoin() || context.detector.AnyBroken(kept)) {
+  kept.push_back(plan.placement().BackupShard(taker, tablet));
+  if (!context.FitnessOf(taker).MayJoin() || context.detector.AnyBroken(kept)) {
     return std::nullopt;
   }
   return kept;
@@ -188,13 +178,16 @@ void PlanParting(Plan& plan) {
   for (Plan::Stock& stock : plan.stocks()) {
     const Tablet& tablet = *stock.tablet;
     if (stock.used_up || map.CountMachines(tablet.members) >= kCopies) continue;
-    const std::optional<Parting> parting = WhatFitsApart(plan, stock, takers, level);
+    const auto taker = std::ranges::find_if(
+        takers, [&](NodeId node) { return !SharesAMachineWith(context, node, tablet.members); });
+    const auto parting =
+        taker == takers.end() ? std::nullopt : WhatFitsOn(plan, stock, taker->server, level);
     if (!parting && stuck == nullptr) stuck = &tablet;
     if (!parting) continue;
     if (!plan.MayStep() || ++searches > kSearchesPerRoundMax) return;
-    const std::optional<Nodes> members = MembersApart(plan, tablet, *parting);
+    const std::optional<Nodes> members = MembersApart(plan, tablet, *parting, taker->server);
     if (members && plan.MayBeginACopy(stock, *members, Plan::Errand::kSafety)) {
-      plan.Step(stock, parting->slots, *members, "copies share a host");
+      plan.Step(stock, *parting, *members, "copies share a host");
     }
   }
   // A step that is under way may yet make the room. And none is made unless the parting can end.

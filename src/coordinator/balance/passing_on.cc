@@ -46,14 +46,14 @@ Nodes TakersByRoom(const Plan& plan) {
   return takers;
 }
 
-std::optional<Parting> WhatFitsOn(const Plan& plan, const Plan::Stock& stock, ServerId taker,
-                                  double level) {
+std::optional<SlotRange> WhatFitsOn(const Plan& plan, const Plan::Stock& stock, ServerId taker,
+                                    double level) {
   const MemoryAccount& memory = plan.census().memory();
   std::optional<SlotRange> slots = stock.slots;
   while (slots && !memory.FitsWithin(level, taker, *slots)) {
     slots = plan.MaySplit() ? memory.FirstHalf(*slots, taker) : std::nullopt;
   }
-  return slots ? std::optional(Parting{*slots, taker}) : std::nullopt;
+  return slots;
 }
 
 bool PassACopyOn(Plan& plan, ServerId giver, const Nodes& takers, double level,
@@ -76,22 +76,22 @@ bool PassACopyOn(Plan& plan, ServerId giver, const Nodes& takers, double level,
     });
     const auto part =
         taker == takers.end() ? std::nullopt : WhatFitsOn(plan, stock, taker->server, level);
-    if (!part || memory.SizeOf(part->slots) <= 0) continue;
-    const std::tuple cost(leaver == tablet.Owner(), stock.pinned, -memory.SizeOf(part->slots));
+    if (!part || memory.SizeOf(*part) <= 0) continue;
+    const std::tuple cost(leaver == tablet.Owner(), stock.pinned, -memory.SizeOf(*part));
     if (least_cost && cost >= *least_cost) continue;
     Nodes members = tablet.members;
     // As when an owner makes room for a repair, a backup takes over.
     if (leaver == tablet.Owner()) {
       members = OwnedBy(KeptWithout(context, plan.census(), tablet, *leaver)[0], members);
     }
-    members = Substitute(plan, tablet, members, giver, part->taker);
-    if (memory.WouldAccept(part->taker, part->slots, kCopies) &&
-        context.FitnessOf(part->taker).MayJoin() && !context.AnyLimps({*taker}) &&
+    members = Substitute(plan, tablet, members, giver, taker->server);
+    if (memory.WouldAccept(taker->server, *part, kCopies) &&
+        context.FitnessOf(taker->server).MayJoin() && !context.AnyLimps({*taker}) &&
         !context.detector.AnyBroken(members) &&
         plan.MayBeginACopy(stock, members, Plan::Errand::kSafety)) {
       least_cost = cost;
       best = &stock;
-      step = {part->slots, members};
+      step = {*part, members};
     }
   }
   if (best == nullptr) return false;

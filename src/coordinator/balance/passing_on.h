@@ -12,19 +12,14 @@ namespace gimbal::coordination {
 // Each search looks at many servers, and a round must not hold up the coordinator's beats.
 inline constexpr size_t kSearchesPerRoundMax = 512;
 
-struct Parting {
-  SlotRange slots;
-  ServerId taker;
-};
-
 // The members with the best servers in place of `leavers`; nothing if there are none that fit.
 std::optional<Nodes> Replace(const Plan& plan, const Tablet& tablet, SlotRange slots,
                              const Nodes& leavers);
 
 // A server that limps is among them: slow writes are better than lost ones.
 Nodes TakersByRoom(const Plan& plan);
-std::optional<Parting> WhatFitsOn(const Plan& plan, const Plan::Stock& stock, ServerId taker,
-                                  double level);
+std::optional<SlotRange> WhatFitsOn(const Plan& plan, const Plan::Stock& stock, ServerId taker,
+                                    double level);
 
 // Makes room on the giver by the largest step that takes a copy off it, to the first of `takers`
 // that may hold that copy, which gets no fuller than `level`. False if there is no such step.

@@ -47,12 +47,6 @@ Duration PriceOfCopying(const Context& context, ServerId id) {
   return std::chrono::duration_cast<Duration>(bytes / kGivenUpBytesPerSecond * 1s);
 }
 
-Nodes MembersAndDonors(const Tablet& tablet) {
-  Nodes holders = NotIn(tablet.members, tablet.donors);
-  holders.insert(holders.end(), tablet.members.begin(), tablet.members.end());
-  return holders;
-}
-
 // If it has crashed, a supervisor may start it again in a moment, and it will then lack little.
 bool HadAWorkingDisk(const Context& context, NodeId node) {
   const Report* last = context.reports.Latest(node);

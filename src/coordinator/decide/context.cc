@@ -106,8 +106,7 @@ bool Context::IsUnavailable(const Tablet& tablet) const {
 
 // Every write is on three servers, but a recovery may have found only one.
 bool Context::MayBeLost(const Tablet& tablet) const {
-  Nodes holders = NotIn(tablet.members, tablet.donors);
-  holders.insert(holders.end(), tablet.members.begin(), tablet.members.end());
+  const Nodes holders = MembersAndDonors(tablet);
   const size_t down = holders.size() - Live(holders).size();
   return map().CountCompleteCopies(tablet) == 0 && down >= (tablet.IsRecovering() ? 1 : kCopies);
 }

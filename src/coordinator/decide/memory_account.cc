@@ -242,10 +242,11 @@ double MemoryAccount::Excess(ServerId id) const {
   return server.committed + server.incoming - level * server.budget;
 }
 
-std::vector<double> MemoryAccount::Budgets() const {
+std::vector<double> MemoryAccount::Budgets(std::optional<std::string_view> without_zone) const {
   std::vector<double> budgets;
   for (const auto& [id, info] : context_.map().servers()) {
-    if (info.state == ServerState::kUp) budgets.push_back(servers_.at(id).budget);
+    if (info.state != ServerState::kUp || info.zone == without_zone) continue;
+    budgets.push_back(servers_.at(id).budget);
   }
   std::ranges::sort(budgets);
   return budgets;
@@ -283,12 +284,7 @@ std::vector<double> MemoryAccount::Rooms(bool apart, double level, double kept_f
 }
 
 bool MemoryAccount::CouldRepairWithout(std::string_view zone) const {
-  std::vector<double> budgets;
-  for (const auto& [id, info] : context_.map().servers()) {
-    if (info.state == ServerState::kUp && info.zone != zone)
-      budgets.push_back(servers_.at(id).budget);
-  }
-  return AllCopiesFit(budgets, kFullnessForAnyCopy);
+  return AllCopiesFit(Budgets(zone), kFullnessForAnyCopy);
 }
 
 size_t MemoryAccount::RepairableCrashes() const {

@@ -100,7 +100,7 @@ class MemoryAccount {
   // The share of the data in `whole` that lies in `part`.
   double ShareOf(SlotRange part, SlotRange whole) const;
   // The budgets of the servers that are up, smallest first.
-  std::vector<double> Budgets() const;
+  std::vector<double> Budgets(std::optional<std::string_view> without_zone = {}) const;
   // Of the servers that are up, what each can hold at that level less `kept_free`. With `apart`, a
   // machine counts as one server.
   std::vector<double> Rooms(bool apart, double level, double kept_free) const;

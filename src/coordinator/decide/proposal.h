@@ -34,6 +34,12 @@ inline const Nodes& FinalMembers(const Tablet& tablet) {
   return tablet.next_members.empty() ? tablet.members : tablet.next_members;
 }
 
+inline Nodes MembersAndDonors(const Tablet& tablet) {
+  Nodes holders = NotIn(tablet.members, tablet.donors);
+  holders.insert(holders.end(), tablet.members.begin(), tablet.members.end());
+  return holders;
+}
+
 // Three, on its members: nobody fills, donates or has an extra seat.
 inline bool HasOnlyCompleteCopies(const Tablet& tablet) {
   return tablet.members.size() == kCopies && tablet.filling.empty() && tablet.donors.empty() &&

@@ -141,15 +141,11 @@ std::vector<LoadSharing::Share> LoadSharing::Give(const Tablet& tablet, SlotRang
   const double for_the_next = (cost - (LoadOf(candidates[1]) - LoadOf(idlest))) / 2;
   if (for_the_next >= kLoadWorthASplit &&
       context_.map().tablets().size() < TabletsMax(context_.map()) * 7 / 8) {
-    const auto requests = [&](SlotRange range) {
-      const Traffic traffic = context_.load.Of(range).traffic;
-      return traffic.reads + traffic.writes + 1e-3 * static_cast<double>(range.Size());
-    };
-    const double cost_of_a_request = cost / requests(slots);
+    const double cost_of_a_request = cost / context_.load.RequestsOf(slots);
     double taken = 0;
     Slot cut = slots.first;
     for (; cut < slots.last; ++cut) {
-      const double more = cost_of_a_request * requests({cut, cut});
+      const double more = cost_of_a_request * context_.load.RequestsOf({cut, cut});
       if (taken + more / 2 > for_the_next) break;
       taken += more;
     }
@@ -173,10 +169,8 @@ double& LoadSharing::LoadOf(NodeId shard) {
 
 double LoadSharing::CostOf(const Tablet& tablet, SlotRange slots) const {
   const Instant since = context_.clock.Now() - Latencies::kKeptFor;
-  Nodes holders = NotIn(tablet.members, tablet.donors);
-  holders.insert(holders.end(), tablet.members.begin(), tablet.members.end());
   double cost = 0;
-  for (const NodeId holder : holders) {
+  for (const NodeId holder : MembersAndDonors(tablet)) {
     const Sample range = context_.latencies.OfSlots(slots, {&holder, 1}, since);
     if (range.requests == 0) continue;
     const ShardSample shard = context_.latencies.OfShard(holder, since);

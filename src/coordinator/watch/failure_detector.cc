@@ -356,13 +356,8 @@ ServerVerdict FailureDetector::VerdictOn(ServerId id) const {
 }
 
 bool FailureDetector::AnyBroken(const Nodes& nodes) const {
-  if (broken_.empty()) return false;
-  for (size_t i = 0; i < nodes.size(); ++i) {
-    for (size_t j = 0; j < i; ++j) {
-      if (IsBroken(nodes[i].server, nodes[j].server)) return true;
-    }
-  }
-  return false;
+  return !broken_.empty() &&
+         !std::ranges::all_of(nodes, [&](NodeId node) { return Reaches(node.server, nodes); });
 }
 
 bool FailureDetector::Reaches(ServerId id, const Nodes& nodes) const {
@@ -375,11 +370,6 @@ std::vector<ServerId> FailureDetector::CutOffFrom(ServerId id) const {
     if (one == id || other == id) ends.push_back(one == id ? other : one);
   }
   return ends;
-}
-
-size_t FailureDetector::CountBroken(ServerId id) const {
-  return std::ranges::count_if(
-      broken_, [&](const auto& link) { return link.first == id || link.second == id; });
 }
 
 }  // namespace gimbal::coordination

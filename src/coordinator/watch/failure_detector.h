@@ -45,7 +45,7 @@ class FailureDetector {
   bool IsBroken(ServerId a, ServerId b) const { return broken_.contains(std::minmax(a, b)); }
   bool AnyBroken(const Nodes& nodes) const;
   bool IsAnyBroken() const { return !broken_.empty(); }
-  size_t CountBroken(ServerId id) const;
+  size_t CountBroken(ServerId id) const { return CutOffFrom(id).size(); }
   // The other ends of its broken links.
   std::vector<ServerId> CutOffFrom(ServerId id) const;
   // It has a broken link to none of them.

@@ -169,12 +169,7 @@ Sample Latencies::SampleOf(NodeId shard, const SlotRange* slots, Instant since) 
 double Latencies::ShareOf(SlotRange slots, SlotRange tablet) const {
   if (!slots.Overlaps(tablet)) return 0;
   if (slots.Contains(tablet)) return 1;
-  // Each slot counts for a little, in case the tablet's requests have only just begun.
-  const auto weight = [&](SlotRange range) {
-    const Traffic traffic = load_.Of(range).traffic;
-    return traffic.reads + traffic.writes + 1e-3 * static_cast<double>(range.Size());
-  };
-  return weight(slots.Intersect(tablet)) / weight(tablet);
+  return load_.RequestsOf(slots.Intersect(tablet)) / load_.RequestsOf(tablet);
 }
 
 }  // namespace gimbal::coordination

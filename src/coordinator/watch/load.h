@@ -51,6 +51,11 @@ class Load {
   void Take(NodeId from, const LoadReport& report, const ClusterMap& map);
 
   Usage Of(SlotRange slots) const;
+  // Each slot counts for a little, in case its requests have only just begun.
+  double RequestsOf(SlotRange slots) const {
+    const Traffic traffic = Of(slots).traffic;
+    return traffic.reads + traffic.writes + 1e-3 * static_cast<double>(slots.Size());
+  }
   // Otherwise Of() leaves some of them out.
   bool HasHeardOf(SlotRange slots) const;
   // By what share of it the server's work goes up and down, as when it is denied its CPU at times.
