@@ -22,7 +22,7 @@ constexpr Duration kUnusedLaneTime = 30s;
 // With fewer that have requests in flight, gathering saves next to nothing.
 constexpr size_t kSessionsToGather = 4;
 // A beat saves wake-ups. To save packets too, a link must skip most beats.
-constexpr int kBeatsInAGap = 8;
+const int kBeatsInAGap = getenv("K_GAP") ? atoi(getenv("K_GAP")) : 8;
 
 void AddCounters(const client::Counters& part, client::Counters& sum) {
   sum.redirects += part.redirects;

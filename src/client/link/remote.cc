@@ -129,6 +129,8 @@ Pipeline& Remote::PickLeastStuck() {
 
 Duration Remote::Gap() const {
   if (!all_.settings().carries_many || is_home_) return {};
+  static const bool kNoQueueGap = getenv("K_NOQGAP");
+  if (kNoQueueGap) return all_.least_gap();
   return std::max(all_.least_gap(),
                   GapBetweenPackets(all_.queueing().usual(), all_.current().size()));
 }

@@ -183,7 +183,8 @@ void ShardThread::Turn() {
   if (!stays_awake && next_flush != Instant::max()) link_tick_.Set(next_flush);
   const Instant wake_at =
       stays_awake ? Instant{} : std::min(shard_.NextDeadline(), clients_.input_queue().ReadyAt());
-  const Duration beat = std::max(clients_.beat().length(), gateway_needs_.beat);
+  static const bool kNoRest = getenv("K_NOREST");
+  const Duration beat = kNoRest ? 0ns : std::max(clients_.beat().length(), gateway_needs_.beat);
   loop_.RestUntil(std::min(wake_at, loop_.woke_at() + beat));
   const bool found_input = loop_.Poll(std::min(wake_at, gateway_needs_.wake_at),
                                       std::max(Scheduler::kTurnBudget, gateway_needs_.input_time));
@@ -219,7 +220,8 @@ void ShardThread::SendAll() {
   mesh_.Flush(LinkTicks(shard_, clients_.input_queue()));
   clients_.Flush(shard_.scheduler().GathersOutput());
   if (gateway_ == nullptr) return;
-  gateway_->NoteHost(/*has_backlog=*/clients_.HasBacklog());
+  static const bool kNoHost = getenv("K_NOHOST");
+  if (!kNoHost) gateway_->NoteHost(/*has_backlog=*/clients_.HasBacklog());
   gateway_needs_ = gateway_->FinishTurn();
 }
 
