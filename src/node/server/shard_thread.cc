@@ -184,7 +184,9 @@ void ShardThread::Turn() {
   const Instant wake_at =
       stays_awake ? Instant{} : std::min(shard_.NextDeadline(), clients_.input_queue().ReadyAt());
   static const bool kNoRest = getenv("K_NOREST");
-  const Duration beat = kNoRest ? 0ns : std::max(clients_.beat().length(), gateway_needs_.beat);
+  static const Duration kRest = 1us * (getenv("K_REST") ? atoi(getenv("K_REST")) : 0);
+  const Duration beat =
+      kNoRest ? 0ns : std::max({kRest, clients_.beat().length(), gateway_needs_.beat});
   loop_.RestUntil(std::min(wake_at, loop_.woke_at() + beat));
   const bool found_input = loop_.Poll(std::min(wake_at, gateway_needs_.wake_at),
                                       std::max(Scheduler::kTurnBudget, gateway_needs_.input_time));
