@@ -1,7 +1,9 @@
 """The gateway in a server. What it shares with the proxy is tested there."""
 
+import os
 import re
 import socket
+from pathlib import Path
 
 import pytest
 
@@ -34,6 +36,27 @@ def test_every_gateway_has_every_key_across_a_move_and_a_crash(cluster):
     cluster["s5"].kill()
     assert all(gateway.call("MGET", *KEYS) == KEYS for gateway in gateways)
     assert gateways[1].call("DBSIZE") == len(KEYS)
+
+
+@pytest.mark.parametrize("threads", [1, 2])
+def test_without_a_spare_core_the_shards_threads_run_it(new_cluster, threads):
+    cluster = new_cluster(servers=0, init=False, threads=threads, disks=False, gateways=True)
+    usable = os.sched_getaffinity(0)
+    try:
+        for index in range(4):
+            os.sched_setaffinity(0, (sorted(usable) * 8)[index * threads :][:threads])
+            cluster.add_server()
+    finally:
+        os.sched_setaffinity(0, usable)
+    cluster.init()
+    clients = [cluster.connect_gateway("s1") for _ in range(threads)]
+    fill(clients[0])
+    names = [path.read_text() for path in Path(f"/proc/{cluster['s1'].pid}/task").glob("*/comm")]
+    assert "shard-0\n" in names and "gateway\n" not in names
+    cluster["s4"].kill()
+    assert all(client.call("MGET", *KEYS) == KEYS for client in clients)
+    assert f"connected_clients:{threads}" in clients[0].call("INFO", "clients")
+    assert metric(cluster, "s1", "gimbal_gateway_connections") == threads
 
 
 def test_it_shows_one_node_at_the_address_that_is_announced(new_cluster):

@@ -75,9 +75,10 @@ class Causes:
             return "generator"
         host, _, port = late.server.rpartition(":")
         if port == self._gateway_port:
-            if strain := self._strain(host, "gateway", late):
+            role = "gateway" if self._watch.has_gateway_threads(host) else "server"
+            if strain := self._strain(host, role, late):
                 return f"gateway {strain}"
-            if self._is_stalled(host, "gateway", late):
+            if self._is_stalled(host, role, late):
                 return "gateway stalled"
             if late.detour != "none":
                 return f"gateway {'silent' if late.detour == 'left' else 'hung up'}"

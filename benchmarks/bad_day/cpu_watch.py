@@ -133,6 +133,10 @@ class CpuWatch:
     def hosts(self) -> list[str]:
         return list(self._servers)
 
+    def has_gateway_threads(self, host: str) -> bool:
+        """Without a core to spare, the shards' threads do the gateway's work."""
+        return any(thread.role == "gateway" for thread in self._threads[host])
+
     def stolen_seconds(self, start: float, end: float, host: str | None = None) -> float:
         """The mean over that server's CPUs, or over all."""
         first, last = self._around(self._steal_times, start, end)

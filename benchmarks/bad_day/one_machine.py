@@ -91,7 +91,8 @@ class Stage:
 
     def _watch(self) -> CpuWatch:
         plan = self.plan
-        threads = plan.threads + bool(plan.gateway_port) if plan.system == "gimbal" else 1
+        has_gateway_thread = bool(plan.gateway_port) and not 0 < len(self._cpus[-1]) <= plan.threads
+        threads = plan.threads + has_gateway_thread if plan.system == "gimbal" else 1
         return CpuWatch({
             server.host: Watched(self._scratch / f"{plan.system}-{index}/server.pid",
                                  self._cpus[index], threads)

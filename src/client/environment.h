@@ -3,6 +3,7 @@
 // The client does no I/O and reads no real clock. All that it knows of the world comes through an
 // Environment: `net/reactor` in a program, and another in the simulator.
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -140,6 +141,8 @@ class Environment {
  protected:
   // Before the input is read, so that a reply which has arrived is never called late.
   void BeginInput() { polled_at_ = now(); }
+  // In place of that, if another loop has found none at that time.
+  void NoteNoInput(Instant at) { polled_at_ = std::max(polled_at_, at); }
   void RingAlarms();
 
  private:

@@ -40,9 +40,17 @@ class PeerStream final : public client::Stream {
 
 }  // namespace
 
-Network::Network(const Inside* inside, bool proves_the_secret)
-    : inside_(inside), proves_the_secret_(proves_the_secret) {
+Network::Network(EventLoop& loop, const Inside* inside, bool proves_the_secret)
+    : loop_(loop), inside_(inside), proves_the_secret_(proves_the_secret) {
   if (inside_ != nullptr) UseTls(kServersOwnTls, inside_->tls);
+  // So that replies are seen in every turn, however many clients wait to be read.
+  loop_.Watch(descriptor(), *this, {.read = true}, Priority::kUrgent);
+}
+
+void Network::Poll(Duration /*wait*/) {
+  if (std::exchange(has_news_, false) || NextTimeout() == Duration{}) return Reactor::Poll({});
+  NoteNoInput(loop_.woke_at());
+  Flush();
 }
 
 std::unique_ptr<client::Stream> Network::NewStream(client::Stream::Listener& listener) {
@@ -73,15 +81,11 @@ bool Network::LookUpAhead(const std::string& host) {
 
 SocketLane::SocketLane(EventLoop& loop, client::Options options, const Inside* inside,
                        bool proves_the_secret)
-    : loop_(loop),
-      network_(inside, proves_the_secret),
-      cluster_(std::move(options), static_cast<client::Environment&>(network_)) {
-  loop_.Watch(network_.descriptor(), *this, {.read = true});
-}
+    : network_(loop, inside, proves_the_secret),
+      cluster_(std::move(options), static_cast<client::Environment&>(network_)) {}
 
 void SocketLane::Poll() {
   if (NextTimeout() > Duration{} && cluster_.unfinished() == 0) return;
-  has_news_ = false;
   const uint64_t cluster_changes = cluster_.counters().cluster_changes;
   cluster_.Poll();
   if (cluster_.counters().cluster_changes != cluster_changes) {

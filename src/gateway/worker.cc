@@ -69,7 +69,12 @@ Worker::~Worker() { Stop(); }
 void Worker::Start() {
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "gateway");
-    while (!stopping_) Turn();
+    while (!stopping_) {
+      const Needs needs = FinishTurn();
+      // The lanes' alarms wait too, or each link's gap would end in a wake-up of its own.
+      if (needs.wake_at != Instant{}) loop_.RestUntil(loop_.woke_at() + needs.beat);
+      loop_.Poll(needs.wake_at, needs.input_time);
+    }
   });
 }
 
@@ -80,7 +85,7 @@ void Worker::Stop() {
 }
 
 // The requests of all connections that are read in one turn leave together, one message a server.
-void Worker::Turn() {
+Worker::Needs Worker::FinishTurn() {
   const Instant began = loop_.Now();
   services_.unread.Serve(loop_.woke_at());
   PollLanes();
@@ -99,14 +104,10 @@ void Worker::Turn() {
   Duration sleep = leave_by_ || services_.handover ? kDrainInterval : Pauses::kInterval;
   for (const SocketLane* lane : socket_lanes_) sleep = std::min(sleep, lane->NextTimeout());
   const Instant now = loop_.Now();
-  // Input gets as much time as replies took, or large replies would starve it.
   const Instant wake_at = std::min({now + sleep, services_.unread.ReadyAt(), spread_at_});
-  const bool has_work =
-      !services_.woken.empty() || !sessions_.costly.empty() || wake_at == Instant{};
+  const bool has_work = !services_.woken.empty() || !sessions_.costly.empty();
   FollowCpuWait(now);
-  // The lanes' alarms wait too, or each link's gap would end in a wake-up of its own.
-  if (!has_work) loop_.RestUntil(loop_.woke_at() + beat_.length());
-  loop_.Poll(has_work ? Instant{} : wake_at, std::max(kInputTimeMin, now - began));
+  return {has_work ? Instant{} : wake_at, beat_.length(), std::max(kInputTimeMin, now - began)};
 }
 
 void Worker::FollowCpuWait(Instant now) {

@@ -29,7 +29,7 @@ namespace gimbal::gateway {
 
 // One of a gateway's threads: some of the clients' connections, and its lanes to the cluster.
 // Workers share only the budget of memory and a SharedNodeState. The public calls are for other
-// threads.
+// threads, unless they say otherwise.
 //
 // To its clients it is a cluster of one node, which owns every slot.
 class Worker final : private NodeView {
@@ -42,6 +42,9 @@ class Worker final : private NodeView {
     Users users;
     bool scripts_are_off = false;
     size_t workers = 1;
+    // Then each is the guest of a shard's thread, and has none of its own. Two threads on one CPU
+    // would wait for each other's time slices. See journal/one-loop-for-gateway-and-shard.md.
+    bool are_guests = false;
     // Each worker is assured of one of this many parts of the memory for clients.
     size_t memory_shares = 1;
     // Nothing in a proxy, all of whose lanes have the login in `cluster`.
@@ -85,8 +88,21 @@ class Worker final : private NodeView {
   // Returns when its thread has ended.
   void Stop();
 
+  // What it needs of its thread before the next FinishTurn().
+  struct Needs {
+    // Instant{} if it has work now.
+    Instant wake_at = Instant::max();
+    // See Beat.
+    Duration beat{};
+    // Input gets as much time as replies took, or large replies would starve it.
+    Duration input_time{};
+  };
+  // These are for the thread that runs it, which must poll that loop between any two turns.
+  const std::shared_ptr<EventLoop>& loop() const { return shared_loop_; }
+  Needs FinishTurn();
+  void NoteHost(bool has_backlog) { services_.unread.NoteHost(has_backlog); }
+
  private:
-  void Turn();
   std::shared_ptr<Lane> OpenLane(const Lane::Key& key);
   void PollLanes();
   void FollowCpuWait(Instant now);
@@ -123,7 +139,8 @@ class Worker final : private NodeView {
   const ClusterMap map_;
   const SystemClock clock_;
   const Instant started_at_ = clock_.Now();
-  EventLoop loop_;
+  const std::shared_ptr<EventLoop> shared_loop_ = std::make_shared<EventLoop>();
+  EventLoop& loop_ = *shared_loop_;
   Commands commands_;
   ClientMemory memory_;
   std::vector<SocketLane*> socket_lanes_;

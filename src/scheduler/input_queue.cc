@@ -149,7 +149,8 @@ double InputQueue::WeightOf(Line line, Instant now) {
   const auto [least, most] = kWeights[line];
   // Reading a large write takes as much of the link as serving it, so refusals only get the rest.
   if (line == kShed && link_.IsLimited()) return least;
-  return std::clamp(least * std::exp2(Seconds(overdue) / Seconds(kDoublingTime)), least, most);
+  return std::clamp(least * std::exp2(Seconds(overdue) / Seconds(kDoublingTime)),
+                    std::max(least, line == kPipelines ? pipelines_weight_min_ : 0), most);
 }
 
 std::optional<InputQueue::Line> InputQueue::NextLine(bool has_read_at_once, Instant now) {

@@ -78,6 +78,14 @@ class InputQueue {
 
   explicit InputQueue(const Clock& clock) : clock_(clock) {}
 
+  // For a gateway in a shard's thread, before each Serve(). Its pipelines yield to the shard's
+  // backlog, which is work that some gateway has begun. Otherwise they get half of the time: nearly
+  // every such turn has a short request, and a client that had fallen behind would never catch up.
+  void NoteHost(bool has_backlog) {
+    has_read_at_once_ |= has_backlog;
+    pipelines_weight_min_ = has_backlog ? 0 : 1;
+  }
+
   // If not, the caller reads at once and calls NoteReadAtOnce().
   bool MustQueue(WorkClass work, Instant now) const {
     return overloaded_ || link_.IsLimited() || work == WorkClass::kBatch ||
@@ -130,6 +138,7 @@ class InputQueue {
   size_t size_ = 0;
   uint64_t added_ = 0;
 
+  double pipelines_weight_min_ = 0;
   bool overloaded_ = false;
   Instant overload_counted_at_;
   // Late reads less timely ones, within bounds, and since when that has been positive.

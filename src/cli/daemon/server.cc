@@ -80,7 +80,8 @@ Action Define(CLI::App& app) {
          "Where clients reach the gateway, such as a load balancer [--gateway-port on its host]")
       ->type_name("HOST:PORT");
   app.add_option("--gateway-threads", options->gateway.threads,
-                 "Fewer gather more keys into each packet [one for every two shards]")
+                 "Fewer gather more keys into each packet [one for every two shards; the shards' "
+                 "own if they leave no core]")
       ->check(CLI::Range(1, kThreadsMax));
   // Pinned shards do not queue for a CPU. Unpinned ones on 10 crowded CPUs queued for up to 18% of
   // a move, and pinned ones on 32 for none; pinning alone was not measured. It is off because only

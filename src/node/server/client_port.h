@@ -47,6 +47,8 @@ class ClientPort {
   bool CanResume() const {
     return !resumable_.empty() || !woken_.empty() || unread_.ReadyAt() == Instant{};
   }
+  // Some input could have run in this turn, but for the lack of time.
+  bool HasBacklog() const { return !resumable_.empty() || unread_.ReadyAt() == Instant{}; }
   // When the replies are due that the last Flush() kept back, as for Mesh::NextFlush().
   Instant NextFlush() const { return next_flush_; }
 

@@ -72,6 +72,7 @@ GatewayPort::GatewayPort(Worker::Setup setup, MemoryPool& pool, Handshaker& hand
   while (workers_.size() < setup.workers) {
     workers_.push_back(std::make_unique<Worker>(setup, workers_, pool));
   }
+  if (setup.are_guests) return;
   for (const auto& worker : workers_) worker->Start();
 }
 

@@ -27,6 +27,9 @@ class GatewayPort {
   GatewayPort(gateway::Worker::Setup setup, MemoryPool& pool, Handshaker& handshaker);
   ~GatewayPort();
 
+  // If they are guests, some thread must run each of them.
+  gateway::Worker& worker(size_t index) { return *workers_[index]; }
+
   // `listener` must be listening. A Unix socket gets no TLS.
   void AcceptFrom(Socket listener, bool is_unix);
   void SetUsers(const Users& users);

@@ -231,9 +231,10 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(const ServerOptions& optio
     auto bound = Socket::Bind(options.identity.Bound(options.gateway.port));
     if (!bound.ok()) return bound.status();
     server->gateway_ = std::make_unique<ServerGateway>(
-        options.gateway, *std::move(bound), info, options.identity.credentials,
+        options.gateway, spare, *std::move(bound), info, options.identity.credentials,
         *group->node_state(), spread, server->pool_, server->handshaker_);
     setups.front().on_map = std::bind_front(&ServerGateway::FollowMap, server->gateway_.get());
+    for (auto& setup : setups) setup.gateway = server->gateway_->GuestOf(setup.shard.index);
   }
   server->credentials_ = options.identity.credentials;
   server->host_ = info.AddressForClients().host;

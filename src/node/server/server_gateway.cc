@@ -13,12 +13,13 @@ namespace {
 // takes about half as much CPU time as the shards do.
 constexpr size_t kShardsPerThread = 2;
 
-gateway::Worker::Setup SetupFor(const GatewayFlags& flags, const ServerInfo& server,
-                                const Credentials& credentials, const SharedNodeState& node,
-                                std::shared_ptr<ClientSpread> shards, const MemoryPool& pool) {
-  const size_t threads = flags.threads != 0
-                             ? flags.threads
-                             : (server.shards + kShardsPerThread - 1) / kShardsPerThread;
+gateway::Worker::Setup SetupFor(const GatewayFlags& flags, bool are_guests,
+                                const ServerInfo& server, const Credentials& credentials,
+                                const SharedNodeState& node, std::shared_ptr<ClientSpread> shards,
+                                const MemoryPool& pool) {
+  const size_t usual_threads =
+      are_guests ? server.shards : (server.shards + kShardsPerThread - 1) / kShardsPerThread;
+  const size_t threads = flags.threads != 0 ? flags.threads : usual_threads;
   const ClientAddress own = server.AddressForClients();
   // Clients in cluster mode must not take it for the server's own node.
   gateway::Worker::Setup setup = GatewayPort::SetupFor({.id = ServerId{DrawIncarnation()},
@@ -42,6 +43,7 @@ gateway::Worker::Setup SetupFor(const GatewayFlags& flags, const ServerInfo& ser
   setup.shared->rate_limits = node.rate_limits;
   setup.shared->delay_notes = node.delay_notes;
   setup.memory_shares = 3 * threads;
+  setup.are_guests = are_guests;
   return setup;
 }
 
@@ -70,13 +72,15 @@ absl::Status GatewayFlags::Check(const Identity& identity, int ports_used) const
   return absl::OkStatus();
 }
 
-ServerGateway::ServerGateway(const GatewayFlags& flags, Socket bound, const ServerInfo& server,
-                             const Credentials& credentials, const SharedNodeState& node,
-                             std::shared_ptr<ClientSpread> shards, MemoryPool& pool,
-                             Handshaker& handshaker)
+ServerGateway::ServerGateway(const GatewayFlags& flags, SpareCore spare, Socket bound,
+                             const ServerInfo& server, const Credentials& credentials,
+                             const SharedNodeState& node, std::shared_ptr<ClientSpread> shards,
+                             MemoryPool& pool, Handshaker& handshaker)
     : server_(server),
       names_successors_(flags.announced || IsLoopback(server.gateway)),
-      port_(SetupFor(flags, server, credentials, node, std::move(shards), pool), pool, handshaker),
+      are_guests_(flags.threads == 0 && spare == SpareCore::kNone),
+      port_(SetupFor(flags, are_guests_, server, credentials, node, std::move(shards), pool), pool,
+            handshaker),
       bound_(std::move(bound)) {}
 
 void ServerGateway::FollowMap(const ClusterMap& map) {

@@ -70,6 +70,8 @@ ShardThread::ShardThread(Setup setup, MemoryPool& pool, Resolver& resolver, Bulk
                          Handshaker& handshaker)
     : coordinators_(std::move(setup.coordinators), resolver),
       resolver_(resolver),
+      gateway_(setup.gateway),
+      shared_loop_(gateway_ != nullptr ? gateway_->loop() : std::make_shared<EventLoop>()),
       mesh_(loop_, {setup.shard.server.id, setup.shard.index}, std::nullopt, *this,
             setup.credentials.ForPeers()),
       bulk_(loop_, relay, setup.shard.index),
@@ -171,7 +173,8 @@ void ShardThread::CloseDisk() {
 
 void ShardThread::Turn() {
   const bool had_queued = shard_.RunQueuedRequests();
-  const bool has_input = had_queued || mesh_.HasOwn() || clients_.CanResume();
+  const bool has_input =
+      had_queued || mesh_.HasOwn() || clients_.CanResume() || gateway_needs_.wake_at == Instant{};
   const Instant next_flush =
       std::min(mesh_.NextFlush(LinkTicks(shard_, clients_.input_queue())), clients_.NextFlush());
   const bool has_output = next_flush == Instant{};
@@ -180,8 +183,10 @@ void ShardThread::Turn() {
   if (!stays_awake && next_flush != Instant::max()) link_tick_.Set(next_flush);
   const Instant wake_at =
       stays_awake ? Instant{} : std::min(shard_.NextDeadline(), clients_.input_queue().ReadyAt());
-  loop_.RestUntil(std::min(wake_at, loop_.woke_at() + clients_.beat().length()));
-  const bool found_input = loop_.Poll(wake_at, Scheduler::kTurnBudget);
+  const Duration beat = std::max(clients_.beat().length(), gateway_needs_.beat);
+  loop_.RestUntil(std::min(wake_at, loop_.woke_at() + beat));
+  const bool found_input = loop_.Poll(std::min(wake_at, gateway_needs_.wake_at),
+                                      std::max(Scheduler::kTurnBudget, gateway_needs_.input_time));
   shard_.inbox().EndSleep();
   const bool idle = !found_input && !has_input && !shard_.inbox().HasMail();
   if (idle && stays_awake && !has_output && !shard_.scheduler().HasWork()) PauseBetweenPolls();
@@ -213,6 +218,9 @@ void ShardThread::NoteCpuWait(Duration total) {
 void ShardThread::SendAll() {
   mesh_.Flush(LinkTicks(shard_, clients_.input_queue()));
   clients_.Flush(shard_.scheduler().GathersOutput());
+  if (gateway_ == nullptr) return;
+  gateway_->NoteHost(/*has_backlog=*/clients_.HasBacklog());
+  gateway_needs_ = gateway_->FinishTurn();
 }
 
 void ShardThread::OnMessage(NodeId from, const Message& message) {

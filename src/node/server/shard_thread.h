@@ -9,6 +9,7 @@
 #include <thread>
 #include <vector>
 
+#include "gateway/worker.h"
 #include "io/loop/alarm.h"
 #include "io/net/resolver.h"
 #include "io/peer/mesh.h"
@@ -41,6 +42,8 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
     std::function<bool(const absl::Status&)> await_all;
     // May be null. It is called on the shard's thread, with each new map.
     std::function<void(const ClusterMap&)> on_map;
+    // May be null. It shares the shard's loop and turns, and must last until the thread has ended.
+    gateway::Worker* gateway = nullptr;
   };
 
   // Returns when the folder is loaded. The shard runs on the calling thread's CPUs.
@@ -92,7 +95,10 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
   CoordinatorDirectory coordinators_;
   Resolver& resolver_;
   SystemClock clock_;
-  EventLoop loop_;
+  gateway::Worker* const gateway_;
+  gateway::Worker::Needs gateway_needs_;
+  const std::shared_ptr<EventLoop> shared_loop_;
+  EventLoop& loop_ = *shared_loop_;
   Alarm link_tick_{loop_};
   Mesh mesh_;
   BulkPort bulk_;
