@@ -251,7 +251,9 @@ bool Session::IsRefusedForItsRate(const Route& route, Reply& reply) {
 void Session::ChooseHaste(Call& write) {
   ++writes_;
   const bool is_pipelined = !client_.multiplexed && !in_flight_.IsIdle();
-  write.can_wait = pace_.NoteWrite(received_at_) && !is_pipelined;
+  static const bool kWait = getenv("K_WAIT");
+  write.can_wait =
+      (pace_.NoteWrite(received_at_) && !is_pipelined) || (kWait && client_.multiplexed);
   if (write.can_wait && !client_.multiplexed) unhurried_slot_ = write.route.slot;
 }
 

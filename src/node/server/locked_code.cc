@@ -3,6 +3,9 @@
 #include <link.h>
 #include <sys/mman.h>
 
+#include <cstdint>
+#include <cstdlib>
+#include <cstring>
 #include <span>
 
 namespace gimbal {
@@ -15,6 +18,18 @@ int LockSegments(dl_phdr_info* object, size_t /*size*/, void* all_locked) {
     if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) != 0) continue;
     // NOLINTNEXTLINE(performance-no-int-to-ptr): the loader gives addresses as numbers.
     const auto* start = reinterpret_cast<const void*>(object->dlpi_addr + segment.p_vaddr);
+    if (is_program && (segment.p_flags & PF_X) && getenv("K_TEXT")) {
+      constexpr uintptr_t kHuge = 2 << 20;
+      const uintptr_t from = (uintptr_t(start) + kHuge - 1) & ~(kHuge - 1);
+      const size_t size = ((uintptr_t(start) + segment.p_memsz) & ~(kHuge - 1)) - from;
+      void* room =
+          mmap(nullptr, size + kHuge, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+      void* copy = (void*)((uintptr_t(room) + kHuge - 1) & ~(kHuge - 1));
+      madvise(copy, size, MADV_HUGEPAGE);
+      memcpy(copy, (void*)from, size);
+      mprotect(copy, size, PROT_READ | PROT_EXEC);
+      mremap(copy, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, (void*)from);
+    }
     if (mlock2(start, segment.p_memsz, is_program ? 0 : MLOCK_ONFAULT) != 0) {
       *static_cast<bool*>(all_locked) = false;
     }

@@ -219,7 +219,8 @@ void ShardThread::SendAll() {
   mesh_.Flush(LinkTicks(shard_, clients_.input_queue()));
   clients_.Flush(shard_.scheduler().GathersOutput());
   if (gateway_ == nullptr) return;
-  gateway_->NoteHost(/*has_backlog=*/clients_.HasBacklog());
+  static const bool kNoHost = getenv("K_NOHOST");
+  if (!kNoHost) gateway_->NoteHost(/*has_backlog=*/clients_.HasBacklog());
   gateway_needs_ = gateway_->FinishTurn();
 }
 
