@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -147,6 +148,18 @@ void ShardThread::Run(uint16_t index, const std::shared_ptr<Witness>& witness) {
        .run_slice = [this] { bulk_.Work(*this, shard_.store(), clock_); },
        .is_bulk = [] { return true; }});
   shard_.inbox().Open([this] { loop_.Post([] {}); });
+  if (getenv("K_SLICE") || getenv("K_BATCH")) {
+    struct {
+      uint32_t size, policy;
+      uint64_t flags;
+      int32_t nice;
+      uint32_t priority;
+      uint64_t runtime, deadline, period;
+    } attr{48, getenv("K_BATCH") ? 3U : 0U,
+           0,  0,
+           0,  getenv("K_SLICE") ? 1000 * uint64_t(atoi(getenv("K_SLICE"))) : 0};
+    syscall(SYS_sched_setattr, 0, &attr, 0);
+  }
   const CpuWaitClock waits;
   while (!stopping_) {
     bulk_.FollowRelay(shard_.scheduler().IsCrowded());
@@ -183,7 +196,8 @@ void ShardThread::Turn() {
   if (!stays_awake && next_flush != Instant::max()) link_tick_.Set(next_flush);
   const Instant wake_at =
       stays_awake ? Instant{} : std::min(shard_.NextDeadline(), clients_.input_queue().ReadyAt());
-  const Duration beat = std::max(clients_.beat().length(), gateway_needs_.beat);
+  static const Duration kRest = 1us * (getenv("K_REST") ? atoi(getenv("K_REST")) : 0);
+  const Duration beat = std::max({clients_.beat().length(), gateway_needs_.beat, kRest});
   loop_.RestUntil(std::min(wake_at, loop_.woke_at() + beat));
   const bool found_input = loop_.Poll(std::min(wake_at, gateway_needs_.wake_at),
                                       std::max(Scheduler::kTurnBudget, gateway_needs_.input_time));
