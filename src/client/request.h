@@ -157,6 +157,7 @@ struct Request {
     // was lost after the second.
     Instant attempt_expires_at;
     Instant settled_at;
+    mutable std::string why;
     int redirects = 0;
     int retries = 0;
     int times_late = 0;

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "scheduler/scheduler.h"
 
+#include "base/x.h"
 namespace gimbal {
 namespace {
 
@@ -111,14 +112,14 @@ void InputQueue::EndTurn() {
   if (!turn) return;
   const Instant now = clock_.Now();
   Charge(turn->line, now - turn->began, turn->weight);
-  if (turn->line == kBatches) Rest(std::min(now - turn->began, kChargeMax), turn->weight, now);
+  if (turn->line == kBatches || (X("rest") && turn->line == kPipelines)) Rest(std::min(now - turn->began, kChargeMax), turn->weight, now);
 }
 
 void InputQueue::Rest(Duration worked, double weight, Instant now) {
   const Duration passed = now - std::exchange(duty_raised_at_, now);
   batch_duty_ =
       std::min(batch_duty_ * std::exp2(Seconds(passed) / Seconds(kDutyDoublingTime)), 1.0);
-  const double duty = std::max(batch_duty_, weight);
+  const double duty = std::max(batch_duty_, X("rest") && weight <= 0.125 ? 1.0 / 32 : weight);
   if (duty < 1) rest_ends_at_ = now + std::chrono::duration_cast<Duration>(worked / duty - worked);
 }
 
@@ -132,7 +133,7 @@ Instant InputQueue::ReadyAt() const {
 Instant InputQueue::ReadyAt(Line line) const {
   const Waiting& waiting = waiting_[ClassOf(line)];
   if (waiting.by_age.empty()) return Instant::max();
-  const Instant rested = line == kBatches ? rest_ends_at_ : Instant{};
+  const Instant rested = line == kBatches || (X("rest") && line == kPipelines) ? rest_ends_at_ : Instant{};
   if (!link_.IsLimited()) return rested;
   if (line != kShed) return std::max(rested, link_.ServesAt());
   return std::max(waiting.by_age.begin()->first + kRefusedAfter, link_.RefusesAt());

@@ -10,6 +10,7 @@
 #include "client/link/remote.h"
 #include "client/resp_writer.h"
 
+#include "base/x.h"
 namespace gimbal::client {
 namespace {
 
@@ -221,7 +222,7 @@ bool Pipeline::Release() {
                                              .held_bytes = gathered_.size(),
                                              .holds_a_read = holds_a_read_},
                                             remote_.all().queueing().usual(), gap);
-  if (settings_.gathers && now < until) {
+  if (settings_.gathers && now < until && !X("nowin")) {
     window_opens_.SetNoLaterThan(until);
     return false;
   }

@@ -16,6 +16,7 @@
 #include "client/buffers.h"
 #include "io/system_clock.h"
 
+#include "base/x.h"
 namespace gimbal::client {
 namespace {
 
@@ -131,6 +132,8 @@ bool SocketStream::Connect() {
   socket_ = socket(address->storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (socket_ < 0) return false;
   SetOption(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
+  if (X("cubic")) setsockopt(socket_, IPPROTO_TCP, TCP_CONGESTION, "cubic", 5);
+  if (X("rto") && target_.is_timed) SetOption(socket_, IPPROTO_TCP, 45, 8000);
   SetOption(socket_, IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedMsMax);
   SetOption(socket_, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveSeconds);
   SetOption(socket_, IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveSeconds);

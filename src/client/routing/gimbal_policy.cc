@@ -12,6 +12,7 @@
 #include "client/routing/hedging.h"
 #include "client/routing/naming_policy.h"
 
+#include "base/x.h"
 namespace gimbal::client {
 namespace {
 
@@ -189,6 +190,15 @@ class GimbalPolicy final : public NamingPolicy {
 
   // Whether a read that is still awaited elsewhere should go to `other` too.
   bool MayAlsoAsk(const Request& read, Remote& other) {
+    std::string& why = read.progress.why;
+    const Instant at = environment().polled_at();
+    if (why.empty()) why = std::string(read.awaited[0]->is_near() ? "N" : "F") + (read.awaited[0]->speed().Silence(at) < (at - read.began) / 2 ? "h" : "s");
+    char c = '+';
+    const bool may = MayAlsoAsk(read, other, c);
+    if (why.size() < 4) why += may ? '+' : c;
+    return may;
+  }
+  bool MayAlsoAsk(const Request& read, Remote& other, char& c) {
     const Duration expected = Expected(other);
     const auto is_slower = [&](Remote* asked) {
       return IsSlow(*asked) && Expected(*asked) > 2 * expected;
@@ -203,10 +213,12 @@ class GimbalPolicy final : public NamingPolicy {
     if (std::ranges::all_of(read.awaited, seems_gone)) return true;
     const bool leaves = std::ranges::all_of(read.awaited, is_slower);
     // More reads would only lengthen the queue of one that is late itself.
-    if (!leaves && expected > Usual()) return false;
-    if (budget_.IsSpent()) return false;
+    if (!leaves && expected > Usual()) return c = 'x', false;
+    if (X("free") && expected <= Usual()) return true;
+    if (budget_.IsSpent()) return c = 'b', false;
     if (leaves && IsStranded(read, other)) return true;
-    if (AreManyServersLate(other.all(), read.began)) return false;
+    if (AreManyServersLate(other.all(), read.began)) return c = 'm', false;
+    c = 'c';
     return leaves ? budget_.TakeForEvacuation() : budget_.TakeForHedge();
   }
 

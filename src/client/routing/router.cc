@@ -1,6 +1,7 @@
 #include "client/routing/router.h"
 
 #include <cxxabi.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -16,6 +17,7 @@
 #include "client/resp_writer.h"
 #include "client/routing/copy_chooser.h"
 
+#include "base/x.h"
 namespace gimbal::client {
 namespace {
 
@@ -384,6 +386,15 @@ void Router::RethrowAny() {
 void Router::Finish(Request& request, Result result) {
   request.alarm.Cancel();
   request.progress.finished = true;
+  if (const Duration took = environment_.now() - request.began; request.IsRead() && took >= 10ms && policy_->budget() && getenv("XT")) {
+    static FILE* file = fopen((std::string(getenv("XT")) + "/" + std::to_string(getpid())).c_str(), "w");
+    static thread_local Instant last;
+    if (file && request.began - last > 100us) {
+      fprintf(file, "%.3f %s%s:%s%s%s\n", environment_.wall_now() / 1e3, options_.carries_many ? "G" : "", options_.zone == "c" ? "c" : "a", request.progress.why.c_str(), request.progress.retries || request.progress.redirects ? "R" : "", took > 40ms ? "!" : "");
+      fflush(file);
+    }
+    last = request.began;
+  }
   if (request.IsWrite()) {
     const bool in_doubt = request.IsInDoubt();
     const bool failed = result.outcome == Outcome::kRefused || result.outcome == Outcome::kTimedOut;

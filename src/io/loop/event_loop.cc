@@ -2,6 +2,9 @@
 
 #include <absl/container/inlined_vector.h>
 #include <poll.h>
+#include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 
@@ -9,6 +12,7 @@
 
 #include "base/check.h"
 
+#include "base/x.h"
 namespace gimbal {
 namespace {
 
@@ -69,6 +73,25 @@ void EventLoop::Forget(int fd) {
 }
 
 bool EventLoop::Poll(Instant deadline, Duration run_for) {
+  if (X("slice") || X("yield")) {
+    static thread_local Instant checked;
+    if (checked == Instant{} && X("slice")) {
+      struct { uint32_t s, p; uint64_t f; int32_t n; uint32_t pr; uint64_t r, d, pe; } a{48, 0, 0, 0, 0, X("slice5") ? 500000u : 200000u, 0, 0};
+      syscall(SYS_sched_setattr, 0, &a, 0);
+    }
+    const Instant now = Now();
+    if (X("yield")) {
+      static thread_local Duration ran;
+      static thread_local Instant last;
+      ran = woke_at_ - last > 30us ? now - woke_at_ : ran + (now - last);
+      if (ran > 200us) sched_yield(), ran = {};
+      checked = last = Now();
+    } else if (now - checked > 100us) {
+      checked = now;
+      timespec t;
+      clock_gettime(CLOCK_THREAD_CPUTIME_ID, &t);
+    }
+  }
   if (Behind()) {
     ServeUrgentOutOfTurn();
   } else {
