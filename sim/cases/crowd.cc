@@ -185,12 +185,40 @@ Tally RunFailoverInZones(World& world, CrowdShape shape) {
   return tally;
 }
 
+// Each client must leave the zone after its first auction there, though some server elsewhere is
+// always a little late; and must go back once the zone answers.
+Tally RunSilentZone(World& world, CrowdShape shape) {
+  constexpr double kLoad = 0.4;
+  Crowd crowd(world, shape);
+  crowd.Run("before", kLoad, 200ms);
+  for (size_t i = 0; i < shape.servers; i += QueueingServers::kZones) crowd.servers().PowerOff(i);
+  const Crowd::Phase& silent = crowd.Run("a zone is silent", kLoad, 400ms);
+  for (size_t i = 0; i < shape.servers; i += QueueingServers::kZones) crowd.servers().Resume(i);
+  crowd.Run("it answers again", kLoad, 1200ms);
+  const Crowd::Phase& after = crowd.Run("after", kLoad, 200ms);
+  const Tally tally = crowd.Drain();
+  Expect(silent.Late() < 0.01, "the zone made {:.1f}% of auctions late", 100 * silent.Late());
+  Expect(!shape.reads_in_zones || after.served.reads_across_zones < after.served.reads / 20,
+         "reads have not gone back to their zone");
+  return tally;
+}
+
 }  // namespace
 
 std::vector<Case> Crowds() {
   return {{"story/a-crowd-lets-an-overload-end",
            [](World& w) {
              return RunSurge(w, {500, 6}, 2);
+           },
+           300},
+          {"story/a-crowd-leaves-a-silent-zone",
+           [](World& w) {
+             return RunSilentZone(w, {200, 60});
+           },
+           300},
+          {"story/a-crowd-leaves-its-own-silent-zone",
+           [](World& w) {
+             return RunSilentZone(w, {200, 60, true});
            },
            300},
           {"crowd/surge",

@@ -36,6 +36,11 @@ class QueueingServers {
 
   // It goes silent, as a machine does that loses its power.
   void PowerOff(size_t server) { servers_[server].is_off = true; }
+  // It goes on with all that it was sent meanwhile.
+  void Resume(size_t server) {
+    servers_[server].is_off = false;
+    ServeNext(servers_[server]);
+  }
   // The map gives its places to others.
   void Replace(size_t server);
 

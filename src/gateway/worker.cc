@@ -95,7 +95,7 @@ Worker::Needs Worker::FinishTurn() {
   if (began >= drain_at_) DrainConnections();
   RunOneCostlyCommand();
   FinishConnectionsTurns();
-  services_.unread.EndTurn();
+  services_.unread.EndTurn(/*shares_its_cpu=*/false);
   if (const uint64_t late = sessions_.traffic.late; late != late_noted_) {
     commands_.shared().delay_notes->NoteGivenUp(late - std::exchange(late_noted_, late));
   }

@@ -32,7 +32,7 @@ constexpr Duration kDoublingTime = 100ms;
 // A stream that is always seconds ahead must not keep others waiting for as long.
 constexpr Duration kAgeWhenAddedMax = 1300ms;
 
-// A short request that has waited for the first of these cuts the batch jobs' duty, but only once
+// A short request that has waited for the first of these cuts the jobs' duty, but only once
 // for each stall. They can bear about a dozen cuts a second.
 constexpr Duration kDisturbingDelay = 1500us;
 constexpr Duration kCutInterval = 10ms;
@@ -56,7 +56,7 @@ void InputQueue::NoteReadAtOnce(WorkClass work, Instant arrived, Instant now) {
   expects_short_until_ = now + kShortRequestsMemory;
   if (now - arrived >= kDisturbingDelay && now >= duty_cut_at_ + kCutInterval) {
     duty_cut_at_ = now;
-    batch_duty_ = std::max(batch_duty_ * kDutyCut, kWeights[kBatches].least);
+    duty_ = std::max(duty_ * kDutyCut, kWeights[kBatches].least);
   }
   if (lateness_ == 0) late_since_ = now;
   lateness_ = std::clamp(lateness_ + (now - arrived >= kStandingDelay ? 1 : -1), 0, kLatenessMax);
@@ -94,7 +94,7 @@ void InputQueue::Serve(Instant turn_began) {
   if (!has_read_at_once && WaitingIn(kRanked).in_order.empty()) overloaded_ = false;
   if (size_ == 0) return;
   const Instant now = clock_.Now();
-  if (now >= rest_ends_at_) rest_ends_at_ = {};
+  for (Instant& end : rests_end_at_) end = now >= end ? Instant{} : end;
   if (overloaded_) {
     counts_.overloaded_time += now - std::exchange(overload_counted_at_, now);
     expects_short_until_ = now + kShortRequestsMemory;
@@ -106,20 +106,23 @@ void InputQueue::Serve(Instant turn_began) {
   Read(*line, now);
 }
 
-void InputQueue::EndTurn() {
+void InputQueue::EndTurn(bool shares_its_cpu) {
   const std::optional<Turn> turn = std::exchange(turn_, std::nullopt);
   if (!turn) return;
   const Instant now = clock_.Now();
   Charge(turn->line, now - turn->began, turn->weight);
-  if (turn->line == kBatches) Rest(std::min(now - turn->began, kChargeMax), turn->weight, now);
+  // In an overload the weights divide the time, and nothing is left over for a rest to give away.
+  if (turn->line == kBatches || (turn->line == kPipelines && shares_its_cpu && !overloaded_))
+    Rest(turn->line, std::min(now - turn->began, kChargeMax), turn->weight, now);
 }
 
-void InputQueue::Rest(Duration worked, double weight, Instant now) {
+void InputQueue::Rest(Line line, Duration worked, double weight, Instant now) {
   const Duration passed = now - std::exchange(duty_raised_at_, now);
-  batch_duty_ =
-      std::min(batch_duty_ * std::exp2(Seconds(passed) / Seconds(kDutyDoublingTime)), 1.0);
-  const double duty = std::max(batch_duty_, weight);
-  if (duty < 1) rest_ends_at_ = now + std::chrono::duration_cast<Duration>(worked / duty - worked);
+  duty_ =
+      std::min(duty_ * std::exp2(Seconds(passed) / Seconds(kDutyDoublingTime)), 1.0);
+  // Input that is overdue rests less.
+  const double duty = std::max(duty_, kWeights[kBatches].least * weight / kWeights[line].least);
+  if (duty < 1) rests_end_at_[line] = now + std::chrono::duration_cast<Duration>(worked / duty - worked);
 }
 
 Instant InputQueue::ReadyAt() const {
@@ -132,7 +135,7 @@ Instant InputQueue::ReadyAt() const {
 Instant InputQueue::ReadyAt(Line line) const {
   const Waiting& waiting = waiting_[ClassOf(line)];
   if (waiting.by_age.empty()) return Instant::max();
-  const Instant rested = line == kBatches ? rest_ends_at_ : Instant{};
+  const Instant rested = rests_end_at_[line];
   if (!link_.IsLimited()) return rested;
   if (line != kShed) return std::max(rested, link_.ServesAt());
   return std::max(waiting.by_age.begin()->first + kRefusedAfter, link_.RefusesAt());

@@ -23,7 +23,8 @@ inline constexpr std::array kWorkClassNames{"short", "pipelined", "batch"};
 // - Deep pipelines and batch jobs are read in the turns that have no short requests. Otherwise each
 //   of the two classes gets a small share of the time, however many connections it has.
 // - A thread that shares its CPU has less time to spare than it seems to. So batch jobs also rest
-//   between reads, for as long as it takes to keep short requests from waiting.
+//   between reads, for as long as it takes to keep short requests from waiting. So do deep
+//   pipelines, but only while the thread is known to share its CPU.
 // - Once short requests have a standing queue the shard is overloaded, until none of them waits. It
 //   then reads them by their clients' rank, which is the same at every server, so that some clients
 //   get all their answers in time. The others share a little of the time, the oldest input first.
@@ -101,7 +102,7 @@ class InputQueue {
 
   // A turn calls the first after it has polled, and the second after it has sent its replies.
   void Serve(Instant turn_began);
-  void EndTurn();
+  void EndTurn(bool shares_its_cpu);
 
   // `put_off` is how long they were kept in this queue.
   void CountRequests(WorkClass work, uint64_t count, Duration put_off);
@@ -128,7 +129,7 @@ class InputQueue {
   Instant ReadyAt(Line line) const;
   double WeightOf(Line line, Instant now);
   std::optional<Line> NextLine(bool has_read_at_once, Instant now);
-  void Rest(Duration worked, double weight, Instant now);
+  void Rest(Line line, Duration worked, double weight, Instant now);
   void Charge(Line line, Duration took, double weight);
   void Read(Line line, Instant now);
 
@@ -147,12 +148,12 @@ class InputQueue {
   bool has_read_at_once_ = false;
   Instant expects_short_until_;
 
-  // The share of the time in which batch jobs do not rest.
-  double batch_duty_ = 1;
+  // The share of the time in which a line that rests may work.
+  double duty_ = 1;
   Instant duty_cut_at_;
   Instant duty_raised_at_;
-  // Instant{} unless they are resting.
-  Instant rest_ends_at_;
+  // Instant{} unless that line is resting.
+  std::array<Instant, kLines> rests_end_at_{};
 
   // The time that each line has had, divided by its weight. The line with the least goes next, and
   // one that had no input starts again from `virtual_now_`.

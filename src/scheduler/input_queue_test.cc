@@ -113,7 +113,7 @@ class Server final : Clock {
       }
     }
     queue_.Serve(began);
-    queue_.EndTurn();
+    queue_.EndTurn(shares_cpu_);
   }
 
   // A hang-up is served at once. Accepting costs at least as much as a read.
@@ -253,14 +253,14 @@ TEST(InputQueueTest, ABatchJobRestsIfItsWorkTakesTheCpuFromShortRequests) {
   EXPECT_GT(server.ShareOf(WorkClass::kBatch), 0.03);
 }
 
-// See journal/leaving-sockets-unread.md.
-TEST(InputQueueTest, KnownIssuePipelinesLeaveASharedCpuToShortRequests) {
+TEST(InputQueueTest, PipelinesLeaveASharedCpuToShortRequests) {
   Server server;
   server.AddJobs(WorkClass::kPipelined, 16);
   server.ShareTheCpu();
   const std::vector<Duration> latencies = server.Serve(Offer(0.1, 5s));
   const auto late = std::ranges::count_if(latencies, [](Duration one) { return one > 1ms; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, latencies.size() / 10), "");
+  EXPECT_LT(late, latencies.size() / 10);
+  EXPECT_GT(server.ShareOf(WorkClass::kPipelined), 0.03);
 }
 
 TEST(InputQueueTest, AnOverloadLeavesEachClassASmallShare) {

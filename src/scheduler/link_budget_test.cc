@@ -38,7 +38,7 @@ class ShardOnALink final : Clock {
       for (Client* client : std::exchange(ends_of_bursts_, {})) {
         queue_.Add(*client, work_, client->rank, client->unread.front());
       }
-      queue_.EndTurn();
+      queue_.EndTurn(/*shares_its_cpu=*/false);
       backlog_ = std::max(backlog_ - capacity * Seconds(kTurn), 0.0);
       tally_.longest_backlog = std::max(tally_.longest_backlog, Backlog());
       if (queue_.link().IsDue(now_)) Review();

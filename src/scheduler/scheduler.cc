@@ -169,6 +169,10 @@ bool Scheduler::IsPolling() const {
   return HasRequests() && !IsCpuContended();
 }
 
+bool Scheduler::SharesItsCpu() const {
+  return now_ < cpu_wait_noted_at_ + kWaitingHoldsFor && waiting_ > 1.0 / kCpuWaitShareDivisor;
+}
+
 bool Scheduler::WantsCpuWait() const {
   return busy_poll_ != BusyPoll::kOn && HasRequests() &&
          now_ >= cpu_wait_noted_at_ + kCpuWaitInterval;

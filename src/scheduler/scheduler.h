@@ -93,6 +93,8 @@ class Scheduler {
   bool IsCpuContended() const { return now_ < contended_until_; }
   // The thread has lately waited for its CPU even though it did not poll, so no core is spare.
   bool IsCrowded() const { return now_ < crowded_until_; }
+  // The same of the last few intervals only, and whether or not it may poll.
+  bool SharesItsCpu() const;
 
   // The share of the last few milliseconds that went on foregrounds, from 0 to 1.
   double load() const { return load_; }

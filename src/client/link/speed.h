@@ -20,6 +20,10 @@ class Speed {
   Duration Queueing(Duration round_trip) const { return round_trip - std::min(least_, round_trip); }
   Duration LatestQueueing() const { return Queueing(latest_); }
   bool AnsweredSince(Instant when) const { return answered_at_ >= when; }
+  // It is silent for so long, or has queued its latest answer for so long, if that came `since`.
+  bool IsLate(Duration by, Instant since, Instant now) const {
+    return Silence(now) >= by || (AnsweredSince(since) && LatestQueueing() >= by);
+  }
   // It has lately answered as late as an overloaded server does for the clients that it puts off.
   bool PutsOff(Instant now) const { return now < put_off_at_ + kPutOffMemory; }
   size_t reads_in_flight() const { return reads_in_flight_; }

@@ -11,6 +11,7 @@
 #include "client/routing/copy_chooser.h"
 #include "client/routing/hedging.h"
 #include "client/routing/naming_policy.h"
+#include "client/routing/silent_zone.h"
 
 namespace gimbal::client {
 namespace {
@@ -38,8 +39,7 @@ constexpr int kIntervalsToForgiveWithoutAPing = 4;
 constexpr Duration kTimelyQueueingMax = 5ms;
 // Overloaded servers leave the same clients unread, for about this long.
 constexpr Duration kSilenceMaxInOverload = 1200ms;
-// Leaves an auction the time for another attempt.
-constexpr Duration kStrandedAfter = 3ms;
+constexpr Duration kStrandedAfter = SilentZone::kSilence;
 
 class GimbalPolicy final : public NamingPolicy {
  public:
@@ -79,6 +79,7 @@ class GimbalPolicy final : public NamingPolicy {
     };
     const bool starts_afresh = std::ranges::none_of(route, is_awaited);
     if (request.is_large && !starts_afresh && AwaitsALiveServer(request, now)) return nullptr;
+    if (!starts_afresh && !getenv("XNOZONE")) SuspectZoneOf(request);
     const RouteMember* reader = BestReader(request, route, now);
     if (reader == nullptr) return nullptr;
     Remote* remote = reader->remote;
@@ -187,6 +188,14 @@ class GimbalPolicy final : public NamingPolicy {
     }
   }
 
+  void SuspectZoneOf(const Request& read) {
+    const Instant now = environment().polled_at();
+    Remote& asked = *read.awaited.back();
+    const Duration silence = asked.speed().Silence(now);
+    if (silence >= kStrandedAfter && !budget_.IsSpent() && !silent_zone_.Has(asked, now))
+      silent_zone_.Suspect(asked, now - silence, now);
+  }
+
   // Whether a read that is still awaited elsewhere should go to `other` too.
   bool MayAlsoAsk(const Request& read, Remote& other) {
     const Duration expected = Expected(other);
@@ -201,6 +210,12 @@ class GimbalPolicy final : public NamingPolicy {
              std::max(is_overload ? kSilenceMaxInOverload : kSilenceMax, 8 * expected);
     };
     if (std::ranges::all_of(read.awaited, seems_gone)) return true;
+    const auto is_in_the_silent_zone = [&](Remote* server) {
+      return silent_zone_.Has(*server, environment().polled_at());
+    };
+    // Leaving it adds to nobody's load, so it needs no credit.
+    if (is_in_the_silent_zone(&other)) return false;
+    if (std::ranges::all_of(read.awaited, is_in_the_silent_zone)) return true;
     const bool leaves = std::ranges::all_of(read.awaited, is_slower);
     // More reads would only lengthen the queue of one that is late itself.
     if (!leaves && expected > Usual()) return false;
@@ -220,9 +235,7 @@ class GimbalPolicy final : public NamingPolicy {
              !asked->speed().PutsOff(now);
     };
     const auto is_late_elsewhere = [&](Remote* server) {
-      const Speed& speed = server->speed();
-      const Duration delay = speed.AnsweredSince(read.began) ? speed.LatestQueueing() : 0ns;
-      return !server->FailsWith(first) && std::max(speed.Silence(now), delay) >= kStrandedAfter / 2;
+      return !server->FailsWith(first) && server->speed().IsLate(kStrandedAfter / 2, read.began, now);
     };
     return !other.FailsWith(first) && std::ranges::all_of(read.awaited, is_silent) &&
            std::ranges::none_of(other.all().current(), is_late_elsewhere);
@@ -301,7 +314,7 @@ class GimbalPolicy final : public NamingPolicy {
         &remote,
         {.server = remote.id(),
          .cost = CopyChooser::CostOf(expected, remote.speed().reads_in_flight(), usual),
-         .is_slow = CopyChooser::IsSlow(expected, usual),
+         .is_slow = CopyChooser::IsSlow(expected, usual) || silent_zone_.Has(remote, now),
          .is_near = remote.is_near(),
          .is_home = remote.is_home()}};
   }
@@ -342,6 +355,7 @@ class GimbalPolicy final : public NamingPolicy {
   Hedging hedging_;
   WriteTimer write_timer_;
   RepeatBudget budget_;
+  SilentZone silent_zone_;
   CopyChooser chooser_;
   Duration probe_interval_{};
   uint64_t choices_ = 0;

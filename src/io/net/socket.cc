@@ -24,8 +24,9 @@ namespace {
 constexpr int kListenBacklog = 65535;
 constexpr int kKeepAliveSeconds = 10;
 constexpr int kProbesPerSilence = 12;
-// TCP_RTO_MAX_MS, which older C libraries do not name.
+// TCP_RTO_MAX_MS and TCP_RTO_MIN_US, which older C libraries do not name.
 constexpr int kTcpRtoMaxMs = 44;
+constexpr int kTcpRtoMinUs = 45;
 constexpr rlim_t kDescriptorsExpectedMax = 131072;
 
 absl::Status LastError(std::string_view doing) {
@@ -191,6 +192,17 @@ void Socket::GiveUpAfter(Duration silence) {
 void Socket::LimitDeliveryTime(Duration limit) {
   SetOption(fd(), IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(limit / 1ms));
   ProbeWhenIdle(fd(), kKeepAliveSeconds);
+}
+
+Duration Socket::LeastResendTime() const {
+  int microseconds = 0;
+  socklen_t size = sizeof microseconds;
+  getsockopt(fd(), IPPROTO_TCP, kTcpRtoMinUs, &microseconds, &size);
+  return 1us * microseconds;
+}
+
+void Socket::SetLeastResendTime(Duration time) {
+  SetOption(fd(), IPPROTO_TCP, kTcpRtoMinUs, static_cast<int>(time / 1us));
 }
 
 void Socket::LimitUnsent(size_t bytes) {

@@ -53,6 +53,11 @@ class Socket {
   // The kernel ends the connection when output stays undelivered for this long, even if the other
   // host is alive and only has no room for it. It probes an idle connection too.
   void LimitDeliveryTime(Duration limit);
+  // The least time after which the kernel repeats a packet that has had no answer. It also delays
+  // its own acknowledgements for less than that. The kernel ignores less than two of its ticks. Before
+  // Linux 6.15 it reads as zero, and cannot be set.
+  Duration LeastResendTime() const;
+  void SetLeastResendTime(Duration time);
   // The kernel takes no more while about this much waits to be sent. Bytes in flight do not count.
   void LimitUnsent(size_t bytes);
   // The kernel sends no faster, and no more than `burst_bytes` back to back.

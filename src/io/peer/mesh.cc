@@ -68,10 +68,10 @@ void Mesh::Send(NodeId to, const Message& message) {
   }
 }
 
-void Mesh::TakeLinkCounts(LinkCountsByServer& counts) {
+void Mesh::TakeLinkCounts(LinkCountsByServer& counts, Duration congested_tick) {
   for (const auto& [peer, route] : routes_) {
     if (route.in_use == nullptr || peer.IsCoordinator()) continue;
-    const LinkCounts link = route.in_use->TakeCounts();
+    const LinkCounts link = route.in_use->TakeCounts(congested_tick);
     if (link.segments > 0) counts[peer.server].Add(link);
   }
 }

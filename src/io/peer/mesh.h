@@ -74,7 +74,7 @@ class Mesh final : public Outbox, private PeerLink::Owner {
   Instant NextFlush(Ticks ticks) const;
 
   // Adds what the connections to servers have carried and lost since the last call.
-  void TakeLinkCounts(LinkCountsByServer& counts);
+  void TakeLinkCounts(LinkCountsByServer& counts, Duration congested_tick);
   // The latest of its connections'.
   Instant LogMovedAt() const;
   // See OutputWatch.

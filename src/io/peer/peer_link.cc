@@ -269,7 +269,7 @@ void PeerLink::CheckProgress(Instant now) {
   }
 }
 
-LinkCounts PeerLink::TakeCounts() {
+LinkCounts PeerLink::TakeCounts(Duration congested_tick) {
   const TcpCounts total = TcpCountsOf(stream_.socket());
   // The total falls when a segment that was taken for lost turns out to have arrived.
   const auto lost = std::max(0, static_cast<int32_t>(total.segments_lost - counted_.segments_lost));
@@ -277,7 +277,18 @@ LinkCounts PeerLink::TakeCounts() {
                           .segments_lost = static_cast<uint32_t>(lost),
                           .bytes = total.bytes - counted_.bytes};
   counted_ = {total.bytes, total.segments, counted_.segments_lost + counts.segments_lost};
+  if (!getenv("XNORTO"))
+  SetQuickResends(
+      quick_resends_.AreWanted(counts.segments, counts.segments_lost, congested_tick, loop_.Now()));
   return counts;
+}
+
+void PeerLink::SetQuickResends(bool on) {
+  if (on == usual_resend_time_.has_value()) return;
+  Socket& socket = stream_.socket();
+  const Duration usual = on ? socket.LeastResendTime() : *usual_resend_time_;
+  if (usual > QuickResends::kTime) socket.SetLeastResendTime(on ? QuickResends::kTime : usual);
+  usual_resend_time_ = on ? std::optional(usual) : std::nullopt;
 }
 
 void PeerLink::Close() {

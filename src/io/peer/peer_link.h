@@ -8,6 +8,7 @@
 #include "io/peer/frame.h"
 #include "io/peer/handshake.h"
 #include "io/peer/link_pace.h"
+#include "io/peer/quick_resends.h"
 #include "io/peer/send_queue.h"
 
 namespace gimbal {
@@ -86,8 +87,9 @@ class PeerLink final : private Watcher {
   bool HasPeerClosed() { return stream_.socket().HasPeerClosed(); }
   // See Stream::Hold().
   std::shared_ptr<const char[]> Hold(std::string_view input) const { return stream_.Hold(input); }
-  // What it has carried and lost since the last call.
-  LinkCounts TakeCounts();
+  // What it has carried and lost since the last call. By those, and by Mesh::Ticks::congested, it
+  // decides on QuickResends.
+  LinkCounts TakeCounts(Duration congested_tick);
   void LookAtOutput(uint64_t look, LinkBudget::Outputs& outputs) {
     output_watch_.Look(look, stream_, stream_.BytesSent() + stream_.Unsent() + queue_.bytes(),
                        outputs);
@@ -107,6 +109,7 @@ class PeerLink final : private Watcher {
   bool TakeHandshake(std::string_view payload);
   bool IsOpen() const;
   void KeepPace();
+  void SetQuickResends(bool on);
   void AskForFlush(Urgency urgency = Urgency::kNow);
 
   EventLoop& loop_;
@@ -118,6 +121,9 @@ class PeerLink final : private Watcher {
   // The pieces that have come of a long message.
   std::string joined_;
   TcpCounts counted_;
+  QuickResends quick_resends_;
+  // While they are on: the socket's time before.
+  std::optional<Duration> usual_resend_time_;
   OutputWatch output_watch_;
   // Only on the bulk lane.
   std::unique_ptr<LinkPace> pace_;

@@ -109,7 +109,7 @@ void ClientPort::Flush(bool gathers) {
   }
   FlushWoken(gathers, now);
   if (shard_.client_memory().Reclaim(now) > 0) FlushWoken(/*gathers=*/false, now);
-  unread_.EndTurn();
+  unread_.EndTurn(shard_.scheduler().SharesItsCpu() && !getenv("XNOREST"));
   flushed_at_ = now;
 }
 

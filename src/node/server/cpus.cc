@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sched.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <array>
@@ -16,6 +17,21 @@
 
 namespace gimbal {
 namespace {
+
+// Two turns. A shorter one costs more in switches than it saves in waits.
+constexpr Duration kSlice = 500us;
+
+// The kernel's sched_attr, which older C libraries lack.
+struct SchedulingAttributes {
+  uint32_t size = sizeof(SchedulingAttributes);
+  uint32_t policy = 0;
+  uint64_t flags = 0;
+  int32_t nice = 0;
+  uint32_t priority = 0;
+  uint64_t runtime_ns = 0;
+  uint64_t deadline_ns = 0;
+  uint64_t period_ns = 0;
+};
 
 using Path = std::filesystem::path;
 
@@ -67,6 +83,22 @@ Duration CpuWaitClock::Read() const {
   const std::pair<absl::string_view, absl::string_view> fields = absl::StrSplit(text.data(), ' ');
   int64_t waited = 0;
   return absl::SimpleAtoi(fields.second, &waited) ? std::chrono::nanoseconds(waited) : Duration{};
+}
+
+TimeSlice::TimeSlice() {
+  SchedulingAttributes attributes;
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
+  if (attributes.policy != SCHED_OTHER) return;
+  attributes.runtime_ns = kSlice.count();
+  if (getenv("XS")) attributes.runtime_ns = atoi(getenv("XS")) * 1000;
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+// To answer, the kernel brings the thread's account up to date, and so finds the slice's end.
+void TimeSlice::EndIfDue(Instant now) {
+  if (now < next_look_) return;
+  next_look_ = now + kSlice / 2;
+  ThreadCpuTime();
 }
 
 }  // namespace gimbal

@@ -39,4 +39,19 @@ class CpuWaitClock {
   Descriptor file_;
 };
 
+// Keeps the turns of the thread that made it short, where it shares its CPU. Left alone, the kernel
+// lets a busy thread run until its next tick, which may be 4 ms away, and an auction cannot wait for
+// several of those. The thread's share of the CPU stays the same, as it would not if it yielded. It
+// does nothing before Linux 6.12. See journal/sharing-a-cpu.md.
+class TimeSlice {
+ public:
+  TimeSlice();
+
+  // Call it between pieces of work. Another thread gets the CPU if the slice is used up.
+  void EndIfDue(Instant now);
+
+ private:
+  Instant next_look_;
+};
+
 }  // namespace gimbal

@@ -159,10 +159,12 @@ void ShardThread::Run(uint16_t index, const std::shared_ptr<Witness>& witness) {
        .is_bulk = [] { return true; }});
   shard_.inbox().Open([this] { loop_.Post([] {}); });
   const CpuWaitClock waits;
+  TimeSlice slice;
   while (!stopping_) {
     bulk_.FollowRelay(shard_.scheduler().IsCrowded());
     shard_.SetChunkBytes(bulk_.ChunkSizes());
     Turn();
+    slice.EndIfDue(loop_.Now());
     if (shard_.departure()) FollowDeparture();
     if (shard_.scheduler().WantsCpuWait()) NoteCpuWait(waits.Read());
     if (Beat& beat = clients_.beat(); beat.WantsCpuWait(loop_.woke_at()))

@@ -92,7 +92,9 @@ class ShardThread final : private Mesh::Node, private Outbox, private KernelCoun
   Duration CpuTime() override;
   uint64_t BytesSent() override { return Socket::BytesSentByAll(); }
   uint16_t CountCoordinators() override { return mesh_.CountCoordinators(); }
-  void TakeLinkCounts(LinkCountsByServer& counts) override { mesh_.TakeLinkCounts(counts); }
+  void TakeLinkCounts(LinkCountsByServer& counts) override {
+    mesh_.TakeLinkCounts(counts, shard_.tablets().peers().CongestionTick());
+  }
   Instant LogMovedAt() override { return mesh_.LogMovedAt(); }
   bool IsLinkFull() override { return clients_.link_budget().IsLimited(); }
 

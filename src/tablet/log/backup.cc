@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/marks.h"
+#include "wire/timing.h"
 
 namespace gimbal {
 namespace {
@@ -72,15 +73,17 @@ void Backup::Flush() {
                                               .lacks_through = LacksThrough()});
 }
 
-void Backup::Tick(Instant /*now*/) {
+void Backup::Tick(Instant now) {
   if (commit() >= logged_) {
     commits_known_at_ = std::exchange(logged_at_, context_.clock.WallNow());
     logged_ = log().empty() ? commit() : last();
   }
   if (std::exchange(lacked_through_, LacksThrough()) != LacksThrough()) ack_due_ = true;
-  // No later entry has come to carry the commit point.
-  const bool quiet = std::exchange(last_at_tick_, last()) == last();
-  if (quiet && !log().empty()) AskForCommit();
+  // If no later entry has come to carry the commit point, it asks, but no more often than it pings.
+  // At a filling shard's quick ticks that would double the packets that a write costs.
+  if (now < looked_at_ + kPingInterval) return;
+  looked_at_ = now;
+  if (std::exchange(last_at_look_, last()) == last() && !log().empty()) AskForCommit();
 }
 
 }  // namespace gimbal

@@ -35,9 +35,10 @@ class Backup final : public Replica {
   bool ack_can_wait_ = false;
   bool gap_ = false;
   bool wants_commit_ = false;
-  // last() when the commit point was last asked for, and at the last tick.
+  // last() when the commit point was last asked for, and when it last looked for a quiet log.
   Version asked_at_last_{};
-  Version last_at_tick_{};
+  Version last_at_look_{};
+  Instant looked_at_ = Instant::min();
   // LacksThrough() at the last tick.
   Version lacked_through_ = LacksThrough();
   // No entry beyond `logged_` had come by `logged_at_`.
