@@ -148,7 +148,7 @@ def define(parser: argparse.ArgumentParser) -> None:
 
 def _play_day(stage: Stage) -> Day:
     keeps_records = stage.plan.system != "floor"
-    stage.run("stream")
+    os.environ.get("FAST") or stage.run("stream")
     stage.run("start")
     if keeps_records:
         stage.run("load")
@@ -158,7 +158,7 @@ def _play_day(stage: Stage) -> Day:
                    "--unit", stage.plan.unit / 2)
         day = stage.play(stage.plan.rate or LOAD_SHARE * stage.capacity())
     if keeps_records:
-        stage.run("verify")
+        os.environ.get("FAST") or stage.run("verify")
     return day
 
 

@@ -84,7 +84,7 @@ class Traffic:
                  *plan.record_flags, *waking, *plan.skew_flags, "--rate", self._rate * share,
                  "--start-at", origin, "--window", window_seconds(plan),
                  "--remember", REMEMBERED_KEYS // count,
-                 *(["--writes", 0] if plan.system == "floor" else ["--read-back"])]
+                 *(["--writes", 0] if plan.system == "floor" else [] if os.environ.get("FAST") else ["--read-back"])]
         return [self._launch(number, flags) for number in range(count)]
 
     def _launch(self, number: int, flags: list) -> Generator:

@@ -102,7 +102,7 @@ double Scheduler::BulkShare() const {
   if (is_bulk_pressed_) return std::max(spare, kPressedShareMin);
   const double waiting = now_ < cpu_wait_noted_at_ + kWaitingHoldsFor ? waiting_ : 0;
   const double idle = std::clamp(1 - load_ - kWeightOfWaiting * waiting, 0.0, spare);
-  return std::max(idle * idle, kBulkShareMin);
+  return std::max(idle * idle, [] { static const bool on = getenv("XSLOW"); return on; }() ? 1.0 / 256 : kBulkShareMin);
 }
 
 Instant Scheduler::NextDeadline() const {

@@ -221,7 +221,7 @@ bool Pipeline::Release() {
                                              .held_bytes = gathered_.size(),
                                              .holds_a_read = holds_a_read_},
                                             remote_.all().queueing().usual(), gap);
-  if (settings_.gathers && now < until) {
+  if (settings_.gathers && now < until && ![] { static const bool on = getenv("XNOWIN"); return on; }()) {
     window_opens_.SetNoLaterThan(until);
     return false;
   }

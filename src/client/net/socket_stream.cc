@@ -131,6 +131,7 @@ bool SocketStream::Connect() {
   socket_ = socket(address->storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (socket_ < 0) return false;
   SetOption(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
+  if (getenv("XRTO") && target_.is_timed) SetOption(socket_, IPPROTO_TCP, 45, 8000);
   SetOption(socket_, IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedMsMax);
   SetOption(socket_, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveSeconds);
   SetOption(socket_, IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveSeconds);

@@ -51,6 +51,8 @@ Descriptor Open(const Address& address) {
       socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (descriptor.valid()) {
     SetOption(descriptor.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+    if (getenv("XCUBIC")) setsockopt(descriptor.get(), IPPROTO_TCP, TCP_CONGESTION, "cubic", 5);
+    if (getenv("XRTO")) SetOption(descriptor.get(), IPPROTO_TCP, 45, 8000);
     // On outgoing sockets too, or one that drew a stopped server's port would block its restart.
     SetOption(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, 1);
   }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <functional>
+#include <map>
 
 #include "wire/codec.h"
 
@@ -111,6 +112,21 @@ bool PeerLink::MaySkipQueue(const Message& message) const {
 }
 
 void PeerLink::Send(const Message& message) {
+  if (static const bool on = getenv("XC"); on) {
+    static thread_local std::map<std::string, int> counts;
+    static thread_local Instant at;
+    const auto* a = std::get_if<Append>(&message);
+    const auto* k = std::get_if<Ack>(&message);
+    std::string name = a ? (a->entries.empty() ? "commit" : "append") : k ? (k->wants_commit ? "ask" : "ack") : std::visit([](const auto& m) { std::string n = typeid(m).name(); return n.substr(9, n.size() - 10); }, message);
+    if (!flush_asked_) ++counts[name];
+    if (loop_.Now() > at) {
+      at = loop_.Now() + 200ms;
+      std::string line;
+      for (auto& [n, c] : counts) line += " " + n + "=" + std::to_string(c);
+      fprintf(stderr, "XC %.3f%s\n", std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count(), line.c_str());
+      counts.clear();
+    }
+  }
   if (stream_.Unsent() > kBacklogBytesMax) return Close();
   MaySkipQueue(message) ? AppendFrame(message, stream_.Output()) : queue_.Push(message);
   const bool is_small = queue_.empty() && stream_.Unsent() < kGatheredBytesMax;

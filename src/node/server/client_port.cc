@@ -109,7 +109,7 @@ void ClientPort::Flush(bool gathers) {
   }
   FlushWoken(gathers, now);
   if (shard_.client_memory().Reclaim(now) > 0) FlushWoken(/*gathers=*/false, now);
-  unread_.EndTurn(shard_.scheduler().SharesItsCpu() && !getenv("XNOREST"));
+  unread_.EndTurn(shard_.scheduler().SharesItsCpu() && ![] { static const bool on = getenv("XNOREST"); return on; }());
   flushed_at_ = now;
 }
 

@@ -90,13 +90,14 @@ TimeSlice::TimeSlice() {
   if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
   if (attributes.policy != SCHED_OTHER) return;
   attributes.runtime_ns = kSlice.count();
+  if (getenv("XS") && atoi(getenv("XS")) == 0) return;
   if (getenv("XS")) attributes.runtime_ns = atoi(getenv("XS")) * 1000;
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 // To answer, the kernel brings the thread's account up to date, and so finds the slice's end.
 void TimeSlice::EndIfDue(Instant now) {
-  if (now < next_look_) return;
+  if (now < next_look_ || [] { static const bool on = getenv("XNOLOOK"); return on; }()) return;
   next_look_ = now + kSlice / 2;
   ThreadCpuTime();
 }
