@@ -13,7 +13,8 @@ namespace {
 // A tablet whose owner leaves may as well go to whichever member has least to do.
 Nodes WithIdlestAsOwner(const Plan& plan, const Tablet& tablet, const Nodes& members) {
   const auto rank = [&](NodeId node) { return plan.census().RankAsHeir(node.server, tablet); };
-  return OwnedBy(std::ranges::min(members, {}, rank), members);
+  const Nodes stayers = NotIn(NotIn(tablet.members, members), members);
+  return OwnedBy(std::ranges::min(getenv("LAB_HEIR") && !stayers.empty() ? stayers : members, {}, rank), members);
 }
 
 // Slots of a draining server that have nowhere to go.

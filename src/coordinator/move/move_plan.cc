@@ -230,7 +230,7 @@ void ChooseWay(const Context& context, Way wanted, std::vector<Leg>& legs, Opera
   } else if (std::ranges::any_of(legs, is_cut_off)) {
     operation.way = Way::kThroughBackups;
     operation.why_this_way = "the link between the source and the target is broken";
-  } else if (operation.cause == Cause::kDrain) {
+  } else if (operation.cause == Cause::kDrain || getenv("LAB_COPY")) {
     // All its tablets fill at once, so each auction would meet misses for as long as it lasts.
     operation.way = Way::kCopyFirst;
     operation.why_this_way = "a draining server needs no relief";
@@ -242,7 +242,7 @@ void ChooseWay(const Context& context, Way wanted, std::vector<Leg>& legs, Opera
   for (Leg& leg : legs) {
     // If the owner is complete, a drained member leaves at once, as on SIGTERM. That spares a
     // fourth member and a handover.
-    const bool leaves_at_once = wanted == Way::kAuto && operation.way == Way::kCopyFirst &&
+    const bool leaves_at_once = wanted == Way::kAuto && operation.way == Way::kCopyFirst && operation.cause == Cause::kDrain &&
                                 Includes(leg.from, leg.to.front());
     leg.way = leaves_at_once ? Way::kOwnershipFirst : operation.way;
     leg.keeps_backups = wanted == Way::kAuto && operation.cause != Cause::kDrain;
