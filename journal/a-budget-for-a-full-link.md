@@ -46,7 +46,7 @@ It takes the last two together, and a backlog that has grown by 100 ms. If deep 
 - **Output is what fills a link.** At five times the load, the writes filled the input first. A refused write has been read all the same, and stock clients send it again. So refusals have a share of their own, and stock clients are refused as late as the 2 s allow.
 - **Replies can be charged as they are sent.** Reads that were held for a promise cost nothing when they were let in, and came out at 100 MB/s. They are now charged the usual reply at once.
 - **The backlog ends with the surge.** A stock client that keeps its connection has seconds of requests in its own send buffer, which look fresh when they arrive. After 20 s of surge they took over 11 s to clear.
-  Refusals now go on until the socket is empty, and may take all the input that is left. At first they had half of it, and a connection that never got there [was closed](a-door-at-the-gateway.md#direct-clients).
+  Refusals now go on until the socket is empty, and may take about two thirds of the input. At first they had half of it, and a connection that never got there [was closed](a-door-at-the-gateway.md#direct-clients).
 - **Every client is best kept waiting.** Gimbal's client took the silence for a fault: 258,000 second attempts in 20 s. So it was refused after 0.1 s, and told to wait 1 s.
   Among 60 machines whose hosts stole their CPUs, that failed gateways' requests at rates that could be sustained, in 5 steps of 14. It is now 0.6 s and 0.2 s until refusals have gone on for 0.7 s, and the backlog that sets a limit went from 30 to 100 ms.
 - **Small reads bound the replies.** A long read that was to be refused could run out of its slice, and the rest was then served: a megabyte at once. Gimbal's client got 22 to 34% of the capacity, and had not recovered 12 s later. A turn now serves a bounded number of requests.

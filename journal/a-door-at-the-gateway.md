@@ -52,7 +52,33 @@ A shard whose link was full closed a connection that it could not refuse fast en
 | not closed, and served again after 2 s | 90 | not in 12 |
 | not closed; refusals have three quarters of the input | 81 | 7 |
 | not closed; all of it, two runs | 81 and 82 | 6.5 and 3.5 |
-| as built, with no limit of their own; 60 s, in which the generator fell 2.2 s behind | 70 | 8.5 |
+| no limit of their own; 60 s, in which the generator fell 2.2 s behind | 70 | 8.5 |
+
+The more they may take, the less is served in a short surge. These are nine runs each of the 8 s in `test_full_links`, six of them while the host took much CPU time:
+
+| refusals' share of the input | served, % of the capacity |
+|---|---|
+| half, and closed after 2 s | 82 to 91 |
+| half | 90 to 98 |
+| three quarters | 79 to 95 |
+| no limit | 70 to 89 |
+
+They now have 0.65, which lies between the second and the third, and was not measured itself.
+
+## On CPUs it misses its goal
+
+Three servers shared one CPU, a packet cost 60 µs, and there were 100 clients. These are single runs of 24 s on a quiet machine. Two more rounds were void, and with them the search for the capacity.
+The door was a variant that is in the history: a connection that has pipelined within a second has no lone commands, and one that is often refused is left unread for 25 ms.
+
+| offered, keys a second | door | keys in whole auctions, a second | normal after, s |
+|---|---|---|---|
+| 150,000 | none | 88,000, however late | not in 12 |
+| 150,000 | that variant | 27,000 | 0.5 |
+| 150,000 | only its rule for backlogs | 13,000 | 2.5 |
+| 350,000 | that variant, with two other settings | 3,800 and 4,600 | 6 and 5.5 |
+
+- **A prompt refusal costs a packet**, while a backlog is answered 16 KiB at a time. So most of the CPU time goes to refusals. The rest of 25 ms showed no gain.
+- **Writes starve auctions.** Only auctions are refused for their age, so at 350,000 nearly all that was served were writes. And since refusals keep a connection empty, its next write counts as lone.
 
 ## What stands in the way
 

@@ -43,7 +43,13 @@ One run of each script that used to show a bug, on a crowded machine.
 | ioredis's 20,000 `SET`s while the slot comes back | wrong after 12 cancels, before the second guess was mended | right in 38 |
 | ruby-redis writes between `WATCH` and `MULTI` | a lost update | nil |
 
+The hop, as medians of a Python client on a crowded machine, in three runs: a `GET` took 84 to 89 µs in place of 34 to 38, an `INCR` 213 to 237 in place of 155 to 172, and a pipeline of 1,000 took 1.3 to 1.45 times as long.
+
+GLIDE used to reorder batches in a `gimbal restart`. In three runs of three restarts it did not, in 36,588 batches. None of its requests is passed on; the likely reason is that the listening socket now outlives the process.
+
 ## What is left
+
+- **`read_relay` stays.** At many servers most reads at a replica's port need it, and a passage for each such connection would take four descriptors and a session. The simulator's servers also have no gateway.
 
 - **A client that keeps its old map can miss a new primary.** Nodes sweep the slots that they have lost for an hour, so its sweeps are refused after half of that, and its `DBSIZE` at once.
 - **redis-py's threads.** If its dependent pipelines all go to a few servers, another server still redirects it. The reload can then split a pipeline for a slot that has moved too.

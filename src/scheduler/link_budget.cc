@@ -44,8 +44,9 @@ constexpr double kWeight = 0.25;
 // Slower than any link on which a server works.
 constexpr double kCapacityMin = 50e3;
 
-// At most, of the output. They may take all the input that is left, or a backlog of refused writes
-// would build up at the clients, and outlast the overload.
+// At most, of each direction. A refused write is as long as one that is served, and comes again.
+// With less of the input, a backlog of those builds up at the clients, and outlasts the overload.
+constexpr double kRefusedInputShare = 0.65;
 constexpr double kRefusalsShare = 0.2;
 constexpr double kAnswersRemembered = 64;
 
@@ -74,13 +75,14 @@ void LinkBudget::Charge(Account& account, double bytes) {
                              now + kLinkDebtMax);
 }
 
-void LinkBudget::NoteRefusals(size_t replied) {
+void LinkBudget::NoteRefusals(size_t read, size_t replied) {
   const Instant now = clock_.Now();
   swamped_ &= IsRefusing(now);
   if (now > refuses_until_ - kRefusingTime + kPauseInRefusals) refusing_since_ = now;
   swamped_ |= now >= refusing_since_ + kSwampedAfter;
   refuses_until_ = now + kRefusingTime;
-  Charge(refusals_, static_cast<double>(replied) / kRefusalsShare);
+  Charge(refusals_, std::max(static_cast<double>(read) / kRefusedInputShare,
+                             static_cast<double>(replied) / kRefusalsShare));
 }
 
 void LinkBudget::NoteAnswers(size_t count, size_t replied) {

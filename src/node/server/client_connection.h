@@ -221,7 +221,8 @@ class ClientPort::Connection final : private Watcher,
     session_->SetRefusal({});
     input_.stalled = taken < input.size() && session_->requests() - requests_before >= requests_max;
     const size_t replied = std::max(BytesReplied(), bytes_before) - bytes_before;
-    refuses ? link.NoteRefusals(replied) : link.NoteAnswers(answers() - answers_before, replied);
+    refuses ? link.NoteRefusals(taken, replied)
+            : link.NoteAnswers(answers() - answers_before, replied);
     ChargeOutput();
     return taken;
   }
