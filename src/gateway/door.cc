@@ -7,6 +7,9 @@
 namespace gimbal::gateway {
 namespace {
 
+// A request is given up after this long.
+constexpr Duration kStale = 1800ms;
+
 // With more of its keys slow, hardly an auction is quick.
 constexpr uint64_t kAnswersForEachSlowOneMin = 10;
 constexpr uint64_t kAnswersForEachTimeOutMin = 20;
@@ -33,23 +36,21 @@ constexpr double kCutsInASpellMax = 0.25;
 // Fewer may be jobs that stream their requests, and are only slowed.
 constexpr size_t kStaleConnectionsMin = 8;
 constexpr Duration kStaleCountedFor = 1s;
-constexpr Duration kAgeMax = 500ms;
 constexpr Duration kShedsFor = 2s;
 
 }  // namespace
 
 bool Door::HasRoom(const Cluster& cluster, Duration age, Instant now) {
-  if (age >= kAgeMax) {
-    sheds_until_ = now + kShedsFor;
-    return false;
-  }
+  if (age >= kAgeMax) return false;
   if (!window_ || static_cast<double>(cluster.unfinished) < window_->size) return true;
   period_.was_full = true;
   window_->needed_at = now;
   return false;
 }
 
-void Door::NoteStaleAuction(Instant& noted_at, Instant now) {
+void Door::NoteOldAuction(Duration age, Instant& noted_at, Instant now) {
+  if (window_ || now < sheds_until_) sheds_until_ = now + kShedsFor;
+  if (age < kStale) return;
   if (now >= stale_since_ + kStaleCountedFor) {
     stale_since_ = now;
     stale_connections_ = 0;

@@ -19,7 +19,7 @@ namespace gimbal::gateway {
 // - They time out, and many answers have been slow for a while. It then keeps a window of
 //   unfinished requests. What waits for a dead server is no answer, so a fault does not do this.
 // - Many connections' auctions lie in their sockets for longer than the timeout. It then refuses
-//   those that have lain there for long, until the backlog has gone.
+//   commands that have lain there for long, until the backlog has gone.
 class Door {
  public:
   // What the lane's client has counted. All but the first only grow.
@@ -31,17 +31,17 @@ class Door {
 
   // It is short, since it shares a full link with the answers.
   static constexpr std::string_view kRefusal = "-TRYAGAIN 200 overloaded\r\n";
-  static constexpr Duration kStale = 1800ms;
+  static constexpr Duration kAgeMax = 500ms;
 
-  // `age` is how long an auction has lain in its socket, and zero for other commands.
+  // `age` is how long the command has lain in its socket.
   bool Admits(const Cluster& cluster, Duration age, Instant now) {
     if (now >= period_.began + kPeriod) Review(cluster, now);
     return (!window_ && now >= sheds_until_) || HasRoom(cluster, age, now);
   }
 
   void NoteTimeOut() { ++period_.timed_out; }
-  // For an auction of that age. `noted_at` is its connection's, so that each counts only once.
-  void NoteStaleAuction(Instant& noted_at, Instant now);
+  // For one of at least kAgeMax. `noted_at` is its connection's, so that each counts only once.
+  void NoteOldAuction(Duration age, Instant& noted_at, Instant now);
 
  private:
   static constexpr Duration kPeriod = 100ms;

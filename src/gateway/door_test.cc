@@ -110,10 +110,10 @@ TEST_F(DoorTest, OpensIfSlownessIsNotOfItsOwnMaking) {
 TEST_F(DoorTest, ShedsTheBacklogOfManyConnectionsButNotOfAFew) {
   std::array<Instant, 8> connections{};
   for (int again = 0; again < 10; ++again) {
-    for (size_t i = 1; i < connections.size(); ++i) door_.NoteStaleAuction(connections[i], now_);
+    for (size_t i = 1; i < connections.size(); ++i) door_.NoteOldAuction(5s, connections[i], now_);
   }
   EXPECT_TRUE(door_.Admits(cluster_, 5s, now_));
-  door_.NoteStaleAuction(connections[0], now_);
+  door_.NoteOldAuction(5s, connections[0], now_);
   EXPECT_FALSE(door_.Admits(cluster_, 1s, now_));
   EXPECT_TRUE(door_.Admits(cluster_, 10ms, now_));
   EXPECT_TRUE(door_.Admits(cluster_, 1s, now_ + 2s));

@@ -325,6 +325,7 @@ class Session {
   // The round whose reads of single slots the door has judged, and its verdict.
   uint64_t judged_round_ = 0;
   bool is_admitted_ = true;
+  Instant pipelined_at_;
   Duration input_age_{};
   Instant was_stale_at_;
   Instant output_stuck_at_;

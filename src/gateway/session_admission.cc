@@ -8,6 +8,12 @@
 #include "gateway/session.h"
 
 namespace gimbal::gateway {
+namespace {
+
+// Refusals keep a busy connection empty, so its next command would always seem to be alone.
+constexpr Duration kPipeliningRemembered = 1s;
+
+}  // namespace
 
 Refusal Session::WhyTurnedAway(Args args, bool is_last) {
   if (!MayRunForItsRate(route_, args, client_, now_)) return Refusal::kOverItsRate;
@@ -16,20 +22,20 @@ Refusal Session::WhyTurnedAway(Args args, bool is_last) {
 }
 
 bool Session::IsAdmitted(Args args, bool is_last) {
+  if (!is_last || !requests_.empty()) pipelined_at_ = now_;
   // The reads of single slots that came together may be one auction's, so they share a verdict.
   const bool shares_a_verdict = !route_.must_be_split && !route_.writes;
   if (shares_a_verdict && judged_round_ == round_) return is_admitted_;
   Lane& lane = terms_.lane();
-  Duration age{};
-  if (input_age_ > Duration{} && route_.must_be_split && IsMGet(args)) {
-    age = std::min(input_age_, now_ - output_stuck_at_);
-    if (age >= Door::kStale) lane.door.NoteStaleAuction(was_stale_at_, now_);
+  const Duration age = std::min(input_age_, now_ - output_stuck_at_);
+  if (age >= Door::kAgeMax && route_.must_be_split && IsMGet(args)) {
+    lane.door.NoteOldAuction(age, was_stale_at_, now_);
   }
   const client::Counters& counters = lane.cluster.counters();
   const Door::Cluster cluster{lane.cluster.unfinished() + unblocked_.size(), counters.answers,
                               counters.slow_answers};
   // A client that waits for each reply limits itself, and no crowd may shut it out.
-  const bool is_alone = is_last && requests_.empty() && !route_.must_be_split;
+  const bool is_alone = now_ >= pipelined_at_ + kPipeliningRemembered && !route_.must_be_split;
   const bool admits = lane.door.Admits(cluster, age, now_) || is_alone;
   if (!shares_a_verdict) return admits;
   judged_round_ = round_;
