@@ -4,7 +4,8 @@ links  Each server has 40 Mbit/s both ways, and values have 4 KB, so that the CP
 cpus   Packets cost the servers more CPU time, as in `overload`.
 
 A request is served if it is answered within the 2 s that its client waits, repeats included. The
-capacity is the highest rate at which none fails, and the typical auction takes at most 20 ms. Each
+capacity is the highest rate at which none fails, and the typical auction takes at most 20 ms; or
+150 ms through gateways, which gather requests, and send an auction's values over one link. Each
 surge has a fresh cluster, which runs at half of the capacity before and after it.
 """
 
@@ -23,7 +24,7 @@ from .rig.generator import Generator
 from .rig.gimbal import gateways_of, gimbal_cluster
 
 MEGABITS = 40
-TYPICAL_US_MAX = 20_000
+TYPICAL_US_MAX = {"stock": 20_000, "gimbal": 20_000, "plain": 150_000}
 CALM_STEPS, STEPS_AFTER = 6, 24
 # For each server, in keys a second.
 FIRST_RATE = {"links": 300, "cpus": 4000}
@@ -65,7 +66,8 @@ def loaded(args: argparse.Namespace, cores: Cores, folder: Path, limit: str,
 
 def capacity(generator: Generator, kind: str, first_rate: float) -> float:
     def is_sustained(step: tuple[float, Row]) -> bool:
-        return not step[1]["all"]["failed"] and step[1]["auctions"]["p50_us"] <= TYPICAL_US_MAX
+        typical_us = step[1]["auctions"]["p50_us"]
+        return not step[1]["all"]["failed"] and typical_us <= TYPICAL_US_MAX[kind]
 
     for lowest in itertools.count(0, 12):
         rates = [first_rate * 1.06**(lowest + step // 2) for step in range(28)]
