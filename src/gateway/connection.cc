@@ -168,7 +168,7 @@ bool Connection::ShouldReadAhead() {
 }
 
 void Connection::ReviewReadAhead() {
-  if (stream_.BytesAhead() > 0) AskForTurn();
+  if (stream_.BytesAhead() > 0 || rests_) AskForTurn();
 }
 
 bool Connection::FinishTurn(Instant now) {
@@ -194,8 +194,11 @@ bool Connection::FinishTurn(Instant now) {
     ReleaseSpareMemory();
   }
   NoteBacklog();
+  rests_ = !is_deep_ && now < session_->RestsUntil();
+  if (rests_) services_.review_at = std::min(services_.review_at, session_->RestsUntil());
   const bool reading =
-      !input_ended_ && (draining_since_ || (HasInputWaiting() ? ShouldReadAhead() : !IsQueued()));
+      !input_ended_ &&
+      (draining_since_ || (HasInputWaiting() ? ShouldReadAhead() : !IsQueued() && !rests_));
   stream_.SetReading(reading);
   NoteDates(reading && !draining_since_);
   Recount();

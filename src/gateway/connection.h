@@ -123,6 +123,7 @@ class Connection final : private Watcher,
   // The last input was too long for an auction.
   bool is_deep_ = false;
   bool stamps_arrivals_ = false;
+  bool rests_ = false;
   // It has been told of another gateway.
   bool is_moving_ = false;
   uint64_t work_counted_ = 0;

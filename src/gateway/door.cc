@@ -2,13 +2,16 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstdio>
+#include <cstdlib>
+static double Env(const char* name, double usual) { const char* v = getenv(name); return v ? atof(v) : usual; }
 #include <utility>
 
 namespace gimbal::gateway {
 namespace {
 
 // With more of its keys slow, hardly an auction is quick.
-constexpr uint64_t kAnswersForEachSlowOneMin = 10;
+const uint64_t kAnswersForEachSlowOneMin = Env("N",10);
 constexpr uint64_t kAnswersForEachTimeOutMin = 20;
 // Longer than the burst after a failover takes to be answered.
 constexpr Duration kSlowSpellMin = 1s;
@@ -18,7 +21,7 @@ constexpr Duration kRateRemembered = 1s;
 // A command is let in whole while there is any room, so this is one auction.
 constexpr double kWindowMin = 32;
 // What is answered in this time is no queue, whatever a few slow servers do.
-constexpr Duration kWaitAllowed = 75ms;
+const Duration kWaitAllowed = int(Env("T",75))*1ms;
 constexpr double kShareWhileDraining = 0.3;
 // For each period.
 constexpr double kCut = 0.8;
@@ -39,6 +42,8 @@ constexpr Duration kShedsFor = 2s;
 }  // namespace
 
 bool Door::HasRoom(const Cluster& cluster, Duration age, Instant now) {
+  static const bool off = Env("OFF",0), no_window = Env("NOWIN",0);
+  if (off || (no_window && age < kAgeMax)) return true;
   if (age >= kAgeMax) {
     sheds_until_ = now + kShedsFor;
     return false;
@@ -71,6 +76,7 @@ void Door::Review(const Cluster& cluster, Instant now) {
 
   const bool is_slow =
       (cluster.slow_answers - last.before.slow_answers) * kAnswersForEachSlowOneMin > answers;
+  fprintf(stderr, "door t=%.1f w=%.0f unf=%zu ans=%lu slow=%lu to=%lu full=%d rate=%.0f shed=%d\n", fmod(Seconds(now.time_since_epoch()), 1000), window_?window_->size:0, cluster.unfinished, answers, cluster.slow_answers - last.before.slow_answers, last.timed_out, last.was_full, rate_, now<sheds_until_);
   if (is_slow) {
     spell_ = {.began = spell_ ? spell_->began : now, .last_seen = now};
   } else if (spell_ && now >= spell_->last_seen + kPauseInASpellMax) {

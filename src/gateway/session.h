@@ -108,6 +108,9 @@ class Session {
   size_t Receive(std::string_view input);
   // Before Receive(): for how long that input has lain in its socket.
   void NoteInputAge(Duration age) { input_age_ = age; }
+  // A refusal costs the same packets as an answer. So while they come often, its socket is best
+  // left unread for a moment, and many then share a packet.
+  Instant RestsUntil() const;
   // Some output has been sent, or the client has taken none.
   void NoteFlushed();
   Backlog& backlog() { return backlog_; }
@@ -319,6 +322,9 @@ class Session {
   // The round whose reads of single slots the door has judged, and its verdict.
   uint64_t judged_round_ = 0;
   bool is_admitted_ = true;
+  bool is_often_refused_ = false;
+  Instant refused_at_;
+  Instant pipelined_at_;
   Duration input_age_{};
   Instant was_stale_at_;
   Instant output_stuck_at_;

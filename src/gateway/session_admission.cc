@@ -8,6 +8,18 @@
 #include "gateway/session.h"
 
 namespace gimbal::gateway {
+namespace {
+
+constexpr Duration kPipeliningRemembered = 1s;
+const Duration kRest = atoi(getenv("REST") ? getenv("REST") : "25") * 1ms + 1ns;
+
+}  // namespace
+
+// All connections' rests end at the same moments, so their thread need not keep a timer for each.
+Instant Session::RestsUntil() const {
+  return is_often_refused_ ? refused_at_ + (kRest - refused_at_.time_since_epoch() % kRest)
+                           : Instant{};
+}
 
 Refusal Session::WhyTurnedAway(Args args, bool is_last) {
   if (!MayRunForItsRate(route_, args, client_, now_)) return Refusal::kOverItsRate;
@@ -16,6 +28,7 @@ Refusal Session::WhyTurnedAway(Args args, bool is_last) {
 }
 
 bool Session::IsAdmitted(Args args, bool is_last) {
+  if (!is_last || !requests_.empty()) pipelined_at_ = now_;
   // The reads of single slots that came together may be one auction's, so they share a verdict.
   const bool shares_a_verdict = !route_.must_be_split && !route_.writes;
   if (shares_a_verdict && judged_round_ == round_) return is_admitted_;
@@ -29,8 +42,11 @@ bool Session::IsAdmitted(Args args, bool is_last) {
   const Door::Cluster cluster{lane.cluster.unfinished() + unblocked_.size(), counters.answers,
                               counters.slow_answers};
   // A client that waits for each reply limits itself, and no crowd may shut it out.
-  const bool is_alone = is_last && requests_.empty() && !route_.must_be_split;
+  const bool is_alone = now_ >= pipelined_at_ + kPipeliningRemembered && !route_.must_be_split;
   const bool admits = lane.door.Admits(cluster, age, now_) || is_alone;
+  if (!admits && now_ != refused_at_) {
+    is_often_refused_ = now_ < std::exchange(refused_at_, now_) + 2 * kRest;
+  }
   if (!shares_a_verdict) return admits;
   judged_round_ = round_;
   return is_admitted_ = admits;

@@ -105,7 +105,7 @@ Worker::Needs Worker::FinishTurn() {
   Duration sleep = leave_by_ || services_.handover ? kDrainInterval : Pauses::kInterval;
   for (const SocketLane* lane : socket_lanes_) sleep = std::min(sleep, lane->NextTimeout());
   const Instant now = loop_.Now();
-  const Instant wake_at = std::min({now + sleep, services_.unread.ReadyAt(), spread_at_});
+  const Instant wake_at = std::min({now + sleep, services_.unread.ReadyAt(), spread_at_, services_.review_at});
   const bool has_work = !services_.woken.empty() || !sessions_.costly.empty();
   FollowCpuWait(now);
   return {has_work ? Instant{} : wake_at, beat_.length(), std::max(kInputTimeMin, now - began)};

@@ -1,6 +1,8 @@
 #include "scheduler/link_budget.h"
 
 #include <cmath>
+#include <cstdlib>
+static double Env(const char* name, double usual) { const char* v = getenv(name); return v ? atof(v) : usual; }
 #include <utility>
 
 namespace gimbal {
@@ -74,13 +76,14 @@ void LinkBudget::Charge(Account& account, double bytes) {
                              now + kLinkDebtMax);
 }
 
-void LinkBudget::NoteRefusals(size_t replied) {
+void LinkBudget::NoteRefusals(size_t read, size_t replied) {
   const Instant now = clock_.Now();
   swamped_ &= IsRefusing(now);
   if (now > refuses_until_ - kRefusingTime + kPauseInRefusals) refusing_since_ = now;
   swamped_ |= now >= refusing_since_ + kSwampedAfter;
   refuses_until_ = now + kRefusingTime;
-  Charge(refusals_, static_cast<double>(replied) / kRefusalsShare);
+  static const double share = Env("REF_IN", 1e9);
+  Charge(refusals_, std::max(read / share, static_cast<double>(replied) / kRefusalsShare));
 }
 
 void LinkBudget::NoteAnswers(size_t count, size_t replied) {

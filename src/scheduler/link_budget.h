@@ -43,7 +43,7 @@ class LinkBudget {
   void NoteRequests(size_t bytes) { Spend(in_, bytes); }
   void NoteReplies(size_t bytes) { Spend(out_, bytes); }
   // These two are about bytes that have been noted too.
-  void NoteRefusals(size_t replied);
+  void NoteRefusals(size_t read, size_t replied);
   void NoteAnswers(size_t count, size_t replied);
   // What to note at once for a request that must wait. Otherwise any number would be let in.
   size_t UsualReplyBytes() const { return static_cast<size_t>(usual_reply_bytes_); }

@@ -85,7 +85,7 @@ class ShardOnALink final : Clock {
     const size_t replied = count * (refuses ? kRefusalBytes : kReplyBytes);
     link.NoteRequests(count * kRequestBytes);
     link.NoteReplies(replied);
-    if (refuses) link.NoteRefusals(replied);
+    if (refuses) link.NoteRefusals(count * kRequestBytes, replied);
     backlog_ += static_cast<double>(replied);
     tally_.served += refuses ? 0 : static_cast<double>(replied);
     tally_.refused += refuses ? static_cast<int>(count) : 0;

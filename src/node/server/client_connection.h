@@ -194,6 +194,8 @@ class ClientPort::Connection final : private Watcher,
     const bool refuses = IsRefused() || (refused_since_ && port_.link_budget().IsLimited());
     if (!refuses || !(bursts_.has_more() || input_.stalled)) return refused_since_.reset();
     refused_since_ = refused_since_.value_or(now);
+    static const bool closes = getenv("CLOSES");
+    broken_ |= closes && now - *refused_since_ > 2s;
   }
 
   uint64_t BytesReplied() const {
@@ -221,7 +223,7 @@ class ClientPort::Connection final : private Watcher,
     session_->SetRefusal({});
     input_.stalled = taken < input.size() && session_->requests() - requests_before >= requests_max;
     const size_t replied = std::max(BytesReplied(), bytes_before) - bytes_before;
-    refuses ? link.NoteRefusals(replied) : link.NoteAnswers(answers() - answers_before, replied);
+    refuses ? link.NoteRefusals(taken, replied) : link.NoteAnswers(answers() - answers_before, replied);
     ChargeOutput();
     return taken;
   }
