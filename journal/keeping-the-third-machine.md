@@ -89,3 +89,8 @@ Guarding only the first choice was not enough: the search for a hub then seated 
 Beside a broken link a tablet left its hub for a recruit that would accept the copy by giving up its room to serve. Such a recruit grants the memory only after a wait,
 so after a second the seat went back to the donor; the tablet settled, forgot the recruit's failure, and left its hub again. Seed 573 of `swarm-sigterm-memory` showed it
 at 8f3a4333. Remembering the failed recruit had mended only the turns before the tablet settles. A tablet now leaves a hub only for a recruit that keeps its room to serve.
+
+## A leaver and a full heir took turns
+
+Seed 213 of `swarm-of-stopped-full-machines` never settled. By the coordinator's figures a leaver's last tablet fitted on the other server of its machine, but that ran out of memory, and the seat went back and forth once a second.
+After five such returns the search for an heir now rests for 10 s after each, with the leaver in its seat. Five, because another tablet of that run found room at its third try. The figures are still wrong, and why was not traced.

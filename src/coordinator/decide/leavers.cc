@@ -16,6 +16,9 @@ namespace {
 // drain in pieces what fits nowhere whole, and clients follow the ownership that has been passed
 // on.
 constexpr Duration kHeirAwaitedFor = 1s;
+// An heir may get room in the first tries, as it frees its old copies.
+constexpr int kReturnsBeforeARest = 5;
+constexpr Duration kRestAfterAReturn = 10s;
 
 }  // namespace
 
@@ -93,8 +96,27 @@ void Heirless::NoteSeat(const Tablet& tablet, NodeId leaver, bool is_final) {
       is_final && tablet.started && !is_copying && all_are_heard;
 }
 
+void Heirless::NoteReturns(const Tablet& old, const std::vector<Tablet>& parts) {
+  for (const Tablet& part : parts) {
+    for (const NodeId member : NotIn(old.members, part.members)) {
+      if (!IsALeaver(context_, member.server)) continue;
+      Returns& returns = returns_[{member.server, part.slots.first}];
+      returns = {returns.count + 1, context_.clock.Now()};
+    }
+  }
+}
+
+bool Heirless::IsResting(const Tablet& tablet, NodeId leaver) const {
+  const auto found = returns_.find({leaver.server, tablet.slots.first});
+  return found != returns_.end() && found->second.count >= kReturnsBeforeARest &&
+         context_.clock.Now() < found->second.last_at + kRestAfterAReturn;
+}
+
 void Heirless::EndRound() {
   const Instant now = context_.clock.Now();
+  std::erase_if(returns_, [&](const auto& entry) {
+    return now > entry.second.last_at + 2 * kRestAfterAReturn;
+  });
   const auto before = std::exchange(final_since_, {});
   for (const auto& [id, are_final] : std::exchange(seats_, {})) {
     if (are_final) final_since_[id] = before.contains(id) ? before.at(id) : now;

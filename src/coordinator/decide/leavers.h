@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "coordinator/decide/context.h"
@@ -56,11 +57,23 @@ class Heirless {
   void NoteSeat(const Tablet& tablet, NodeId leaver, bool is_final);
   void EndRound();
 
+  // These replace a member that has run out of memory. One that gives a leaver its seat back again
+  // and again shows that the heir's room is misjudged, and the search for one then rests.
+  void NoteReturns(const Tablet& old, const std::vector<Tablet>& parts);
+  bool IsResting(const Tablet& tablet, NodeId leaver) const;
+
  private:
   const Context& context_;
   // Of this round: whether all the server's seats are final.
   std::map<ServerId, bool> seats_;
   std::map<ServerId, Instant> final_since_;
+
+  struct Returns {
+    int count = 0;
+    Instant last_at;
+  };
+  // By the leaver, and the tablet's first slot.
+  std::map<std::pair<ServerId, Slot>, Returns> returns_;
 };
 
 }  // namespace gimbal::coordination

@@ -307,6 +307,7 @@ void Repair::ReplaceStragglers() {
       const std::vector<Tablet> parts = RelieveOfMemory(context_, placement, tablet, member, apart);
       if (parts.empty()) continue;
       Mark("coordinator.replaced_a_full_member");
+      heirless_.NoteReturns(tablet, parts);
       Replace(placement, tablet, parts, why, Urgency::kOrdinary);
     } else if (auto next =
                    ProposeWithout(context_, placement, tablet, tablet.slots, member, apart)) {
@@ -342,7 +343,7 @@ void Repair::ReplaceALeaver(Placement& placement, const HeirSearch& search, cons
     if (!IsALeaver(context_, leaver.server)) continue;
     // Its disk may have the last copy, so it keeps its seat until a member that runs misses it.
     if (context_.HasStopped(leaver.server)) continue;
-    if (!may_change) {
+    if (!may_change || heirless_.IsResting(tablet, leaver)) {
       heirless_.NoteSeat(tablet, leaver, has_a_hub);
       continue;
     }
