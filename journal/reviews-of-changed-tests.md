@@ -212,3 +212,7 @@ The second counts the ticks themselves, within the old bounds of 20 to 55 a seco
 `test_flushall_deletes_every_copy_and_versions_go_on_rising` failed 3 of 5 runs under TSan on a slow host. Its largest flush took 1.3 to 1.5 s there, and a request may take about 1.4.
 The optimised program takes 44 ms, and took 47 ms at 6bb6123d, so the test was timing the sanitizer. It still demands `OK` at the first try of the optimised program.
 Under the sanitizers it may now repeat the flush after that one documented answer, so ASan's run and `./dev check` no longer check the time. An independent reader found the test wrong, and the whole suite as strict as before.
+
+## A planted bug's catcher
+
+`old-disks-of-donors-last-until-they-are-pulled` no longer catches `disk.frees_what_a_recovery_needs`, probably because a loaded copy now also stays until its tablet is on three machines. Two other stories do, and the list names one of them.
