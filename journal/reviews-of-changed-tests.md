@@ -216,3 +216,7 @@ Under the sanitizers it may now repeat the flush after that one documented answe
 ## A planted bug's catcher
 
 `old-disks-of-donors-last-until-they-are-pulled` no longer catches `disk.frees_what_a_recovery_needs`, probably because a loaded copy now also stays until its tablet is on three machines. Two other stories do, and the list names one of them.
+
+## J116's story
+
+Seed 1 stopped showing this open bug. It shows in 6 of the first 12 seeds, and did in 5 at 6bb6123d, so the test now runs those twelve. No second reader has checked that.

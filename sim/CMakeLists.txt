@@ -88,11 +88,12 @@ else()
   endforeach()
   # Only in some seeds do the two servers have peers in common.
   sim_test(drain_beside_maintenance --cases pair/maintenance-then-drain:12)
-  # These show open bugs. Each passes here if it fails with its own message.
+  # These show open bugs. Each passes here if it fails with its own message. One that only some
+  # seeds show ends with how many to run.
   foreach(known
           "a-chain-of-keys-is-followed-in-a-slow-move:the script is told to try again"
           "a-crash-with-etcds-leader-costs-under-2-s:the failover waits for etcd"
-          "a-limping-owners-heir-serves-while-it-tries-a-recruit:the heir holds the request"
+          "a-limping-owners-heir-serves-while-it-tries-a-recruit:the heir holds the request:12"
           "a-read-of-an-expired-key-outlasts-a-silent-member:the read waits for the silent member"
           "two-crashes-in-a-restart-cost-under-2-s:the slot waits for a disk"
           "a-frozen-client-gets-no-stale-read:the read is stale"
@@ -115,7 +116,9 @@ else()
     string(REPLACE ":" ";" known ${known})
     list(GET known 0 story)
     list(GET known 1 failure)
-    add_test(NAME sim.known.${story} COMMAND gimbal-sim --cases known/${story})
+    list(APPEND known 1)
+    list(GET known 2 seeds)
+    add_test(NAME sim.known.${story} COMMAND gimbal-sim --cases known/${story} --script-seeds ${seeds})
     set_tests_properties(sim.known.${story} PROPERTIES PASS_REGULAR_EXPRESSION ${failure})
   endforeach()
   add_test(NAME sim.determinism
