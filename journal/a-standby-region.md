@@ -66,3 +66,19 @@ added work with larger batches. The feed's own trial gave 7%. **The p99 of the s
 - **A forced switch says what may be lost:** the least lag that any of the standby's servers was told, with the time since.
 - **No new pass in the coordinator.** A wanted epoch is granted where a worn one is renewed. That runs once a second, and a switch has three such steps while no writes are taken, so a report that wants one brings it forward to 20 ms.
 - The courier applies a round of over 2,048 slots with several threads.
+
+### Its lag and cost
+
+[The same benchmark](#lag-and-cost) at 13264f77, in three runs on quiet machines of 32 cores. The host took 0.02, 0.23 and 0.08% of the CPU time. Each kept 150,000 writes a second, and ended with the two clusters equal.
+
+| | no follower | followed, in two phases of each run |
+|---|---|---|
+| from a probe's reply until the standby shows it, ms: median | | 60 and 75; 78 and 68; 73 and 78 |
+| the longest | | 125 to 137 |
+| the metric's highest reading, ms | | 257 to 288 |
+| the source's CPU, in cores | 10.5, 10.7, 10.5 | 10.6; 10.9; 10.7 and 10.8 |
+| the p99 of its writes, ms | 0.93, 1.00, 1.03 | 2.0 and 1.9; 2.4 and 2.3; 2.2 and 2.1 |
+| the standby's CPU | 0.2 | 2.6 to 3.2 |
+| the follower's CPU | | 0.6 to 0.7 |
+
+The first copy took 2.9 to 3.0 s, and the switch 0.62 s each time, where the first version's took 1.1. The source's CPU time rose by 1 to 3%, which is as weak evidence as before. **The p99 of its writes still more than doubles.**

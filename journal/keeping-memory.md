@@ -53,7 +53,21 @@ One run each, on a machine too busy to show a small difference:
 
 `./dev bench restart`: four servers, and Zipf auctions of Gimbal's client. Seconds from the command until each step had ended. No request failed in any run.
 
-These ran one after another on a machine with twice as much work as CPUs, with two shards a server, 2 GB and disks. So compare them only with each other.
+At 13264f77, on a quiet machine of 32 cores, with `--generators 6`, and `--room 1.25` from 10 GB. Servers have four shards, and the load is 200,000 keys a second. Each row is three restarts of one cluster. The host took at most 0.04% of the CPU time.
+
+| | handed over | the new program runs | has its copies | healthy | of that, two checksums | copied | all requests' p99, ms: before; meanwhile |
+|---|---|---|---|---|---|---|---|
+| 3 GB | 0.15 | 0.36, 0.29, 0.29 | 0.60, 0.54, 0.53 | 0.82, 0.76, 0.72 | 0.09 to 0.10 | 0.07 to 0.08% | 0.30 to 0.33; 0.77, 0.66, 0.69 |
+| 10 GB | 0.15 to 0.16 | 0.54, 0.43, 0.44 | 0.95, 0.85, 0.84 | 1.19, 1.12, 1.09 | 0.26 to 0.30 | 0.03 to 0.04% | 0.25 to 0.32; 0.50, 0.70, 0.46 |
+| **30 GB** | 0.15 to 0.16 | 0.92, 0.82, 0.80 | 1.81, 1.66, 1.64 | **2.09, 1.98, 1.97** | 0.76 to 0.83 | 0.02% | 0.31 to 0.33; 0.55, 0.43, 0.46 |
+| 3 GB with disks | 0.14 to 0.17 | 0.79, 0.68, 0.70 | 1.06, 0.93, 0.97 | 1.31, 1.14, 1.20 | 0.08 to 0.11 | 0.11 to 0.13% | 0.26 to 0.30; 0.92, 1.01, 1.08 |
+
+**30 GB is at the goal of 2 s, with no margin: one restart of three missed it.** A restart takes about 0.6 s, and 45 ms for each GB, of which the checksums have 26. Disks add 0.4 s before the new program runs.
+The restarted server also had the machine's unassigned CPUs, which the checksums use; with fewer they should take longer.
+
+An earlier try at 30 GB printed nothing after its load, and was ended at 170 s. That limit was too short: here the load took 151 s, and the whole benchmark 186.
+
+The next rows ran one after another on a machine with twice as much work as CPUs, with two shards a server, 2 GB and disks. So compare them only with each other.
 
 | three restarts each | handed over | the new program runs | has its copies | healthy | copied |
 |---|---|---|---|---|---|
@@ -87,8 +101,7 @@ An heir is given its seats on its first report. One that heard no coordinator al
 
 ## What is left
 
-- **A restart of 30 GB has not been timed.** One run loaded the records, but its time limit of 170 s ended it before it had printed any of its three restarts, and its logs were not kept. So nothing shows whether the load or a restart took the time.
-  The command is `./dev bench restart --no-disk --size 30G --room 1.25 --generators 6`, and it needs about 105 GB. Nor has shared memory been compared with private on a quiet machine.
+- **Not timed:** 30 GB with disks, or with two crashes meanwhile. Nor has shared memory been compared with private on a quiet machine.
 - **Open connections are ended, and not passed on.** That needs each session's login, options and the writes that `WAITAOF` would wait for, in a form that another version reads; TLS sessions could not go at all.
 - The two checksums could run beside the describing and the adoption, if they left the blocks' headers out.
 - systemd's part has run only against a stand-in that speaks its protocol.

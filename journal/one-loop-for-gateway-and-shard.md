@@ -27,7 +27,7 @@ A build with knobs, which the history keeps, on a quiet machine of 32 cores. 18 
 | a guest, with the heap on huge pages | 0.48; 1.1 | 0.66; 1.7 | 1.1; 2.7 | 1.8; 3.9 |
 
 **The gain is the waiting, and not the CPU time.** At 9,000 an auction took 1,380 to 1,400 µs of CPU time with a guest, and 1,490 to 1,520 with a thread. Both fall behind between 50,000 and 60,000 a second.
-Redis was not run beside these, so the goal of 1.5 times its rate is still not judged. The tick saved a tenth of the packets at 21,000 and no latency. None of the last three rows was kept.
+Redis ran in [a later series](#beside-the-client-and-redis). The tick saved a tenth of the packets at 21,000 and no latency. None of the last three rows was kept.
 
 ## A guest can starve its host
 
@@ -89,6 +89,54 @@ The four kinds were counted over a slightly longer time than their total, so the
 - **The cost is the packet, at 17 to 24 µs with the cold caches around it.** Only waiting fills packets: at 50,000 a second an auction is within twice the limit, and takes 14 ms. So the rate within 3 ms grows only with fewer packets.
 - **About 34 of them are for the five writes**: ten with the client, about nine with owners, and the log. Passing writes through the own zone's copy would save about seven, and was not built. It needs a relay between shards that keeps a write's deadline.
 - **The last auctions** were not traced. Not tried either: a cheaper `ONCE`, whose handler is 1.5% of the profile, and a build guided by profiles.
+
+## Beside the client and Redis
+
+`./dev bench gateways --seconds 1 --records 2M` at 13264f77, on two virtual machines of 32 cores. The ways took turns; rows with a star are from the second machine. Cells have the auctions' median and p99 in ms.
+The share of CPU time that the host took is over a whole run, with its load. Over 1% voids a run, but less did harm too.
+
+18 servers with a CPU each (`--servers 18 --all-zones`). On the first machine a run ended at a p99 of over 5 ms.
+
+| gateways; the host took | 1,000 a second | 15,000 | 18,000 | 21,000 | 24,000 | 27,000 | 30,000 |
+|---|---|---|---|---|---|---|---|
+| 0.87% | 0.42; 0.77 | 0.95; 4.1 | 1.2; 4.2 | 1.3; 3.1 | 2.1; 5.5 | | |
+| 0.04% | 0.41; 0.80 | 0.63; 1.5 | 0.87; 2.2 | 1.2; 2.6 | **1.1; 2.8** | 1.6; 3.5 | 2.4; 4.9 |
+| 0.08% | 0.41; 0.71 | 0.72; 1.8 | 0.92; 2.2 | **0.97; 2.3** | 1.7; 3.7 | 2.2; 5.2 | |
+| 1.3%, void\* | 0.46; 1.2 | | 1.4; 6.9 | 1.8; 7.3 | 1.8; 5.1 | 2.4; 7.1 | |
+
+| Gimbal's client | 1,000 | 23,000 | 30,000 | 37,000 | 44,000 |
+|---|---|---|---|---|---|
+| 0.34% | 0.33; 0.72 | **1.0; 2.6** | 1.7; 3.4 | 2.8; 20 | |
+| 0.01% | 0.28; 0.51 | **0.78; 2.0** | 1.3; 3.1 | 2.1; 5.2 | |
+| 0.02% | 0.29; 0.57 | 0.70; 1.7 | **1.3; 2.9** | 2.1; 4.9 | 4.2; 147 |
+
+| Redis 8.8 | 1,000 | 7,000 | 10,000 | 13,000 | 16,000 | 20,000 | 24,000 |
+|---|---|---|---|---|---|---|---|
+| 0.08% | 0.48; 2.9 | 0.62; 14 | | | | | |
+| 0.08% | 0.49; 1.2 | 0.58; 1.7 | 0.67; 2.1 | 0.79; 2.0 | 0.88; 2.2 | **1.2; 2.6** | 2.0; 5.2 |
+| 0.96% | 0.51; 1.1 | **0.68; 2.0** | 0.93; 3.4 | 1.3; 4.6 | 1.4; 12 | | |
+| 1.7%, void\* | 0.53; 1.9 | | | 1.0; 3.7 | 1.5; 5.7 | 2.6; 11 | 3.2; 11 |
+| 0.43%\* | 0.49; 2.1 | | | 0.97; 3.5 | 1.1; 3.9 | 1.5; 4.7 | 2.1; 6.4 |
+
+Bold marks the last rate within 3 ms. Redis had only one run that was both quiet and whole, so the comparison rests on that one; the 14 ms in its first was not traced.
+**Both goals are missed.** Gateways carry 1.05 to 1.2 times that run's rate, where the goal was 1.5, and the client 1.15 to 1.5 times, where it was 2.5.
+At a light load a gateway adds 0.09 to 0.13 ms to the client's median, within the goal of 0.2.
+
+Sixty servers on 20 CPUs, entering in one zone. A run ended at a p99 of over 30 ms.
+
+| | the host took | 1,000 | 16,000 | 20,000 | 24,000 | 28,000 |
+|---|---|---|---|---|---|---|
+| gateways | 0.79% | 0.75; 1.6 | 8.1; 21 | 11; 24 | 13; 30.6 | |
+| | 0.11% | 0.74; 1.5 | 7.1; 17 | 9.4; 20 | 13; 30.3 | |
+| | 2.0%, void | 0.80; 1.9 | 9.0; 26 | 14; 43 | | |
+| | 0.06%\* | 0.68; 1.2 | 6.1; 13 | 7.7; 16 | 10; 24 | 15; 35 |
+| the client, in the same clusters | 0.79% | 0.57; 1.8 | 3.4; 9.4 | 14; 59 | | |
+| | 0.11% | 0.52; 1.0 | 2.5; 5.9 | 5.7; 29.5 | 125; 490 | |
+| | 2.0%, void | 0.62; 1.8 | 3.6; 13 | 8.5; 42 | | |
+| | 0.06%\* | 0.49; 1.0 | 2.2; 6.9 | 4.3; 13 | 7.2; 195 | |
+
+Gateways carry 1.0 to 1.25 times the client's rate, where **the goal was two**, and the client's last p99s are mostly its generator's lag. At a light load they add 0.17 to 0.22 ms.
+These rates are a step below [those with a thread for the gateway](a-beat-on-a-saturated-cpu.md#where-the-time-goes), 24,000 to 28,000. The two series did not take turns, so the cause is not known.
 
 ## The direct path beside 0.3.0
 
