@@ -293,7 +293,7 @@ void ExpectNoFlapping(Scenario& scenario, Ballast* ballast) {
 void ExpectWithinBudgets(Scenario& scenario) {
   for (ServerProcess& server : scenario.cluster.servers()) {
     if (!server.alive()) continue;
-    // Loading from a disk may pass the budget by a sixteenth: see docs/disk.md.
+    // Loading from a disk may pass the budget by a sixteenth: see docs/architecture.md.
     bool has_loaded = false;
     for (uint16_t index = 0; index < server.info().shards; ++index) {
       has_loaded |= server.loop(index).shard().tablets().slots().loaded_count() > 0;

@@ -1,6 +1,6 @@
 #pragma once
 
-// Keeps a user to the keys that its patterns allow. See docs/security.md.
+// Keeps a user to the keys that its patterns allow. See docs/installing.md.
 
 #include <string>
 #include <string_view>

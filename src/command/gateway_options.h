@@ -17,7 +17,7 @@ struct GatewayOptions {
   // Nothing stands for the gateway's own, and zero for none.
   std::optional<Duration> read_deadline;
   // A MULTI across slots runs as one transaction for each. It is off because the whole is then not
-  // atomic; turn it on for libraries that wrap every pipeline in MULTI. See docs/gateway.md.
+  // atomic; turn it on for libraries that wrap every pipeline in MULTI. See docs/clients.md.
   bool splits_multi = false;
   // Commands take effect in their order even on different slots. It is off because each then waits
   // a round trip for the one before; turn it on where one write announces another.

@@ -154,7 +154,7 @@ struct ClusterStatus {
   std::vector<std::string> obstacles;
 };
 
-// Who owns a range while its target fills. See docs/moves.md.
+// Who owns a range while its target fills. See docs/operations.md.
 enum class Way : uint8_t {
   // Only in a request: the move chooses.
   kAuto,

@@ -2,7 +2,7 @@
 
 // A shard keeps one stream of items on disk, cut into blocks and the blocks into files. There is no
 // separate snapshot: the stream has the committed entries and, among them, a sweep of each copy in
-// turn. A copy is its last finished sweep and all that follows. See docs/disk.md.
+// turn. A copy is its last finished sweep and all that follows. See docs/architecture.md.
 
 #include <algorithm>
 #include <cstdint>

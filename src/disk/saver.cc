@@ -11,7 +11,7 @@ namespace gimbal {
 namespace {
 
 constexpr size_t kSliceBytes = 32 * 1024;
-// What docs/disk.md asks operators to allow for.
+// What docs/installing.md asks operators to allow for.
 constexpr size_t kAllowedTimesMemory = 4;
 constexpr size_t kImageBytes = 64;
 constexpr size_t kOverdueTimesHeld = 3;

@@ -12,7 +12,7 @@
 
 namespace gimbal {
 
-// Decides when a server that has been told to stop may exit. See docs/upgrades.md.
+// Decides when a server that has been told to stop may exit. See docs/installing.md.
 //
 // A copy is needed for as long as a tablet names the server as a member or a donor, even if the map
 // has the server down. No timeout ever gives up a needed copy. The server exits with one only if

@@ -13,7 +13,7 @@ namespace gimbal {
 // heard that coordinator, or else from half of the servers, whose own maps say so.
 //
 // So a minority that is cut off stops before an operator can give it up, and a cluster that has
-// only lost its coordinators does not. See "After a loss" in docs/protocol.md.
+// only lost its coordinators does not. See "After a loss" in docs/architecture.md.
 class MembershipLease {
  public:
   // No server can have been declared down before it started.

@@ -1,6 +1,6 @@
 #pragma once
 
-// What a tablet's RegionRole asks of a request, before and after it runs. See docs/standby.md.
+// What a tablet's RegionRole asks of a request, before and after it runs. See docs/data.md.
 
 #include "base/marks.h"
 #include "command/standby/steps.h"

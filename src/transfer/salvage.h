@@ -1,7 +1,7 @@
 #pragma once
 
 // Saves the writes that lie above a recovery's cuts, before they are given up. See "After a loss"
-// in docs/protocol.md.
+// in docs/architecture.md.
 
 #include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>

@@ -112,7 +112,7 @@ inline bool IsRemedy(Cause cause) { return cause >= Cause::kDeparture; }
 enum class Turn : uint8_t { kNow, kNext, kLater };
 
 // What a recovery gave up: in these slots, whatever a copy from before `epoch` has after `cut`
-// never happened. See "After a loss" in docs/protocol.md.
+// never happened. See "After a loss" in docs/architecture.md.
 struct Void {
   SlotRange slots;
   Version cut{};

@@ -3,7 +3,7 @@
 // A stock client sweeps the cluster by sending SCAN or FLUSHALL to each primary of its map, one
 // after another. A slot that passes from a node which it has yet to ask, to one which it has asked
 // or does not know, would be missed. So the first node's address goes on covering that slot. See
-// "Sweeps" in docs/protocol.md.
+// "Sweeps" in docs/architecture.md.
 
 #include <array>
 #include <compare>

@@ -1,6 +1,6 @@
 #pragma once
 
-// The survey from which a recovery chooses its cuts. See "After a loss" in docs/protocol.md.
+// The survey from which a recovery chooses its cuts. See "After a loss" in docs/architecture.md.
 
 #include <vector>
 

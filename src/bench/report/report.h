@@ -9,8 +9,8 @@ namespace gimbal::bench {
 
 using Summary = nlohmann::ordered_json;
 
-// Percentiles and ratios; docs/bench.md describes the fields. What is infinitely late is held as
-// infinity, which JSON writes as null.
+// Percentiles and ratios; docs/benchmarks.md describes the fields. What is infinitely late is held
+// as infinity, which JSON writes as null.
 Summary Summarize(const Recording& recording);
 
 std::string SummaryAsText(const Summary& summary);

@@ -64,7 +64,7 @@ Action Define(CLI::App& app) {
                  "Shards, one thread each [half the cores, up to 16]")
       ->check(CLI::Range(1, kThreadsMax));
   // It spares clients the map, and gathers many clients' keys into one packet. It is off only
-  // because it needs a port; the packages and `gimbal local` give it one. See docs/gateway.md.
+  // because it needs a port; the packages and `gimbal local` give it one. See docs/clients.md.
   app.add_option("--gateway-port", options->gateway.port,
                  "Where plain Redis clients reach every key of the cluster [no gateway]")
       ->check(CLI::Range(1, UINT16_MAX).description(""));

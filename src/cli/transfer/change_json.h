@@ -6,7 +6,7 @@
 
 namespace gimbal {
 
-// The lines of `gimbal changes`, as docs/changes.md describes them.
+// The lines of `gimbal changes`, as docs/data.md describes them.
 void AppendJsonLines(const client::ChangeBatch& batch, std::string& out);
 
 }  // namespace gimbal

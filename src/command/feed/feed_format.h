@@ -1,6 +1,6 @@
 #pragma once
 
-// What servers and the readers of their change feed say to each other. See docs/changes.md.
+// What servers and the readers of their change feed say to each other. See docs/data.md.
 //
 // A reader's position in a slot is a version: it has every committed write up to that, and none
 // after it.

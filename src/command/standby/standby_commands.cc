@@ -1,4 +1,4 @@
-// SLOTROLE, SLOTFOLLOW and GIMBAL STANDBY. See docs/standby.md.
+// SLOTROLE, SLOTFOLLOW and GIMBAL STANDBY. See docs/data.md.
 //
 // A standby's slot keeps its position in the source's log in a hidden record, which every write
 // replaces. So the two stay together through moves, failovers and recoveries, and a write that is

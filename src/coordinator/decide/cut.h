@@ -1,7 +1,7 @@
 #pragma once
 
 // The one decision of a recovery: the state from which each slot goes on. See "After a loss" in
-// docs/protocol.md.
+// docs/architecture.md.
 
 #include <span>
 #include <vector>

@@ -1,6 +1,6 @@
 #pragma once
 
-// Who takes the seats of a server that has been told to stop. See docs/upgrades.md.
+// Who takes the seats of a server that has been told to stop. See docs/installing.md.
 
 #include <map>
 #include <optional>

@@ -1,7 +1,7 @@
 #pragma once
 
 // Going on after more copies were lost than the promises cover. See "After a loss" in
-// docs/protocol.md.
+// docs/architecture.md.
 
 #include <absl/status/statusor.h>
 

@@ -1,6 +1,7 @@
 #pragma once
 
-// What follows from servers stopping cleanly and coming back with their disks. See docs/disk.md.
+// What follows from servers stopping cleanly and coming back with their disks. See
+// docs/architecture.md.
 
 #include <absl/status/status.h>
 

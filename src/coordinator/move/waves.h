@@ -1,7 +1,7 @@
 #pragma once
 
 // A move goes in waves: a part of its range changes its owner just before that part's data comes,
-// so that only reads of that part can miss. See docs/moves.md, and journal/moving-in-waves.md.
+// so that only reads of that part can miss. See docs/operations.md, and journal/moving-in-waves.md.
 //
 // The range is split once, at the start, since a split pauses all the slots of its tablet. Each
 // piece then stays queued on its old members until its wave begins.

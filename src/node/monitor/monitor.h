@@ -1,6 +1,6 @@
 #pragma once
 
-// What every process answers over HTTP for those who watch it; see docs/monitoring.md.
+// What every process answers over HTTP for those who watch it; see docs/operations.md.
 
 #include <absl/status/statusor.h>
 

@@ -33,7 +33,7 @@ struct ProxyOptions {
 };
 
 // A gateway in a process of its own, without shards.
-// See docs/gateway.md.
+// See docs/clients.md.
 class Proxy {
  public:
   // It listens at once. Requests wait until it has the cluster's map, or for their timeout.

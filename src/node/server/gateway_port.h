@@ -15,7 +15,7 @@
 namespace gimbal {
 
 // A gateway's threads, and the ports at which clients reach them. A server has one beside its
-// shards, and a proxy has nothing else. See docs/gateway.md. Any thread may use it.
+// shards, and a proxy has nothing else. See docs/clients.md. Any thread may use it.
 class GatewayPort {
  public:
   // The setup of a gateway that tells its clients that it is `self`. Its requests and replies may

@@ -18,7 +18,7 @@ namespace {
 constexpr uint64_t kBudgetMin = 16 * kMiB;
 // With no limit, the machine may be shared with anything.
 constexpr uint64_t kBudgetWithoutALimit = 4096 * kMiB;
-// What a small budget does not cover; see docs/sizing.md.
+// What a small budget does not cover; see docs/installing.md.
 constexpr uint64_t kUncountedBytes = 192 * kMiB;
 
 // The process may take a tenth more than its budget, and the kernel needs buffers for it.

@@ -2,7 +2,7 @@
 
 // How the records of a large collection are named. The user's key holds only a head. The elements
 // are in pages, which are records of the same slot in KeySpace::kPage. The store knows just enough
-// of this to notice when a collection may have lost its head. See docs/collections.md.
+// of this to notice when a collection may have lost its head. See docs/commands.md.
 
 #include <array>
 #include <cstddef>

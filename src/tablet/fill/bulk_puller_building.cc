@@ -1,5 +1,5 @@
 // Whole copies that come as segments: when a slot may be built apart from its copy, and how it then
-// takes the place of the copy's records. See docs/protocol.md, "Filling".
+// takes the place of the copy's records. See docs/architecture.md, "Filling".
 
 #include <memory>
 #include <utility>

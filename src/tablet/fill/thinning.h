@@ -2,7 +2,7 @@
 
 // A member that was away may have no room for its changes beside its old copy. So as they come, it
 // erases the old records that they replace. The old copy stays a donor, since whoever pulls from it
-// has those later writes. See "Thinning" in docs/protocol.md.
+// has those later writes. See "Thinning" in docs/architecture.md.
 
 #include <cstddef>
 

@@ -33,7 +33,7 @@ struct FileOrder {
   RowLayout rows;
 };
 
-// Reads and checks all of the file before it writes anything. See docs/importing.md.
+// Reads and checks all of the file before it writes anything. See docs/data.md.
 absl::StatusOr<Tally> ImportFile(const Options& options, const FileOrder& order);
 
 }  // namespace gimbal::transfer

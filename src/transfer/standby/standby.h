@@ -22,7 +22,7 @@ struct StandbyOrder {
 };
 
 // Makes the cluster a standby of another, or goes on from where it is. At the switch the source
-// becomes the standby, and it returns when the cluster takes writes. See docs/standby.md.
+// becomes the standby, and it returns when the cluster takes writes. See docs/data.md.
 absl::StatusOr<Tally> RunStandby(const Options& options, const StandbyOrder& order);
 
 struct Promotion {

@@ -1,6 +1,6 @@
 #pragma once
 
-// Follows the writes that a cluster commits. See docs/changes.md.
+// Follows the writes that a cluster commits. See docs/data.md.
 
 #include <chrono>
 #include <cstdint>
