@@ -48,7 +48,7 @@ inline constexpr Command kSlots[] = {
                 "their bytes.",
                 kOwn)),
     ForFollowers(Write("slotrole key [source term]", -2, kOneKey, h::SlotRole,
-                       "For [a standby](standby.md): returns whom the key's tablet follows, in "
+                       "For a standby: returns whom the key's tablet follows, in "
                        "which term, and its slots. With arguments it asks for a change.",
                        kOwn)),
     ForFollowers(Write("slotfollow key term STAGE|NEXT|WHOLE|SETTLE|FORGET [argument...]", -4,

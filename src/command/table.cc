@@ -155,7 +155,7 @@ constexpr Command kScripts[] = {
     Script(h::EvalWithoutKeys,
            Write("eval script numkeys [key...] [argument...]", -3, kScriptsKeys, h::Eval,
                  "Runs a Lua script atomically, on the slot of its keys.",
-                 "A script that raises an error changes nothing. See [scripts](scripts.md).")),
+                 "A script that raises an error changes nothing.")),
     Script(h::EvalShaWithoutKeys,
            Write("evalsha sha numkeys [key...] [argument...]", -3, kScriptsKeys, h::EvalSha,
                  "Runs a script that this node has been sent before.")),
@@ -294,7 +294,7 @@ constexpr Command kCluster[] = {
             Node("gimbal|prove signature", 3, h::GimbalProve,
                  "Logs a gateway in, by its proof of the peer secret for that challenge.", kOwn)),
     Node("gimbal|changes cluster map positions committed", 6, h::GimbalChanges,
-         "For [the change feed](changes.md): the encoded writes that this server has after those "
+         "For the change feed: the encoded writes that this server has after those "
          "positions, and the servers if its map is newer.",
          kOwn),
     Node("gimbal|slotstate cluster slot reader step version", 7, h::GimbalSlotState,
