@@ -85,3 +85,16 @@ The door was a variant that is in the history: a connection that has pipelined w
 - **The first 4 s** serve almost no auction, which is 7 points of a minute. Closing sooner would refuse bursts that can be carried.
 - **Short deadlines.** The door lets answers take up to 0.2 s.
 - **Short values.** A refused auction of 40 keys has a reply of 1 KB.
+
+## The finer rules, as of 0.4.0
+
+The manual leaves these out, since a user seldom needs them.
+
+A gateway refuses nothing until requests are failing anyway. It then refuses some commands at once and whole, with `TRYAGAIN 200 overloaded`, so that the others are served whole. An `MGET` across slots has that error for each key.
+
+| sign | what is refused | until |
+|---|---|---|
+| Requests time out, and for a second over a tenth of the servers' answers have taken 0.2 s | Commands beyond what the cluster answers in about that time. Reads that arrive together are taken or refused together. | none has been for 5 s |
+| The `MGET`s of eight connections of one thread have lain in their sockets for 1.8 s | `MGET`s across slots that have lain there for 0.5 s | none has been for 2 s |
+
+A dead server is no such sign. A batch job is never refused, nor is a command on one slot whose connection has nothing else under way.

@@ -43,3 +43,19 @@ The second must be served. `MOVED` is followed at once, so its stop ends at the 
 ## Cost
 
 A connection with no refusals pays a counter and a test for each request, and a request that waits is 32 bytes larger. Each refusal or redirect of an ordered connection takes a lock and a place in a table. None of this was measured.
+
+## The finer rules, as of 0.4.0
+
+The manual leaves these out, since a user seldom needs them.
+
+A command may also have run without changing anything, and wait for an earlier write to commit. Later ones do not wait for it, so if it times out it gets `UNCERTAIN`, which libraries do not repeat.
+A read gets that only if a later write in its slot is under way.
+
+Nothing marks the end of a pipeline, so a server goes by the pauses in the connection's input. Once the refusal has been sent, the slot is served again:
+
+| after | when |
+|---|---|
+| `TRYAGAIN` | the client has waited for 50 ms and repeats the first refused command; or its input has paused for 0.3 s in all since it sent that command; or 10 s have passed |
+| `MOVED`, `CLUSTERDOWN` | the server has read to the end of a request and has no more at hand |
+
+A pipeline is redirected to one server, which passes it on if the slot has moved again. So a `MOVED` may name a former owner, until the input has paused for 0.3 s in all, or for 10 s at most.

@@ -1,6 +1,19 @@
-# Earlier checks of the promises
+# Checks of the promises
 
-Newest first, roughly. [promises.md](../docs/promises.md#latest-evidence) has the latest.
+Newest first, roughly.
+
+**At `81fa3b0f`, 87 of 92 runs of [the check from outside](../docs/testing.md#the-check-from-outside) passed. It saw no lost write and no wrong answer, but four rows were broken by delays.**
+An independent model tester ran it once, on 32 cores, as `tools/promises/round.py build/gimbal --seed 868058` with `GIMBAL_OLDER` set to 0.2.0: 21.6 M operations, 211 moves and 485 faults.
+The longest outage that it judged was 1.80 s. The upgrade passed.
+
+| row | run | what was seen |
+|---|---|---|
+| 21 | some clocks run at 0.3 of the true rate, and their servers are cut off | 42 requests had no answer within 2 s. [Such a clock holds them too long](bugs/bug-a-very-slow-clock-holds-requests-too-long.md). |
+| 23 | a server's link is capped at 1, 5 or 20 Mbit/s | [Four requests were answered after 2.1 to 2.2 s](bugs/bug-answers-are-late-on-a-slow-link.md). |
+| 50 | `merges` and `merges-stutter`: moves that are steered while tablets merge | Two moves that were capped at 60 kB/s took 75 and 87 s, where the check waits for 60. One copy of their data takes 55 and 64 s at that cap, so the check is probably wrong. |
+| 50, 52 | drains and rebalancing under faults | [`gimbal rebalance` had not ended after 60 s](bugs/bug-a-rebalance-under-load-outlasted-a-minute.md). |
+
+Of the other rows, 59 were kept, and 22 were checked in part because that last run stopped early. [The list](../tools/promises/PROMISES.md) says which rows it does not check, among them the bound on p99 in a move.
 
 **At `7edf466d`, 87 of 92 runs of [the check from outside](../docs/testing.md#the-check-from-outside) passed, 4 failed, and one was cut off. It saw no lost write and no wrong answer.**
 An independent model tester ran it once, on 32 cores, as `tools/promises/round.py build/gimbal --seed 73918` with `GIMBAL_OLDER` set to 0.2.0: 21.3 M operations, 209 moves and 490 faults.

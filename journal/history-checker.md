@@ -118,3 +118,10 @@ overflowed a listen queue; one segment in 19,000 was resent. With a whole core, 
 thousands of connections after every 200 µs of reading, and after a long burst of sending did not read at all; with none idle, it opened more. One generator also had a slow spell in that run (4.2 s), which we did not trace.
 
 The mend changes no limit, rate or choice of request. A recorder that stalls for over 50 ms still drops the requests that it missed, uncounted, and we did not count what the half-core runs sent.
+
+## The finer rules, as of 0.4.0
+
+The manual leaves these out, since a user seldom needs them.
+
+- `available` follows each range of 256 slots, and each slot by itself. The check goes on asking for a key whose request failed or has waited 100 ms, so it sees the outage of
+  a single slot once ten requests have failed there. A second `MOVED` for a key, with no answer between, counts as a failure.

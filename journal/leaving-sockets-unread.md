@@ -89,3 +89,25 @@ An independent generator ran against six servers, in three pairs of runs on a ma
 | the third | 1.19; 1.61 | none for either |
 
 In the first pair's search for capacity, one step of 2720b7ab, at 1.69 M, had a p99 of 172 ms. **A cost is neither shown nor ruled out.**
+
+## The finer rules, as of 0.4.0
+
+The manual leaves these out, since a user seldom needs them.
+
+A thread shares its time among three classes of work, however many connections each has.
+
+| class | which connections | gets |
+|---|---|---|
+| short | all others | whatever it needs |
+| pipelined | those that have just sent 64 reads, 13 writes or 16 KiB at once; for Gimbal's client and the proxy, eight times that | the spare time, and at least about a tenth. On a thread that shares its CPU, less while short requests are late, as for batch jobs |
+| batch | those of a [user with `batch`](../docs/security.md), and those that have sent `CLIENT CAPA BATCH`, as the C++ client does with `Options::is_batch` | the spare time, in smaller pieces; less while short requests are late, but at least about a fortieth |
+
+When short requests have queued for 4 ms throughout 50 ms, the thread is overloaded. It then keeps as many clients on time as it can. Every server favours the same clients: hosts take turns, once a minute, and a host's oldest connections go first.
+
+The others should get `TRYAGAIN`. Instead their requests are left unread for up to about a second, which is a [known issue](../README.md#latency-in-moves-and-under-load) (O3), so **give clients a timeout of 2 s**.
+
+**When a server's link is full**, it takes requests in the same order, but only as fast as the link carries their answers. A short request that it has not reached after 1.2 s gets `TRYAGAIN 200 overloaded`, and one of Gimbal's client or of a gateway after 0.6 s.
+Once refusals have gone on for 0.7 s, the latter come after 0.1 s, and the hint is 1000.
+Pipelines are only slowed, unless short requests are being refused. Batch jobs are never refused.
+
+A class whose input has waited for 0.7 s gets more and more of the time, so keep a job's requests in flight below what the servers do in that time.

@@ -55,3 +55,22 @@ GLIDE used to reorder batches in a `gimbal restart`. In three runs of three rest
 - **redis-py's threads.** If its dependent pipelines all go to a few servers, another server still redirects it. The reload can then split a pipeline for a slot that has moved too.
 - **Libraries that cannot be told from others**: redis-py 4.3.4 sends no name, and spells commands as any tool does (J32).
 - **A broken connection.** ioredis and GLIDE then send each command to a node of their own choosing, and the owner sees nothing of the command before. Any library may send a write again (J23).
+
+## The finer rules, as of 0.4.0
+
+The manual leaves these out, since a user seldom needs them.
+
+| library | is passed on | learns the new map |
+|---|---|---|
+| redis-py 5 and later, asyncio | always, if its user may write | when a connection breaks, or by `await client.nodes_manager.initialize()` |
+| redis-py 5 and later | while it pipelines a write with other commands for that slot | from its first `MOVED` after that |
+| ruby-redis 4.8, and any nameless client that spells commands in lower case | while it pipelines a write with other commands, or has a watch | the same |
+| ioredis, iovalkey | its writes, while it pipelines them with other commands for their slot | from any read of a slot that has moved |
+
+"While" means that this library on that host has done so at this server within a minute. redis-py and ioredis are also passed on in a connection's first 2 s.
+
+- **It costs a hop.** `gimbal_requests_passed_on_total` counts those requests. To have `MOVED` all the same, put `follows-moved` in the connection's name: `client_name=` in redis-py, `id:` in Ruby, `connectionName` in ioredis.
+  That is safe with `reinitialize_steps=0` in asyncio, a client for each thread, or transactions in place of pipelines.
+- **Such a client may not know a new primary.** Once there is one, its `DBSIZE` gets an error, and after half an hour so do its `SCAN` and `FLUSHALL`. Reload the map.
+- `WAITAOF` gets `UNCERTAIN` if some of the connection's writes were passed on. A connection that has sent one is redirected from then on.
+- A server that stops closes these connections between two requests. That can be within a pipeline of ruby-redis, which then raises an error or [sends it again](../docs/clients.md#safe-settings).

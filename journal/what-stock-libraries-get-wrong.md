@@ -41,3 +41,19 @@ The sweep then sends that primary nothing. A backup's `MOVED` while its owner is
 
 No server can mend J23. In one run a client sends `INCR n`, the reply is lost with its connection, and the library sends it again on a new one. In another the reply arrives, the connection breaks, and the program counts a second event.
 The server gets the same bytes at the same times, and TCP's acknowledgement does not say that the program has read the reply. The counter must be 1 in the first run and 2 in the second. Only a name for the write, as in `ONCE`, tells them apart.
+
+## The finer rules, as of 0.4.0
+
+The manual leaves these out, since a user seldom needs them.
+
+### Two bugs of redis-py 4.3.4
+
+That is Debian 12's release. Both are in the library's own code, and no reply of a server can prevent them.
+
+**It cannot reload its map once the owner of slot 0 has died**, and fails from then on with `cannot pickle '_thread.lock' object`.
+It forgets its connection to a node that fails. A reload starts at the first node in the map, and to connect to that again it
+makes a deep copy of its settings, which lead back to the client and its lock.
+
+**With `read_from_replicas`, a read can raise `IndexError`** when two slots of one primary have different numbers of replicas.
+A `MOVED` causes that, unless `reinitialize_steps=1` has it reload the whole map. So does a dead backup, until it is replaced.
+Repeat the read.

@@ -9,11 +9,11 @@ import re
 import signal
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
 from harness import GIMBAL, Client, Error, SecureCluster, key_in, repeating, servers_up, wait_until
 from harness.feed import Feed, change_at_random, contents_of
+from harness.manual import section
 
 
 def numbered(pattern, count=300):
@@ -22,7 +22,7 @@ def numbered(pattern, count=300):
 
 def test_the_examples_of_the_manual(new_cluster, tmp_path):
     cluster = new_cluster(servers=3, disks=False)
-    page = (Path(__file__).parents[1] / "docs/changes.md").read_text()
+    page = section("data.md", "The change feed")
     page = page.replace("HOST:7000", cluster["s1"].address)
     examples = dict(re.findall(r"```(\w+)\n(.*?)```", page, re.S))
 

@@ -7,13 +7,13 @@ import random
 import re
 import signal
 import subprocess
-from pathlib import Path
 
 import pytest
 
 from harness import GIMBAL, SLOTS, Client, Connection, Error, Process, repeating, wait_until
 from harness.false_clock import FalseClock
 from harness.feed import Feed, contents_of
+from harness.manual import section
 from stored.redis_sample import COMMANDS, FIELD_EXPIRY, LATER, held_by
 from test_rdb import OTHERS, everything_in
 
@@ -305,7 +305,7 @@ def test_a_large_source_is_copied_from_a_snapshot(new_cluster, new_redis, allows
 def test_the_example_of_the_manual(new_cluster, new_redis, tmp_path):
     cluster, (address, source) = new_cluster(servers=3, disks=False), new_redis(*NO_DELAY)
     source.pipeline(COMMANDS)
-    page = (Path(__file__).parents[1] / "docs/from-redis.md").read_text()
+    page = section("data.md", "Coming from Redis")
     [script] = (one for one in re.findall(r"```sh\n(.*?)```", page, re.S) if "--follow" in one)
     script = script.replace("REDIS:6379", address).replace("HOST:7000", cluster["s1"].address)
     path = f"{GIMBAL.parent}:{os.environ['PATH']}"

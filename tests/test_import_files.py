@@ -7,11 +7,11 @@ import os
 import random
 import re
 import subprocess
-from pathlib import Path
 
 import pytest
 
 from harness import GIMBAL, encode, run_gimbal
+from harness.manual import section
 from test_rdb import everything_in, through_a_move_and_a_crash
 from test_transfer import NOWHERE, transfer
 
@@ -288,7 +288,7 @@ def test_a_transaction_may_stop_at_its_first_error(new_cluster):
 def test_the_examples_of_the_manual(new_cluster, new_redis, tmp_path):
     cluster, (_, redis) = new_cluster(servers=3, disks=False), new_redis()
     redis.pipeline([("SET", "from", "Redis"), ("SAVE",)])
-    page = (Path(__file__).parents[1] / "docs/importing.md").read_text()
+    page = section("data.md", "Importing files") + section("data.md", "Exporting")
     script = "".join(re.findall(r"```sh\n(.*?)```", page, re.S)).replace(
         "HOST:7000", cluster["s1"].address
     )

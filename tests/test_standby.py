@@ -8,17 +8,17 @@ import re
 import signal
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
 from harness import GIMBAL, Client, Error, key_in, repeating, servers_up, wait_until
 from harness.feed import change_at_random, contents_of
+from harness.manual import section
 from harness.standby import Follower, lag_of
 
 
 def test_the_example_of_the_manual(new_cluster, tmp_path):
     east, west = (new_cluster(servers=3, disks=False, gateways=True) for _ in range(2))
-    page = (Path(__file__).parents[1] / "docs/standby.md").read_text()
+    page = section("data.md", "A standby region")
     script = re.search(r"```sh\n(.*?)```", page, re.S)[1]
     script = script.replace("EAST:7000", east["s1"].address)
     script = script.replace("WEST:7000", west["s1"].address)

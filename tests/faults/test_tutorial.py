@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import GIMBAL, PortBlock, run_gimbal
+from harness.manual import section
 
 ROOT = Path(__file__).parents[2]
 # The program is built, and the packages are installed.
@@ -52,9 +53,12 @@ def follow(tmp_path):
 
 
 def test_the_readme_starts_a_cluster_that_stock_clients_use(follow):
-    printed = follow(commands_in("README.md"))
+    plain_client = re.search(r"```python\n(.*?)```", section("clients.md", "The gateway"), re.S)[1]
+    printed = follow(commands_in("README.md") + [f"/usr/bin/python3 <<'END'\n{plain_client}END"]
+                     + commands_in("docs/commands.md"))
     assert "Healthy." in printed
     assert printed.splitlines().count("hello") == 2
+    assert printed.endswith("['ann', 'bo', None]\n1\n")
 
 
 def test_the_tutorial_does_what_it_says(follow):

@@ -1,15 +1,15 @@
-"""The README's known issues agree with the tests."""
+"""The known issues agree with the tests."""
 
 import ast
 import re
 
 from .script import FOLDER, NEEDS, ROOT, scripts
 
-ISSUES = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+ISSUES = (ROOT / "docs/known-issues.md").read_text()
 
 
 def test_the_known_issues_link_to_exactly_the_scripts_that_there_are():
-    linked = set(re.findall(r"\(tests/open/scripts/(\w+)\.py\)", ISSUES))
+    linked = set(re.findall(r"\(\.\./tests/open/scripts/(\w+)\.py\)", ISSUES))
     assert linked == {script.name for script in scripts()}
 
 

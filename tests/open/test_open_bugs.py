@@ -8,7 +8,7 @@ from .script import NO_VERDICT, NOT_RUN, SHOWN, scripts
 
 
 def case(script):
-    marks = [known_issue("see the README's known issues", strict=script.always_shows)]
+    marks = [known_issue("docs/known-issues.md", strict=script.always_shows)]
     if script.heavy:
         marks.append(pytest.mark.exhaustive)
     return pytest.param(script, id=script.name, marks=marks)
