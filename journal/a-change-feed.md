@@ -1,7 +1,7 @@
 # A change feed
 
 **The problem.** Nothing could follow a cluster's writes. An entry leaves the log when it commits, a move copies outcomes and no history, and a large collection's entry holds pages, which mean nothing outside.
-[changes.md](../docs/changes.md) says what was built. The code is in `src/command/feed` and `src/client/feed`.
+[changes.md](../docs/data.md#the-change-feed) says what was built. The code is in `src/command/feed` and `src/client/feed`.
 
 It was first written beside 0.3.0, and left out of that. Ported to slots that move as segments, it passed its stories and 430 seeds with no change of logic: it hooks only where a copy applies an entry or ends, and a built slot changes neither.
 

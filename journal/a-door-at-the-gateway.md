@@ -9,7 +9,7 @@ Among 60 and 90 machines the excess waited in the clients' connections instead: 
 
 ## What is built
 
-`gateway/door` has the rules, and [the manual](../docs/gateway.md#in-an-overload) their effect.
+`gateway/door` has the rules, and [the manual](../docs/clients.md#overload-and-batch-jobs) their effect.
 
 - **It judges by the servers' answers**, which the client library counts. The first door timed the gateway's own results, so the sound keys of an auction looked as slow as its dead one.
 - **It closes only once requests fail anyway.** That is why a load that can be carried meets no refusal. It costs the first 4 s of an overload.

@@ -1,7 +1,7 @@
 # A standby region
 
 **The problem.** A cluster could be lost with its region, and applying [the feed](a-change-feed.md) with ordinary commands makes no standby. Its own clients could write to it, it would expire a key that the source had just renewed,
-a slot of 40 MB cannot be replaced in one entry, and nothing could stop the source's writes. [standby.md](../docs/standby.md) says what was built. The code is in `src/transfer/standby` and `src/command/standby`.
+a slot of 40 MB cannot be replaced in one entry, and nothing could stop the source's writes. [standby.md](../docs/data.md#a-standby-region) says what was built. The code is in `src/transfer/standby` and `src/command/standby`.
 
 It was first written beside 0.3.0, and left out of that. [The port](#the-port) says what changed; the sections before it are of the first version.
 

@@ -74,7 +74,7 @@ The other 17 were kept in part, since five scenarios were left out: `upgrade`, t
 
 Both rules are older than the behaviour that they judge. **They have not been replaced, so these rows stay broken.**
 
-Of the 144 scripts of earlier reviews, 134 passed at `cfa7e94d`, on saturated cores and before the last fix of recovery. None showed a wrong answer or lost data. Two showed [known issues](../README.md#known-issues) F4 and C3.
+Of the 144 scripts of earlier reviews, 134 passed at `cfa7e94d`, on saturated cores and before the last fix of recovery. None showed a wrong answer or lost data. Two showed [known issues](../docs/known-issues.md) F4 and C3.
 Eight did not finish their set-up, one of them probably by [a bug that is now fixed](bugs/bug-idle-epochs-passed-for-lost-writes.md). Four of those passed once they had been adapted.
 
 **At `27fce74d`, [the check from outside](../docs/testing.md#the-check-from-outside) saw no wrong answer and no lost write, but six of its 75 rows were broken.** Someone who wrote none of the code ran it once,
@@ -276,7 +276,7 @@ The rows and scenarios that were added to it later were not part of this run.
 
 Earlier that day, at `d6fe3d6` with seed 780769, 14 promises were broken, also all on time, and six runs were cut off. At `3e19b13`, on a faster machine, eight were broken, one of them by a wrong answer.
 
-Of the 130 scripts of the outside review of `3e19b13`, 122 passed at `f372464`. Six showed [known issues](../README.md#known-issues), and two can no longer finish their set-up.
+Of the 130 scripts of the outside review of `3e19b13`, 122 passed at `f372464`. Six showed [known issues](../docs/known-issues.md), and two can no longer finish their set-up.
 
 A second run at `f372464`, with seed 420429, had 11,474,837 operations and no wrong answer or lost write. It broke 26 promises, by late answers, sound servers declared down, and commands that gave up.
 The host took 38% of that machine's CPU time away meanwhile, and seven runs could not read all their keys back.

@@ -77,5 +77,5 @@ Three fixes followed `ccfdb868`. The author of one of them ran the tester's mixe
 ## Not covered
 
 - Run 253571 aimed at the abort that `b34cec48` mends, on the program before it, and did not meet it. The simulator had.
-- Two gaps in run 95951 were not traced to one of [the listed causes](../docs/changes.md#gaps).
+- Two gaps in run 95951 were not traced to one of [the listed causes](../docs/data.md#gaps).
 - A Redis Cluster or Valkey as the source of `--follow`, rows of CSV, and users at a server's own gateway: patterns were tried at a proxy.

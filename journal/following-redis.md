@@ -1,6 +1,6 @@
 # Following a live Redis
 
-**The problem.** An import scanned once, at 50,000 keys a second, and writers had to stop for as long as that took. [The manual](../docs/importing.md#following) says what was built. The code is in `src/transfer/redis/follow`.
+**The problem.** An import scanned once, at 50,000 keys a second, and writers had to stop for as long as that took. [The manual](../docs/data.md#switching) says what was built. The code is in `src/transfer/redis/follow`.
 
 An earlier attempt, which was never released, used the replication stream only for the names of keys. It copied by a scan and compared key by key, so 2 M keys were ready after 48 s. Its fence and its reading of the stream are kept.
 

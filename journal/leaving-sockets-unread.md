@@ -104,7 +104,7 @@ A thread shares its time among three classes of work, however many connections e
 
 When short requests have queued for 4 ms throughout 50 ms, the thread is overloaded. It then keeps as many clients on time as it can. Every server favours the same clients: hosts take turns, once a minute, and a host's oldest connections go first.
 
-The others should get `TRYAGAIN`. Instead their requests are left unread for up to about a second, which is a [known issue](../README.md#latency-in-moves-and-under-load) (O3), so **give clients a timeout of 2 s**.
+The others should get `TRYAGAIN`. Instead their requests are left unread for up to about a second, which is a [known issue](../docs/known-issues.md#latency-in-moves-and-under-load) (O3), so **give clients a timeout of 2 s**.
 
 **When a server's link is full**, it takes requests in the same order, but only as fast as the link carries their answers. A short request that it has not reached after 1.2 s gets `TRYAGAIN 200 overloaded`, and one of Gimbal's client or of a gateway after 0.6 s.
 Once refusals have gone on for 0.7 s, the latter come after 0.1 s, and the hint is 1000.

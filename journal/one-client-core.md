@@ -106,7 +106,7 @@ after 10 to 100 ms. That is how [`gimbal bench`](../docs/bench.md) measures what
 ### Limits
 
 - It does not work with servers of 0.1.0.
-- If the owner fails, the backups [settle its writes in flight](../docs/protocol.md#reads-that-wait-too-long) only where clients were reading from both. Elsewhere a read of such a key waits for the failover ([J74](../README.md#the-2-s-and-reads-beside-a-fault)).
+- If the owner fails, the backups [settle its writes in flight](../docs/protocol.md#reads-that-wait-too-long) only where clients were reading from both. Elsewhere a read of such a key waits for the failover ([J74](../docs/known-issues.md#the-2-s-and-reads-beside-a-fault)).
 - With `zone`, each zone's servers carry its own clients' reads, so spread the clients evenly.
 - A slow server slows the writes of all its tablets, since a write needs all three copies.
 - It connects to every server that holds a tablet, and keeps a few hundred bytes for each that it has ever heard of.

@@ -3,7 +3,7 @@
 **Problem.** An independent model read the documents of 0.2.0 against the specification and against those of 0.1.0. It found 14 places that promised less than the specification (S),
 27 that promised less than 0.1.0 (N), and 19 contradictions (X). Many had come about in one way: a bug was met, and the sentence that it broke was given an exception.
 
-**Choice.** Each is resolved towards the stronger promise, and each miss is a [known issue](../README.md#known-issues). [promises.md](../docs/promises.md) states a row whole, and names its bugs in a column of their own, so that a fix deletes an id and changes no promise.
+**Choice.** Each is resolved towards the stronger promise, and each miss is a [known issue](../docs/known-issues.md). [promises.md](../docs/promises.md) states a row whole, and names its bugs in a column of their own, so that a fix deletes an id and changes no promise.
 We first wrote the exceptions into the rows, as "this is missed if…". Those rows grew hard to read, and fell behind the list.
 
 The outcomes are model-labelled, by reading the documents and the code:

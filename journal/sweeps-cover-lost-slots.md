@@ -67,7 +67,7 @@ The simulator's scanner loads a map and scans every primary, and goes on through
 The manual leaves these out, since a user seldom needs them.
 
 A key whose slot changes hands meanwhile is not missed: a node also scans and flushes the slots that it has lately lost, by asking their owners. That holds
-through moves, failovers and restarts, for any number of clients at once. These are its limits, of which the first three and the last are [known issues](../README.md#a-command-does-something-other-than-it-says):
+through moves, failovers and restarts, for any number of clients at once. These are its limits, of which the first three and the last are [known issues](../docs/known-issues.md#a-command-does-something-other-than-it-says):
 
 - **Do not rest for over an hour**, counting from when the client loaded its map. Begin again after a recovery that also lost etcd.
 - **A scan may list a key twice**, if its slot moved within an hour of some scan, to a new primary, or in a failover. That lasts until no node has been scanned for an hour.

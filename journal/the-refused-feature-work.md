@@ -4,7 +4,7 @@ Commit 58988c01 holds work on top of 389f8540 that was not released: it adds fea
 That work also found bugs of 389f8540. We brought over the fixes that stand by themselves, and left those that are speed work, are entangled with features, or may have caused those failures.
 Of the fixes that were brought over, each story or unit test below was first seen to fail without its fix.
 
-To see a fix there, run `git diff 389f8540 58988c01 -- PATH`. Paths of code are under `src/`, names with hyphens are stories, and `*.md` are entries of that commit's journal. Ids are those of [the known issues](../README.md#known-issues).
+To see a fix there, run `git diff 389f8540 58988c01 -- PATH`. Paths of code are under `src/`, names with hyphens are stories, and `*.md` are entries of that commit's journal. Ids are those of [the known issues](../docs/known-issues.md).
 
 ## Brought over
 

@@ -1,4 +1,4 @@
-# Builds against an installed Gimbal; docs/client.md has the commands.
+# Builds against an installed Gimbal; docs/clients.md has the commands.
 cmake_minimum_required(VERSION 3.16)
 project(Bidder LANGUAGES CXX)
 

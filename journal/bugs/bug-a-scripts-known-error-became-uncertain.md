@@ -12,6 +12,6 @@ After a lost attempt the library took every error for uncertain. That is right f
 Now a server keeps a script's own error under the library's private names, with or without a write, and the library believes it. A caller's own `ONCE` is as before.
 A server of 0.2.0 does not keep it. The library knows one by its refusal of the long form of `GIMBAL CLUSTER`, and then still says uncertain.
 
-A refusal such as `WRONGTYPE` after a lost attempt stays uncertain, [as documented](../../docs/client.md#outcomes): it is not kept, so that is the truth. Keeping those would make every mistake a replicated write.
+A refusal such as `WRONGTYPE` after a lost attempt stays uncertain, [as documented](../../docs/clients.md#outcomes): it is not kept, so that is the truth. Keeping those would make every mistake a replicated write.
 
 The tests are `test_a_scripts_own_error_is_not_uncertain_after_a_crash` and `ItsOwnErrorIsAnOutcomeForTheLibraryEvenWithoutAWrite`.

@@ -18,7 +18,7 @@ If the transaction goes to the old owner, all is well: its commands are queued w
   and other programs at that address would have sound transactions refused. An owner that crashes tells nobody. We did not build it.
 - A move could wait until no watch is open in its slots. A busy tablet has no such moment, and one idle connection could stop a drain. We did not build that either.
 
-Use `SETV` with `IFVERSION`, or [the proxy](../../docs/gateway.md), where a watch holds across moves. Another tester found that valkey-glide does the same.
+Use `SETV` with `IFVERSION`, or [the proxy](../../docs/clients.md#the-gateway), where a watch holds across moves. Another tester found that valkey-glide does the same.
 We did not try the other libraries, nor Redis Cluster, whose watches also belong to one connection.
 
 ## The fix: refuse the watch

@@ -1,4 +1,4 @@
-// Reads the keys at a gateway in the way that docs/gateway.md gives for the library, and prints
+// Reads the keys at a gateway in the way that docs/clients.md gives for the library, and prints
 // their values, with "late" for each that the library gave an error for.
 //
 // usage: node late_keys.mjs LIBRARY PORT KEY...

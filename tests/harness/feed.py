@@ -1,4 +1,4 @@
-"""Reads `gimbal changes` as docs/changes.md tells a consumer to."""
+"""Reads `gimbal changes` as docs/data.md tells a consumer to."""
 
 import base64
 import copy
