@@ -1,7 +1,7 @@
 # The journal
 
 One file for each key decision: the problem and how we knew, what was tried, with numbers, and why one option won.
-Failures and wrong guesses stay in. Start with [the founding choices](founding-choices.md).
+Failures and wrong guesses stay in. Many entries end with "The rules in 0.4.0", which has the thresholds and the finer rules that [the manual](../docs/architecture.md) leaves out. A rule marked **must** carries a promise, and the simulator switches it off to see that a test notices. Start with [the founding choices](founding-choices.md).
 The testers, reviewers and developers that entries speak of are models, so their findings and verdicts are model-labelled.
 
 Figures come from shared virtual machines unless an entry says otherwise. On those, noise alone moves p99 threefold

@@ -15,6 +15,82 @@ servers, so nothing said which was worst. The rig for many machines was another 
 
 Packets are dropped as they arrive, since a sender's TCP is told of a drop on the way out.
 
+## The method
+
+```sh
+./dev bench bad-day-18                                               # about three minutes
+./dev bench bad-day-60                                               # the same
+./dev bench bad-day                                                  # about seven minutes
+./dev bench bad-day --servers 6 --records 1M --rate 20K --unit 2     # a trial
+./dev bench bad-day-18 --system redis                                # redis-server 8.4 or later, from PATH
+GIMBAL=old/gimbal GIMBAL_GENERATOR=old/gimbal ./dev bench bad-day-18 --kinds stock,gimbal,gimbal --no-causes   # 0.3.0
+```
+
+Servers of one shard with disks, in three zones, take auctions of 40 with Zipf 0.99 from 400 clients, and five writes for each. The goal is that at most 0.1% of the auctions
+take over 10 ms. It is judged on the first two days, in three runs of each that are not void; [the manual](../docs/benchmarks.md#a-bad-day) has the figures. They need 32 CPUs, user namespaces and nftables.
+
+| day | servers | clients | keys a second |
+|---|---|---|---|
+| `bad-day-18` | 18, each with a CPU of its own | a third each of stock, plain and Gimbal's, in zones | 434,000 |
+| `bad-day-60` | 60, pinned to 18 CPUs; each CPU serves one zone | the same | 158,000 |
+| `bad-day` | 60, which share 19 CPUs and lend each other time | half stock and half Gimbal's, outside the zones | 70% of the capacity that it finds |
+
+- **The fixed rates** are 70% of 0.3.0's capacity with its own client, and every version and peer gets them. Capacity is the highest rate with p99 within 3 ms and at most 0.1% of auctions late.
+  Each is the median of three searches by `--rate 0 --kinds gimbal --no-causes --events steady`, on 32 virtual CPUs of an AMD EPYC. On other processors, search again with 0.3.0.
+- **Clients in zones.** Gimbal's read from their zone's copies. Plain ones use their zone's gateways, which run on the servers' CPUs, and [act as bidders](an-honest-benchmark.md#what-gimbal-bench-sends-and-checks).
+  A zone's clients are lost with it, and the others take their traffic at once, so two zones carry the whole rate. New clients take it back 60% into the zone's return.
+
+| event | what happens |
+|---|---|
+| `steady` | nothing: the control |
+| `viral`, `regions` | one new key takes 9% of the requests; a sixteenth of the slots takes 23% more, and then another |
+| `move`, `drain` | 3% of the records go to an empty server; that server is drained |
+| `reload` | an unthrottled job writes through 16 pipelines of 1,000 |
+| `restart` | three servers in turn get `SIGTERM` and start again |
+| `crashes` | the source and the target of a move are killed, and later start again |
+| `packet-loss` | 3% of the packets to and from one zone are lost |
+| `zone-loss`, `zone-return` | that zone goes silent, and comes back with its disks. `bad-day` has two thirds of its rate meanwhile |
+
+It prints a line for each event, and draws `day.svg`. `outage` is the longest that some slots served no read, or no write.
+`busiest` is the share of a CPU that the busiest server's shard and gateway used, and `lag` the p99 of how late the generator sent.
+`stolen` is the CPU time that the host of a virtual machine took: over 1% in any event voids the day. `failed` includes the keys that a gateway gave up at their deadline.
+`down` counts the servers that were declared down, and `settled` is when the last tablet stopped moving. Afterwards each generator
+reads back what it wrote, every record is read, and `gimbal check` judges its own history of the day. If any of these fails, so does the command.
+
+It then ranks the events and causes by their share of each kind's late auctions. An auction is charged to the first of these that fits the read that held it up.
+The evidence is `gimbal bench --late` and the threads' scheduler accounts, sampled every 4 ms; so trust the large shares, and no single auction.
+
+| cause | what was seen during the wait |
+|---|---|
+| `generator` | the generator was late or stalled for 40% of it. Loading a client's map counts here |
+| `lost packets` | the way to the first server that was asked was losing packets |
+| `server down` | that server had died, or its zone was lost |
+| `server stolen`, `server awaited a CPU` | the host, or another thread, had its CPU for 40% of it |
+| `server busy` | its shard had under a tenth of the time to spare |
+| `server stalled` | its shard did not run for 40% of it, and at least 6 ms |
+| `gateway ...` | the same of a plain client's gateway, which is looked at first; or it was `silent`, or `hung up`. The server is the one that its error names |
+| `silent`, `redirected`, `retried` | another server answered in the end: after silence, `MOVED`, or an error |
+| `a peer ...` | none of these, but some other server was short of CPU. Among 60 that can be chance |
+| `held` | none of these: the server kept the read, as for a commit or a handover |
+
+## The day on many machines
+
+Run the same command on every machine, with its index, by whatever tool reaches them. No machine sends another a command: each
+acts by the clock, so clocks must agree within about 50 ms. They need Python 3.10, `build/gimbal`, `etcd`, `iperf3`, and the right
+to run `nft`. The servers have no credentials, so use a private network.
+
+```sh
+export PYTHONPATH=tests   # --hosts: the control machine, the clients, the servers, and a spare
+day="python3 -m benchmarks.bad_day --hosts c,b1,b2,s1,s2,s3,s4,s5,s6,x --clients 2 --records 200M --memory 50G"
+$day start --index $I     # then stream and load, each when the last has ended everywhere
+$day play --index $I --rate 200K --at $UNIX_TIME --unit 30 --events steady,move,drain --move-mb 20000
+$day verify --index $I    # then stop
+$day report               # on one machine, with all their --results copied under its own
+```
+
+`play` can be repeated, with another `--rate` to find the capacity. `--system floor` starts servers with no store on other
+ports of the same machines, which shows what the machines cost by themselves.
+
 ## The first day
 
 One run each, in turn on a quiet machine of 32 cores: `./dev bench bad-day --records 6M --unit 4`, so 112 s. Sixty servers of one shard,

@@ -6,7 +6,7 @@ and a full filler [went to 1.56 times its memory, or aborted](bugs/bug-tombstone
 There are two kinds. That of a key which was written after the member joined replaces a record that was charged for. Such tombstones grow for ever, and cause `OOM`, but keep to the budget.
 That of an older key is free to the client and new to the member. Those are bounded by the tablet's size, and by nothing else.
 
-**Decision.** `tablet/fill/tombstone_bound` measures them whenever the server has grown by a 256th, where it used to be once a second, and applies [three rules](../docs/protocol.md#memory-for-a-copy): end the copy, or give up its span, or stop its log.
+**Decision.** `tablet/fill/tombstone_bound` measures them whenever the server has grown by a 256th, where it used to be once a second, and applies [three rules](reserving-room-for-copies.md#memory-for-a-copy): end the copy, or give up its span, or stop its log.
 
 | option | |
 |---|---|

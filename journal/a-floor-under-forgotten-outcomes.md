@@ -61,3 +61,20 @@ The highest `seq` of each client would be less, but is still a record for each c
 
 In one run an `INCR` takes effect, its connection breaks before the reply, and the library sends it again on a new one. In the other the reply arrives just before the break, and the application sends a second `INCR`.
 The server sees the same bytes in both, and the right counts differ. Only a name in the request tells them apart.
+
+## The rules in 0.4.0
+
+### Named writes
+
+A named write **must** run only if its outcome, had there been one, would still be stored. An outcome expires 75 s after its request was born, or ran if that is later.
+Each slot has a **floor**, which is a record too. The owner raises it, by a log entry, over the outcomes that have expired and whose commit it has known of for 72 s of its own running.
+A member, or a load, **must** erase only what a committed floor covers. A dated request with no outcome **must** be refused if its outcome would have expired by the floor.
+`src/base/once.h` has the times.
+
+A name of the library's may be on a **track**, as `>seq@born`. Its client **must** have finished with every lower number that it has sent to that slot, and **must not** have dated one later.
+The slot keeps one outcome for the track, with its number, and **must** refuse a lower one. A client uses tracks only while all its servers answer `GIMBAL FORMAT` with 8 or more.
+
+A write that follows `GIMBAL DEADLINE` is checked against the
+server's monotonic clock each time that it would run, and gets `UNCERTAIN` when it is late. The clock includes any standstill that the processor's counter has shown.
+
+A `TRANSACT ... INTURN` stands for several requests, so it takes a version for each write. The entry has the last, and each of the others goes to an entry that changes no key.

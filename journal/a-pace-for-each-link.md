@@ -147,7 +147,7 @@ The fixed halves [have since gone](a-repair-yields.md#the-last-copy).
 
 **The question.** With this pace, how far from bare streams are a move of 20 GB, a drain, a catch-up and the repair of two crashes, and what do their last machines wait for? A team's loss needs some 20 servers to show how it spreads.
 
-Twenty-one servers of two shards held 5.8 GB each, on 4 cores; the spare had 8. Forty clients asked for 80,000 keys a second. [The command](../docs/scale.md#copying-among-21-servers) ran on two sets of machines, and 0.3.0 on the first.
+Twenty-one servers of two shards held 5.8 GB each, on 4 cores; the spare had 8. Forty clients asked for 80,000 keys a second. [The command](earlier-runs-at-scale.md#copying-among-21-servers) ran on two sets of machines, and 0.3.0 on the first.
 The second had the brake's present rule, and neither had the last row of the table above. A limit is the bytes over one bare stream for each server at the narrower end. **In the first, other copying went on while the streams were timed, so its limits are too long.**
 
 | | took, s | the limit; with all servers | half; 90%; the last | why the last were last |

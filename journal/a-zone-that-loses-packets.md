@@ -27,3 +27,13 @@ The last two rows differ by less than their runs do. We had feared that a third 
 - A third of the bidders are inside the zone, and now cross its links for every key. A third of the late stock auctions were held in a server, since writes still wait for the copy there.
 - Heirs that are over 60% busy take nothing, because they would get half as much again. At the day's fixed rate among 18 the servers are 81% busy, so little may pass there. That was not run.
 - The first trial had the balancer copying meanwhile: the heirs had 1.5 of their share, and any with 7% more counted as stark. The zone's servers are now left out of the shares.
+
+## The rules in 0.4.0
+
+### When a zone loses packets
+
+A zone cannot be ejected, since its copies are the ones that outlast the other zones. But a client that reads from owners need not cross its links.
+A zone of two servers or more, and under half of all, *loses packets* if in six of the last seven periods two thirds of its servers lost over three times as much as the median server elsewhere, plus 0.4%.
+
+Its servers then hand each tablet to a backup and stay members, so nothing is copied. That leaves out a tablet with a backup in the same zone or one that is over 60% busy, and one that an operator has just moved.
+Ownership returns once the zone has been well for 15 s. Only one zone is judged so at a time, and events say when. Writes still wait for all three copies.

@@ -25,7 +25,7 @@ The two longest moves were also slow for some 8 s after that pull had timed out.
 The very run that showed that cure failed: four reads got `CLUSTERDOWN`, with only one server cut off. That server had been replaced, and the slot had since moved on, so that all the donors it knew of had freed their copies.
 When the cut healed its pull, now prompt, was answered before the map came. Three refusals look just like three losses.
 
-To say that a slot is lost shows state, so it is a read, and [reads need promises](../docs/protocol.md#reads). That path had been put before the check. A member that holds them is in the current epoch, whose donors cannot have been freed.
+To say that a slot is lost shows state, so it is a read, and [reads need promises](reads-outlast-a-silent-member.md#leases-which-the-code-calls-promises). That path had been put before the check. A member that holds them is in the current epoch, whose donors cannot have been freed.
 
 | rule | |
 |---|---|

@@ -13,7 +13,7 @@ for Gimbal's. Shards now poll by [a rule that knows nothing of moves](one-schedu
 seconds were pooled with the copy, and thinned its slow requests below the 1% that a p99 sees. A move now ends at three complete copies, the
 freeing is a period of its own, and each move's worst 200 ms or second is reported too.
 
-The old benchmark also touched memory in advance, and knew one layout and one size of record. [bench.md](../docs/bench.md) has the rules that replace it.
+The old benchmark also touched memory in advance, and knew one layout and one size of record. [The manual](../docs/benchmarks.md#running-the-benchmarks) has the rules that replace it.
 
 ## Design
 
@@ -67,3 +67,41 @@ Rates, speeds and latencies in the move agree within a fifth. The steady p99 dif
 
 **Still weak.** At saturation the generator is busy on 11 to 12 of its 12 CPUs, so we have not shown that the limit is the servers' alone. At 50% under auctions
 its send lag had a p99 of 1.0 to 1.5 ms, which is part of every latency and pulls ratios towards 1. Only more machines can mend that.
+
+## The rules in 0.4.0
+
+### What `gimbal bench` sends and checks
+
+```sh
+gimbal bench --servers 127.0.0.1:7000 --load --keys 1000000 --threads 4 --concurrency 256 --connections 256   # a closed loop
+gimbal bench --keys 1000000 --auction 40 --zipf 0.99 --rate 100000 --cpus 6,7 --maps 32 --moving 0-1023 --repeat 10 \
+  --event 'gimbal move 0-1023 --to s5' --event 'gimbal move 0-1023 --to s1' --summary moves.json --svg moves.svg
+```
+
+It exits with 1 if an answer was wrong or a command failed. `--help` lists every flag.
+
+- **Load.** With `--rate`, which counts keys, requests are due at random times whether or not earlier ones were answered. Latency
+  counts from then, through every redirect and retry. A request that fails is infinitely late. `send_lag` is the generator's own part.
+- **Clients.** Each of `--maps` clients finds out about a move for itself. [client.md](../docs/client.md) describes `--client stock` and `gimbal`.
+  With `--client plain`, `--servers` names gateways. Each of `--connections` clients sends an auction as one `MGET`, and its writes on a second connection, as [the example bidders](../examples/bidders) do.
+  When a connection breaks, or is silent for `--patience` (writes: at least 2 s), it turns to another gateway. It sends again what has no answer, except auctions older than that patience, which fail.
+  An error is not retried. Bidders have `--patience 0.02 --read-deadline 0.01`; the defaults wait, so that a closed loop can find the saturation.
+- **Late auctions.** `--late FILE` gets a line of JSON for each, about its first read that failed, or else its last: `due` (Unix time), `waited_us`, `own_us` (the generator's part),
+  the first `server` asked, the `detour` (`none`, `left`, `redirected` or `retried`), and the latest `trouble`.
+- **Keys.** Each `--range` has keys of its own. Runs that name the same slots and `--transient` share the keys, so one `--load` serves many.
+- **Checks.** An answer is wrong if it is missing, damaged, another key's, present though never written, older than a write that was
+  acknowledged before the read began, or expired over 50 ms early or late. Writes that overlap count as equally new. A run with
+  `--other-writers` cannot tell whether another's value is stale. For linearizability use `gimbal check`.
+- **Events.** Each `--event` is a shell command with the periods `before`, `during`, `after` and `control`, which is as long as `during`.
+  With `--driven` it prints `ready`, and then follows lines of input: `event NAME`, `rate N`, a period's name, `final` or `unmeasured`.
+- **Several machines.** Give each the same `--start-at` and a `--save FILE`. `gimbal bench merge` reports on them together.
+- **The floor.** `gimbal bench floor` is the servers' event loop with no store. Measure it with `--writes 0`.
+
+| in the JSON summary | (infinitely late is `null`) |
+|---|---|
+| `phases.PHASE` | those periods pooled: `seconds`, `served_per_second`, `outage_ms`, `late_auctions`, `redirects`, `retries`, `hedges`, `map_loads`, `busy_us` |
+| `phases.PHASE.SERIES` | `count`, `failed`, `p50_us`, `p99_us`, `p999_us`, `max_us` of `all`, `moving`, `reads`, `writes`, `auctions` and `send_lag` |
+| `phases.PHASE.ratios.SERIES` | `p50`, `p99` and `p999` over those of `before` |
+| `events[]`, `phases_by_command`, `p99_ratios_across_events` | the same for each event and each command; the `median` and `worst` ratio |
+| `timeline`, `worst_second` | the p99 of each `--window`, and the worst second |
+| `wrong_answers`, `wrong_examples`, `failure_examples`, `keys_read_back` | |

@@ -58,3 +58,25 @@ Three servers shared three cores of a busy machine, so these show only that noth
 |---|---|---|---|
 | at a server | 0.11 ms | 0.83 ms | 0.99 ms |
 | through the proxy | 0.11 ms | 1.20 ms | 1.53 ms |
+
+## The rules in 0.4.0
+
+### Waiting for the disks
+
+```
+SET order:17 paid
+WAITAOF 1 1 500      -> 1) 1   2) 1
+```
+
+`WAITAOF numlocal numreplicas ms` holds the connection until all its earlier writes are synced on `numlocal + numreplicas` disks, or for `ms` (0 is for ever). It makes those disks sync at once.
+The reply has the two counts, which are lower than asked if the time ran out: check them. One disk is enough for a power cut; ask for more if disks may not come back.
+
+- Disks are counted alike, so a backup's may stand for the local one. There are three at most. A server without `--data-dir` refuses a `numlocal` of 1.
+- It follows the writes through moves and failovers. A new member counts for a write from before it joined once it has saved the whole slot.
+- It covers a write that got `UNCERTAIN`, and counts no disk until that has committed or been abandoned. After a repeated request or `FLUSHALL`, it covers the first attempt.
+- The reply is `UNCERTAIN` if a recovery came after a write, which may then be lost. That is said once.
+- It works through the proxy, which then keeps to its `ms` and not to `--timeout-ms`. In the C++ client, `Call({"WAITAOF", "1", "1", "500"}, done)` covers the writes whose callbacks have run.
+  There an `UNCERTAIN` write may still be on its way to the server. If it arrives after one `WAITAOF` has begun, the next covers it.
+- A stock cluster client must send it on the connection that carried the write, as with Redis.
+
+Other clients can read a write before it is synced, and a power cut still needs `gimbal recover`.

@@ -94,3 +94,52 @@ Every step for requests used to pass ownership first. Now that is for a shard wi
 no pulls. We did not measure this by itself: a short day's p99 was already 1.03x of steady before it.
 
 **Left.** Hot slots are cut only from a tablet's ends.
+
+## The rules in 0.4.0
+
+### The balancer
+
+It takes a few steps twice a second towards these goals, in this order:
+
+1. A repair that waits for memory gets it, by other copies leaving its server; no tablet has two copies [on one machine](keeping-the-third-machine.md#machines); and draining servers hold nothing. These go on with the balancer off.
+   When an owner's copy leaves to make room, one of its backups becomes the owner. The server that takes it may get as full as a repair would make it,
+   but a step that leaves it some slack comes first, and then the one that frees most of what is needed.
+2. Copies that a repair had to put in one zone, or on one of only two machines, are apart again.
+3. Each server's data is in proportion to its `--memory`.
+4. Each server's work, and the part that it does as an owner, are in proportion to its shards. In an idle cluster that goes by the slots that it owns.
+5. The shards of a server have the same work. Slots move between them as they would between servers.
+6. The map stays small: short ranges go to their neighbours' servers, and small tablets to their neighbours' shards.
+
+For goals 3 to 5 it works only for those that have been 12% over or 20% under their share for 3 s, until they are within 5% (shards: 8%), or no step would help.
+Goals 3 to 6 share one cost, which every step must lower by more than its price, so under a steady load the balancer comes to rest. Handing
+ownership to a backup copies nothing, and so is cheapest.
+
+What a server manages to serve is not always what it is asked, so [some differences count for less](a-balancer-that-rests.md):
+
+| when | the balancer |
+|---|---|
+| a server's rates go up and down | ignores three times that wavering, up to 60% of its share |
+| a server has less than its share of the work, but over a fifth | waits 15 s |
+| a server has given up ownership because it was slow | gives it nothing for a minute |
+| links are full, over three quarters of the shards are saturated, or gateways give up a tenth of the requests | works only for servers with over 1.6 or under 0.2 of their share, and gathers nothing |
+| a quarter of the slots have lost their copy in some zone in the last ten minutes | the same, until goal 2 has brought those copies back |
+| a zone [loses packets](a-zone-that-loses-packets.md#when-a-zone-loses-packets) | the same, and leaves its servers out |
+
+While a repair is copying, and for 3 s after, the servers of its tablet take part in no other copy but a drain's. All other steps go on. Only a disrupted network, in which verdicts are put off, stops them all.
+
+A step goes [in waves](moving-in-waves.md#waves), as any move does. A drain begins all its tablets together, 32 in a round. Otherwise a shard takes
+part in two copies at a time, not counting moves with a `--max-rate`, unless the copy is to relieve one that has twice its share of the work. Steps keep every server within 16 peers, unless one holds
+1.25 of its share of the data. Among requests, goals 2 to 6 have [one copy under way for every 16 shards](few-copies-at-a-time.md), but at least four, and two for each shard of the largest server; relief may use half as many again. One hot slot stays where it is, and the slots beside it leave. A tablet that an operator has moved in the last ten minutes is left alone.
+
+It waits while any client runs `SCAN`, which would list the slots that moved twice: for ten minutes at most, and not during a drain or a `gimbal rebalance`.
+A shard with twice its share of the requests is relieved all the same, first of the tablets that it was waiting to hand over.
+
+Work is [counted in reads](balancing-by-work.md): a write is 3 at its owner, and 1.5 at each backup. Reads that any copy may answer, as those of gateways, Gimbal's client and `READONLY` connections,
+count a third at each copy, whichever did answer. `SCAN`, `FLUSHALL` and `WATCH` are not counted.
+
+A bulk load is not chased: writes that add records do not count, nor do any writes while those are most
+of them; and until some server is 90% full, data that is growing is expected to go on doing so, evenly.
+
+Neighbouring tablets on the same shards are merged after
+10 s at rest, with the balancer on or off. `./dev bench bad-day` and `./dev bench move grow` measure it;
+see [the journal](balancing.md).

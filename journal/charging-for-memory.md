@@ -50,3 +50,72 @@ With everything in place, seed 146 of the first 300 of `swarm-crowded-moves` sti
 - **One limit that the coordinator puts in the map for each copy.** It would move the same cases to the coordinator, whose figures are older than the server's, and add a change of the map to each.
 - **Releasing one donor for each complete member.** It needs each donor's spans in the map. Splitting frees most of the same memory by a path that exists.
 - **Charging tombstones.** A full filler would keep its budget, but a deletion could be refused, and we promise that it never is.
+
+## The rules in 0.4.0
+
+### Admitting a write
+
+The owner runs the command against its store and its pending entries, gives the result the next version, and sends it
+to the backups at the end of the turn, together with whatever else that turn ordered.
+
+- An entry is **committed** when every member has it, and a tablet **must** have at least three. Until a member knows
+  that, the entry is **pending**: it **must** stay outside the store.
+- A write that has been ordered **must** get its outcome or `UNCERTAIN`, never a refusal, since the next owner may
+  commit it. The next owner tells the earlier members what it inherited, so a planned move causes no error.
+- Memory is checked before ordering. An owner may have a small **allowance** uncommitted, which shrinks as its members
+  fill. For more it sends a **claim**, and holds the write for the round trip in which they all set the memory aside.
+  A write is charged for what it adds: it gets back a record that it replaces, but **must** not if some member has neither that record nor a reservation for it.
+  So a full server takes overwrites of the same size, up to 256 KiB at a time for each tablet, and smaller ones as fast as it can clean. Every record counts, ONCE records and tombstones of absent keys too. Deleting a stored key adds nothing, so it is never refused.
+  If its ONCE record is larger than the value that goes, a full tablet takes the difference from a small **overdraft**, and
+  answers `OOM` when that is spent, until those records have expired. Gimbal's client and gateway send any write that gets `OOM` again without a name, at most once.
+
+### A server's budget
+
+| | | |
+|---|---|---|
+| overhead of a record, with 3,000 slots on a server | 32 B | [measured](segments-and-allocation.md) at 10 M records; overwrites of uneven sizes [add up to 13 B](the-cleaner.md#how-much-to-leave-dead) while there is room |
+| 150 M records of 252 B | 38 GB | |
+| with a share of two lost servers' copies | 46 GB | assumes that they land on only ten servers; the balancer spreads them later |
+| so that this is 85% of the budget, which leaves [the cleaner](the-cleaner.md) its room | 54 GB | `--memory 52G` is 56 GB |
+
+From `--memory 1G` up, the rest of the process counts against the budget too: code, buffers, and a few kilobytes for each slot held
+(`gimbal_memory_overhead_bytes`). It counts for at most a twelfth, so that clients' buffers cannot crowd the data out. With all 16,384
+slots, two threads and a disk it has reached 190 MiB, so only from about 2G is the budget sure to cover it. Under 1G the budget
+covers only the data. The operating system, with its socket buffers, comes on top. For the disk, allow [four times `--memory`](../docs/operations.md#disks).
+
+A slot also keeps a descriptor of 64 bytes for each segment of its log. If a pattern of writes leaves it unusually many, they count in `memory_used`, and the
+cleaner joins the segments and frees their descriptors.
+
+Memory that a move or a deletion frees leaves `memory_used` at once. The process keeps the pages for another 10 to 20 s, unless the budget needs them, and
+then returns them to the system at up to 400 MB/s. A server with no spare core returns them at once.
+
+### Losing a zone
+
+`gimbal status` and `gimbal_zones_at_risk` say whether the cluster would survive the loss of each zone. It does if every write is also in another zone, at least three servers and half of all are left,
+and those have the memory for three copies within 90%. **With three equal zones, that means using at most 60%.** Spread etcd and the coordinators too; that is not checked.
+
+Over 67%, three copies do not fit on two zones at all. The older data then stays at two copies, and the room goes to new writes, which still have three. They get `OOM` once it is used up.
+At 68%, servers of 1 GiB [lasted for the writes of 34 minutes](charging-for-memory.md) at Kestrel's rate. Large ones have less overhead, and should last about twice as long.
+
+### Clients' memory
+
+Everything that a connection makes the server allocate is counted, by capacity: the connection and its TLS session, requests that are
+unfinished or waiting (a pipeline that is sent whole before any reply is read, too), unread replies, open transactions, watched keys and what a running `SCAN` has found. All connections together may hold **a sixteenth of
+`--memory`** (at least 32 MiB), plus a third of the room that data has not taken. So the limit shrinks as the store fills, and from
+`--memory 1G` up the process stays within 1.1 times `--memory`. Allow at least 512M for each thread, since each can pass the limit by one
+request and its reply.
+
+| when | the server | counted in |
+|---|---|---|
+| idle connections take half of a shard's share: about 1 KB each, or 21 KB with TLS | refuses new ones with `ERR max number of clients reached` | `gimbal_clients_refused_total` |
+| only the last eighth of `ulimit -n` is left, which is kept for peers, probes and files | the same | a warning in the log |
+| the limit is passed | frees spare buffers, and then closes the connections that hold much and have stalled longest, the newer first. A wait for the server is not a stall | `gimbal_clients_evicted_total` |
+| the store has filled so far that idle connections take three quarters of the limit | closes the newest | the same |
+
+Kestrel's 32,000 TLS connections to a server take 0.7 GB, and a full server of `--memory 52G` admits 1.7 GB of them.
+
+Writes that await their commit are charged to the room for data, but their copies in the queues to the two backups are not. Those are
+bounded by 10 MiB for each tablet and backup, and matter only when large writes meet a slow link on a nearly full server.
+
+To see where the memory is, compare `gimbal_memory_used_bytes` (data), `gimbal_client_connection_bytes` and `gimbal_client_buffer_bytes`
+(clients), and `gimbal_memory_overhead_bytes` (all that is not data, clients included, up to a twelfth of the budget).

@@ -5,7 +5,7 @@ The predictions and corrections are superseded by [moving in waves](moving-in-wa
 **Problem.** Ownership first makes a stock client's reads wait for a second hop, and makes the target do that hop's work. With a loaded
 target, or between machines, that broke the bound of 1.5 ([what a miss costs](the-cost-of-a-miss.md), [earlier-runs-at-scale.md](earlier-runs-at-scale.md)).
 Copying first avoided it, but left an overloaded source overloaded. The operator had to guess, and the balancer had a rule of its own.
-[moves.md](../docs/moves.md) describes what is done now.
+[The manual](../docs/operations.md#moves) describes what is done now.
 
 ## The mechanism
 

@@ -86,3 +86,30 @@ Without the builds and clang-tidy that is about 42,000, or 22 to 23 minutes on 3
 
 From a fresh clone of 38fef469, on 32 cores with nothing else running, `.ci/run` passed its 2,225 jobs in 1,405 s. That is one run.
 The builds ended at 81 s and the simulator at 552 s; the tests that go by real clocks took the rest.
+
+## The rules in 0.4.0
+
+### Jobs, their CPUs and the caches
+
+`tools/ci` makes a job of each build, linted file, CTest test and pytest test, and gives each CPUs that no other job uses meanwhile.
+Builds go first, then the linters and simulations, then the tests that go by real clocks; within each, the longest first.
+
+| job | CPUs |
+|---|---|
+| a linter, a model, a unit test of one thread | 1 |
+| a script of an open bug | 2 |
+| a test of real processes, a unit test with threads | 3, or as many as `@pytest.mark.cpus(N)` or CTest's `PROCESSORS` asks |
+| a test of real processes under ASan, under TSan | 4, 8 |
+| a build, a campaign of the simulator | in proportion to its work |
+
+A failure is printed at once, with the command that repeats it. `build/test-logs` has every job's output, and its time in `times.tsv`.
+The order comes from `tools/ci/times.txt`, which `./dev test --record` rewrites; a stale one only costs time.
+
+| in `~/.cache` | what is kept |
+|---|---|
+| `ccache` | compiled files, for every checkout |
+| `gimbal/tidy` | the files that passed clang-tidy, by a hash of the program, its settings, the flags and every included file |
+| `gimbal/others` | the last release and other programs that tests need, from `tests/open/prepare.sh` |
+| `gimbal/failures` | the output, logs and histories of each failed job, for the last ten runs that had one |
+
+All of it may be deleted.

@@ -91,3 +91,28 @@ but a thousand `LINSERT`s at one place would make keys of 125 bytes. So where th
 
 A dense HyperLogLog has 12 KB, and a `PFADD` changes six bits. It is therefore stored as a bitmap is, in chunks, and the change ships one page. `PFCOUNT` does not keep
 its result in the string as Redis does, because that would make a read wait for three servers.
+
+## The rules in 0.4.0
+
+### How they are stored
+
+The code is in `src/command/collection`.
+
+A collection of up to 2 KiB is one record. A larger one has a **head** record under its key, and **page** records of under 1 KiB that form B+trees.
+One tree holds the elements by a hash of their names. A second holds a sorted set's members by score, or a hash's fields by the time when they expire.
+A list has only the first, in the order of its elements.
+Each link in a tree counts the elements below it, which gives ranks and fair random choices.
+
+Pages are ordinary records of the same slot, in a key space that no client can name. So replication, moves, the disks and the memory budget need no special rules for them.
+Collections add only these rules:
+
+1. **A command writes the head and its changed pages in one log entry.** The head therefore has the collection's version, which `WATCH` uses.
+2. **A page's key has the collection's id, not its name.** The id holds the version of the write that created it, so it is never used again.
+3. **A missing page is never taken for an empty one.** During a move, a command lists all the missing pages that it knows of. Those are fetched together, and the command is run again.
+   The donor sends the whole way down with it, so one element takes a round trip for the head and one for each tree. If an operator has accepted the loss of a page, the commands that need it get an error.
+4. **The owner deletes pages in the background once their head is gone.** Each collection has an **anchor**, a record that names its head's key. Every member's store lists a
+   collection for review when its anchor arrives or its head is replaced. The owner goes through that list about every three seconds, at once in a slot that is being written, and before each costly write.
+   A review that misses a record in a move is put off, and a collection stays listed until the store itself holds its head.
+   The anchor records how far the deleting has got, so a later owner goes on from there.
+5. **A field's absence must not rest on a wall clock.** The head records the time through which fields have expired, so one small write expires any number of them.
+   A **timer** record expires with the next field, and makes the owner remove the expired fields from the pages. In a hash without pages, the store itself reads the deadlines.

@@ -64,7 +64,7 @@ This table is mostly of 1103ac4, which has had every benchmark.
 | with disks: throughput; p99 | 0.9; 1.2 | 0.93 to 1.10; 0.90 to 1.20 ([details](#disks)) | met |
 | a restart's records a second a core | 3 M | 3.1 to 3.4 M as first written; 2.5 M after overwrites, and 1.1 M at worst | **missed** after overwrites |
 
-[Another entry](earlier-runs-at-scale.md) has the figures between separate machines, and for 60 and 1,000 servers. [bench.md](../docs/bench.md) explains the tools.
+[Another entry](earlier-runs-at-scale.md) has the figures between separate machines, and for 60 and 1,000 servers. [The manual](../docs/benchmarks.md#running-the-benchmarks) explains the tools.
 
 **The machine** was an otherwise idle virtual one: 32 AMD EPYC cores, 125 GB, Linux 6.18, all traffic on loopback. Five servers each had two
 pinned shards and a spare core, and the generator had up to 14 cores. Records are 22 + 200 bytes, with eight reads to a write. Every row is one
@@ -243,7 +243,7 @@ By the medians, moves were 1.8 times as fast, at half the p99. The next step was
 
 `./dev bench priority-pulls --no-disk`, at 9e28f04: 49,920 reads a second for 10 s, of keys that have not arrived, over a 1 ms round trip. The donors got
 **3,175 messages a second** in all, for 48,669 keys; the limit is 5,000. No backlog grew: p99 was 2.17 ms, and 2.34 in the worst second. That no key is asked for
-twice at once is a [test](../docs/testing.md). A server with more than four shards can send more, since each may have one message a round trip. An earlier form of this
+twice at once is a [test](../CONTRIBUTING.md#tests). A server with more than four shards can send more, since each may have one message a round trip. An earlier form of this
 benchmark once gave 17,628; it did not delay the links that a donor had dialled.
 
 ## Saturation
@@ -358,7 +358,7 @@ the goal is 48. That is 8 s after loading them; at once it is up to 4 bytes more
 ./dev bench move each/mb=10000/moves=3 each each/busy=90/mb=300
 ```
 
-Six servers take auctions from stock clients while a range moves back and forth with default flags. Each whole move stands [between two shams](../docs/bench.md#moves), and is void if one of them is off by more than 1.5.
+Six servers take auctions from stock clients while a range moves back and forth with default flags. Each whole move stands [between two shams](interleaved-periods.md#reading-its-output), and is void if one of them is off by more than 1.5.
 A ratio is of the p99 in the move over that at rest, for whichever is worst of all requests, the moving slots, writes and whole auctions. **Bold figures miss the bound of 1.5.**
 These are of 0.3.0 (commit 8fd03fdd), one series each; [the journal](each-move-by-itself.md#the-series) lists every move and sham.
 
@@ -399,7 +399,7 @@ These have not been repeated with the pace of 0.3.0, which is slower. The ratios
 - Drains and growth are compared with the cluster at rest without that server. Against the cluster with it, the ratios are 1.33 and 1.23, and **2.94** for that noisy drain.
 - The generator's lag, whose p99 was 110 to 320 µs, is part of every latency, and pulls the ratios towards 1. One bare TCP stream carried about 2 GB/s over loopback.
 
-Small tablets are [slowed on purpose](../docs/moves.md#pace), and larger ones move faster. These are single runs of a slightly earlier trial, whose shams were not judged:
+Small tablets are [slowed on purpose](pace-by-spare-time.md#pace), and larger ones move faster. These are single runs of a slightly earlier trial, whose shams were not judged:
 
 | case | MB/s | ratio |
 |---|---|---|
@@ -461,3 +461,102 @@ A crash:
 
 In [an earlier series](earlier-benchmarks.md#a-crash-before-020), 0.1.0 had outages of over 400 ms and repairs of a third the speed, but **a lower p99 in them**, of 239 to 331 µs.
 Before 0.2.0, pipelined writes cost about a fifth more CPU than in 0.1.0.
+
+## Beside Redis, before 0.2.0
+
+This series is of a commit shortly before 0.2.0. Redis had a primary and two others' replicas on each server's cores, and does not wait for its replicas.
+
+| thousands of keys a second | Gimbal | Redis 8.8 |
+|---|---|---|
+| capacity | 1,925, 2,020, 1,996 | 1,082, 1,284, 1,415 |
+| saturation | 2,545, 3,176, 2,832 | 1,750, 2,335, 2,287 |
+| capacity with 4,000 connections asked for: [another series](one-request-path.md#capacity-the-goal-was-missed) | 1,360, 1,411, 1,339 | |
+
+By the medians, capacity is 1.55 times Redis's. The limit on open files can hold those 4,000 connections to about 3,200.
+
+## What disks cost, in short
+
+Three servers of two shards, records of 22 + 200 bytes, measured before 0.2.0; [the runs and their spread](earlier-benchmarks.md#disks).
+
+| | with a spare core | without |
+|---|---|---|
+| throughput, over that without a disk | 0.97 to 1.10 | 0.93 to 1.05 |
+| p99, over that without a disk | 0.92 to 1.01 | 0.90 to 1.20 |
+
+| a restart loads | the files, over the data | M records for each second of CPU |
+|---|---|---|
+| records that were written once | 1.2 | 3.1 to 3.4 |
+| a stream that has been overwritten and swept | 2.2 to 2.4 | 2.5 |
+| the worst seen, probably while the first round of images is unfinished | 2.6 | 1.1 |
+
+Leave a server a spare core if you can: without one, disks [worsen the p99 during a move](earlier-benchmarks.md#moves-with-disks).
+
+Shards load side by side, each reading its next file meanwhile. A shard replays about 0.4 GB/s of entries and 0.8 GB/s of images, so on a fast disk the shards are the limit.
+
+With three shards of a server that holds 1 GB, loading took 0.9 s, three times as long as reading the files. After a crash and a start 1.5 s later, 0.4% of its data was copied.
+That is three runs of `./dev bench comeback --servers 5 --threads 3 --event crash --rate 200000` on a quiet machine of 32 cores.
+
+## 0.4.0's moves beside 0.3.0's
+
+```sh
+./dev bench move --no-disk whole/mb=2500/rate=520K whole/mb=2500/rate=1150K whole/mb=10000/rate=520K drain/mb=2700/rate=520K short/rate=520K
+```
+
+Six servers take auctions from sixteen stock clients, with default flags, no disks, and memory that the machine has touched before. A ratio is of the p99 in the move over that at rest,
+for whichever is worst of all requests, the moving slots, writes and whole auctions. **Bold figures miss the bound of 1.5.**
+The figures come from a script like that command, which ran 0.3.0 and 0.4.0 in turn, three times each. The hottest shard was about 60% busy at 520,000 keys a second, and 84 to 97% at 1,150,000.
+Shams read 0.95 to 1.02 at the lower rate. At the higher they read 0.98 to 1.28, and two rests differed by up to 2.2, so those ratios say little.
+
+| | keys a second | MB/s | ratio | 0.3.0's MB/s | its ratio |
+|---|---|---|---|---|---|
+| moves of 2.5 GB | 520,000 | 1,383 to 1,697 | 1.36, 1.45, 1.46, **1.57, 1.68, 1.84** | 517 to 1,178 | 1.17, 1.31, **1.60** |
+| the same | 1,150,000 | 921 to 1,162 | 0.87, 1.21, 1.31, 1.47, **1.80, 1.84** | 126 to 182 | 1.21, 1.50, **1.60** |
+| a repair of 4.2 GB, from the kill; the ratio leaves out its first 0.3 s | 520,000 | 1,863 to 2,621 | 1.31, 1.33, 1.40 | 2,155 to 2,607 | 1.09, 1.30, 1.42 |
+
+These were not run in turn with 0.3.0:
+
+| | keys a second | MB/s | ratio |
+|---|---|---|---|
+| moves of 9.9 GB: a cluster's first, and the next | 520,000 | 1,628; 2,078 | 1.28, 1.16 |
+| two more | 1,150,000 | 1,440; 1,358 | 1.40, **2.04** |
+| two drains of 2.5 GB. In the series above, with fewer fillers, 0.3.0's three ran at 450 to 589 MB/s and read 1.39 to 1.47 | 420,000 | 2,357; 2,911 | **1.68, 1.64** |
+| nineteen moves of 100 MB, pooled, with 48 clients | 520,000 | 1,025 | **2.83** |
+| a move of 2.5 GB with disks | 530,000 | 1,398 | **1.53** |
+| two with TLS | 310,000 | 853; 883 | 1.36, 1.48 |
+| two of 0.6 GB with no spare core | 400,000 | 119; 242 | **1.63, 1.67** |
+| growth from 6 servers to 12, of one shard each: 4.6 GB | 280,000 | 2,042 | **3.46** |
+
+One bare TCP stream carried 2,030 MB/s. The fewer a move's waves, the larger the share of its keys that can miss, and the higher its ratio; see [the journal](the-tail-of-a-fast-move.md).
+A move into memory that the virtual machine had never touched ran at 270 MB/s; [a new server prepares its own](pace-by-spare-time.md#pace).
+
+## Loading and saving, at 6993bf28
+
+```sh
+./dev bench transfer --redis FOLDER_OF_REDIS_8_8
+```
+
+On 6993bf28: 4 M records of about 130 bytes, and six servers with disks and no spare core. The tool has eight CPUs. Redis 8.8 is one server, with no replica and no disk.
+Speeds are medians of three runs, in millions of records a second. The auctions read 28,000 keys a second from each shard.
+
+| | speed | for each CPU of the tool | `redis-cli --pipe` | beside auctions | their p99, times that at rest |
+|---|---|---|---|---|---|
+| `SET`s | 2.77 | 1.40 | 0.70 | 0.36 | 1.16, 1.01, 1.27 |
+| `HSET`s | 2.02 | 0.81 | 0.41 | 0.24 | 1.11, 1.12, 1.19 |
+| `HINCRBY`s | 2.48 | 1.22 | 0.64 | 0.35 | 1.14, 1.18, 1.24 |
+| CSV | 2.85 | 1.14 | | | |
+| JSON Lines | 2.67 | 0.85 | | | |
+| an RDB file | 2.34 | 1.12 | | | |
+| restore | 3.26 | 2.32 | | 0.43 | 1.14, 1.23, 1.22 |
+| backup | 2.70 | 2.08 | | | 1.33, 1.02, 1.46, of the counters |
+| export | 3.01 | 1.57 | | | |
+| flush | 4.18 | 9.75 | | | |
+
+With `--threads 1 --records 2000000`:
+
+| `--servers` | CSV | backup | flush | restore | restore beside auctions | their p99, times that at rest |
+|---|---|---|---|---|---|---|
+| 5 | 1.48 | 2.48 | 2.65 | 1.91 | 0.18 | **2.78**, 1.16, 1.07 |
+| 10 | 2.39 | 2.47 | 3.58 | 2.94 | 0.36 | 1.30, 1.07, 1.06 |
+| 20 | 3.20 | 2.49 | 5.56 | 4.08 | 0.68 | 1.01, 1.08, 0.98 |
+
+[The journal](bulk-data-by-slots.md) has what binds, and the shapes of file that are slower.

@@ -15,7 +15,7 @@ The longest outage that it judged was 1.80 s. The upgrade passed.
 
 Of the other rows, 59 were kept, and 22 were checked in part because that last run stopped early. [The list](../tools/promises/PROMISES.md) says which rows it does not check, among them the bound on p99 in a move.
 
-**At `7edf466d`, 87 of 92 runs of [the check from outside](../docs/testing.md#the-check-from-outside) passed, 4 failed, and one was cut off. It saw no lost write and no wrong answer.**
+**At `7edf466d`, 87 of 92 runs of [the check from outside](../CONTRIBUTING.md#the-check-from-outside) passed, 4 failed, and one was cut off. It saw no lost write and no wrong answer.**
 An independent model tester ran it once, on 32 cores, as `tools/promises/round.py build/gimbal --seed 73918` with `GIMBAL_OLDER` set to 0.2.0: 21.3 M operations, 209 moves and 490 faults.
 The longest outage that it judged was 1.70 s. The upgrade passed.
 
@@ -28,7 +28,7 @@ The longest outage that it judged was 1.70 s. The upgrade passed.
 
 A limit of 800 s ended the check in its last run, so it gave no count of the rows that were kept.
 
-**At `c7ffb9b8`, 89 of 91 runs of [the check from outside](../docs/testing.md#the-check-from-outside) passed. It saw no lost write and no wrong answer, but two rows were broken by late answers.**
+**At `c7ffb9b8`, 89 of 91 runs of [the check from outside](../CONTRIBUTING.md#the-check-from-outside) passed. It saw no lost write and no wrong answer, but two rows were broken by late answers.**
 An independent model tester ran it once, on 32 cores, as `tools/promises/round.py build/gimbal --seed 86300`: 26.8 M operations, 214 moves and 473 faults in 12 minutes.
 The longest outage that it judged was 1.89 s, with the largest map on slow links.
 
@@ -40,7 +40,7 @@ The longest outage that it judged was 1.89 s, with the largest map on slow links
 Of its 106 rows, 59 were kept. Another 22 were kept only in part, since the `upgrade` scenario was not run, and 23 were not checked, among them the bound on p99 in a move.
 [The list](../tools/promises/PROMISES.md) has those, and says what is left out of each row.
 
-**At `8c5bec5a`, 88 of 90 runs of [the check from outside](../docs/testing.md#the-check-from-outside) passed. It saw no lost write and no wrong answer, but three rows were broken by late answers.**
+**At `8c5bec5a`, 88 of 90 runs of [the check from outside](../CONTRIBUTING.md#the-check-from-outside) passed. It saw no lost write and no wrong answer, but three rows were broken by late answers.**
 An author ran it once, with seed 62327 and nothing beside it: 27 M operations, 212 moves and 466 faults.
 
 | rows | run | what was seen |
@@ -48,7 +48,7 @@ An author ran it once, with seed 62327 and nothing beside it: 27 M operations, 2
 | 28, 32 | the largest map; a server and a coordinator are killed | An outage of 2.33 s, and 14 `UNCERTAIN`s at the proxy. Its [cause](bugs/bug-choosing-heirs-took-quadratic-time.md) has since been mended. |
 | 21 | some clocks run at 0.3 of the true rate, and their servers are cut off | 56 requests had no answer within 2 s: [they are held by that clock](bugs/bug-a-very-slow-clock-holds-requests-too-long.md). |
 
-**At `1de4d919`, [the check from outside](../docs/testing.md#the-check-from-outside) broke 12 of its 106 rows, and was stopped before its end.** A model tester who wrote none of the code ran it once, with seed 551622,
+**At `1de4d919`, [the check from outside](../CONTRIBUTING.md#the-check-from-outside) broke 12 of its 106 rows, and was stopped before its end.** A model tester who wrote none of the code ran it once, with seed 551622,
 beside a simulator campaign that took about half of the cores. Of 86 runs, 69 ended and 60 passed: 17.6 M operations, 179 moves and 366 faults. 25 rows were kept, 25 were kept in part, and 44 were not checked.
 
 | rows | run | what was seen |
@@ -63,7 +63,7 @@ Five runs did not finish their last reads, and so have no verdict. Those of cloc
 
 An author then ran nine scenarios with the same seed and nothing beside them, and all passed: seven that had been left out (steps of clocks, long pauses, sweeps and the witness), and those of rows 32 and 53. That does not explain those two failures.
 
-**At `b6f044bf`, 80 of 82 runs of [the check from outside](../docs/testing.md#the-check-from-outside) passed. Only an accepted loss gave answers that its judge refused.** Someone who wrote none of the code ran it once,
+**At `b6f044bf`, 80 of 82 runs of [the check from outside](../CONTRIBUTING.md#the-check-from-outside) passed. Only an accepted loss gave answers that its judge refused.** Someone who wrote none of the code ran it once,
 with seed 942034: 23 M operations, 211 moves and 441 faults. The 61 original scenarios all passed, and the longest outage was 1.56 s. Of its 106 rows, 55 were kept, **nine were broken**, and 25 were not checked.
 The other 17 were kept in part, since five scenarios were left out: `upgrade`, two of merges and two of clock rates. None runs `gimbal restart` or `gimbal maintenance`.
 
@@ -77,7 +77,7 @@ Both rules are older than the behaviour that they judge. **They have not been re
 Of the 144 scripts of earlier reviews, 134 passed at `cfa7e94d`, on saturated cores and before the last fix of recovery. None showed a wrong answer or lost data. Two showed [known issues](../docs/known-issues.md) F4 and C3.
 Eight did not finish their set-up, one of them probably by [a bug that is now fixed](bugs/bug-idle-epochs-passed-for-lost-writes.md). Four of those passed once they had been adapted.
 
-**At `27fce74d`, [the check from outside](../docs/testing.md#the-check-from-outside) saw no wrong answer and no lost write, but six of its 75 rows were broken.** Someone who wrote none of the code ran it once,
+**At `27fce74d`, [the check from outside](../CONTRIBUTING.md#the-check-from-outside) saw no wrong answer and no lost write, but six of its 75 rows were broken.** Someone who wrote none of the code ran it once,
 with seed 407621: 61 runs, 19 M operations, 169 moves and 321 faults. 56 runs passed, and 11 rows are not checked by it. The rows from 76 on, and the scripts of earlier reviews, were not run.
 
 | rows | run | what was seen |
@@ -88,7 +88,7 @@ with seed 407621: 61 runs, 19 M operations, 169 moves and 321 faults. 56 runs pa
 | 20 | limits | The proxy took an `MSET` across slots, as it now should. The rule has been replaced. |
 | 37, unproven | overload | The flood no longer overloaded a server. It has been replaced by a costlier one, and that run passed. |
 
-**At `a31c644`, [the check from outside](../docs/testing.md#the-check-from-outside) saw no wrong answer and no lost write. One of its 75 promises was broken, and one run gave no verdict.** It was run once, with seed 521969, by someone who wrote none of the code. Two small fixes, of reads that wait for expiry and of sweeps at a restarted server, came after it.
+**At `a31c644`, [the check from outside](../CONTRIBUTING.md#the-check-from-outside) saw no wrong answer and no lost write. One of its 75 promises was broken, and one run gave no verdict.** It was run once, with seed 521969, by someone who wrote none of the code. Two small fixes, of reads that wait for expiry and of sweeps at a restarted server, came after it.
 Its 61 runs had 15,852,201 operations, 168 moves and 325 faults, and 59 passed. Of the other promises 42 were kept, 20 were kept in part, and 12 were not checked.
 
 | rows | run | what was seen |
@@ -108,7 +108,7 @@ Seven runs failed in the same half minute, perhaps because of the host, which wa
 In the run with 5,960 tablets, 16,574 keys were not read back in the check's 5 s, so a loss is not ruled out there; a further run that allowed 60 s read all of its keys rightly.
 Another 42 runs of added scenarios, on a crowded machine, had 6.6 M operations. Clocks that ran 2% apart, and merges during changes of way, gave no wrong answer. `accept-loss` in a move left five torn pairs, which is a known issue.
 
-**At `2372a99`, [the check from outside](../docs/testing.md#the-check-from-outside) saw no wrong answer and no lost write, but four of its 75 promises were broken.** It was run once, with seed 250286, by someone who wrote none of the code.
+**At `2372a99`, [the check from outside](../CONTRIBUTING.md#the-check-from-outside) saw no wrong answer and no lost write, but four of its 75 promises were broken.** It was run once, with seed 250286, by someone who wrote none of the code.
 Its 61 runs had 15,105,408 operations, 165 moves and 333 faults. Of the other promises 40 were kept, 19 were kept in part, and 12 were not checked.
 "In part" is because in the run with 5,960 tablets on slow links, 8,714 of 25,205 keys could not be read back in time: their first reads got `MOVED`, and the check's time ran out before it had followed them all. So a lost write is not ruled out for that run, though its logs show no sign of one. Its two crashes cost 1.6 s, and it had three copies after 8 s.
 The rows and scenarios that were added to the check later were not part of this run.
@@ -219,11 +219,11 @@ pauses and cuts, which may take more than two servers. It sets no limit on the t
   1.99 s, the tablet had started again after 1.3 s while the probe was trying dead servers.
 - The probe tries another server after 0.1 s. A client that instead waits on a paused or cut-off owner was seen to go 3.3 s without a write.
 
-Two [real power cuts](../docs/disk.md#a-real-power-cut) at that commit ended as documented. These checks do not cover later commits.
+Two [real power cuts](earlier-runs-at-scale.md#a-real-power-cut-before-010) at that commit ended as documented. These checks do not cover later commits.
 
 **Repeated at `04d796f`: no wrong answer in 6 M operations, and `tests/faults` passed (126), but the second recorder's check FAILED.**
 
-- **Writes were out for 2.08 and 2.06 s**, by its measure, after two faults at once in a cluster that had [reason to doubt its network](../docs/coordinator.md). The servers were called
+- **Writes were out for 2.08 and 2.06 s**, by its measure, after two faults at once in a cluster that had [reason to doubt its network](../docs/architecture.md#the-coordinator). The servers were called
   down after 1.3 to 1.6 s, and the tablets started at 1.4 and 1.6 s; the rest is probably the probe's. The grace left a client too little of the 2 s, and [has since been cut](sitting-out-silences.md).
 - `healthy` was stale again, after a kill that reset its connections rather than closing them. A reset now counts too. After that, at `c7956bf`, the three widely probed
   scenarios passed once (2.4 M operations; longest outage 1.92 s). The six-cluster run, which had the other two failures, was not repeated.
@@ -262,7 +262,7 @@ promises instead of asking it for a seal. `36a0932` waits for that seal, and the
 420 ms and a p99 of 1,150; four reached the 1,700 ms at which that measurement ends, so the margin is thin.
 With the shorter grace, at `4b058d8`, seeds 3,001 to 11,000 pass with a p99 of 790 ms and a longest of 1,270. The 100,000 were not repeated.
 
-**At `f372464`, [the check from outside](../docs/testing.md#the-check-from-outside) found no wrong answer and no lost write, but six of its 75 promises were broken, all on time.** It was run once, with seed 633703, by someone who wrote none of the code.
+**At `f372464`, [the check from outside](../CONTRIBUTING.md#the-check-from-outside) found no wrong answer and no lost write, but six of its 75 promises were broken, all on time.** It was run once, with seed 633703, by someone who wrote none of the code.
 Its 61 runs had 12,892,884 operations, 166 moves and 329 faults. Of the other promises 39 were kept, 19 were kept in part, and 11 are not checked by it. "In part" is because one run never healed, so that its keys could not be read back.
 The rows and scenarios that were added to it later were not part of this run.
 
@@ -281,7 +281,7 @@ Of the 130 scripts of the outside review of `3e19b13`, 122 passed at `f372464`. 
 A second run at `f372464`, with seed 420429, had 11,474,837 operations and no wrong answer or lost write. It broke 26 promises, by late answers, sound servers declared down, and commands that gave up.
 The host took 38% of that machine's CPU time away meanwhile, and seven runs could not read all their keys back.
 
-**At `8402508`, [the check from outside](../docs/testing.md#the-check-from-outside) saw no wrong answer and no lost write, but seven of its 75 promises were broken.** It was run once, with seed 721647, by someone who wrote none of the code.
+**At `8402508`, [the check from outside](../CONTRIBUTING.md#the-check-from-outside) saw no wrong answer and no lost write, but seven of its 75 promises were broken.** It was run once, with seed 721647, by someone who wrote none of the code.
 Its 61 runs had 12,974,519 operations, 165 moves and 324 faults, and ten runs failed. Of the other promises 35 were kept, 22 were kept in part, and 11 were not checked.
 "In part" is because in the two runs with about 6,000 tablets, 20,858 and 4,682 of 25,205 keys were not read back: their first reads got `MOVED`, and the check's 5 s ran out. So a lost write is not ruled out for those runs.
 The host took a tenth of the CPU time away, and up to 22%. That probably had a part in the failures, but nothing shows that they would not have happened without it. The rows and scenarios that were added to the check later were not part of this run.

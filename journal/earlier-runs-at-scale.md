@@ -1,6 +1,6 @@
 # Earlier runs between machines, and at scale
 
-These runs are of code before 0.1.0, and some of their commands have changed since. [docs/scale.md](../docs/scale.md) has the current figures.
+These runs are of code before 0.1.0, and some of their commands have changed since. [The manual](../docs/benchmarks.md#at-full-size) has the current figures.
 
 Unless it says otherwise, everything here ran once, on cloud virtual machines (AMD EPYC) with a tunnelled network, default flags, and one
 coordinator with one etcd member. The tunnel runs on the machines' own cores, and costs more of them than Gimbal does. Processors differ by up
@@ -247,8 +247,8 @@ An earlier run had a quieter network, whose floor had a median of 0.8 ms and a p
 | Zipf, the target capped to 20 MB/s after 1 s | dca9a8d | 1 | 5.6 ms | 1.80 | 2.18 | 1.97 | 12 once capped |
 
 At a third of the speed the moving slots are hardly better off, so what they pay for is mostly the second hop of a priority pull, and not the
-bulk stream. **On a network whose round trip is most of a request's time, stock clients need the move to copy first,** which [it now chooses](../docs/moves.md).
-These are fewer and smaller moves, and fewer connections, than [`./dev bench move`](../docs/bench.md) uses.
+bulk stream. **On a network whose round trip is most of a request's time, stock clients need the move to copy first,** which [it now chooses](../docs/operations.md#moves).
+These are fewer and smaller moves, and fewer connections, than [`./dev bench move`](../docs/benchmarks.md#running-the-benchmarks) uses.
 
 ## A power cut
 
@@ -259,3 +259,97 @@ Started again, a read got `CLUSTERDOWN`, and `gimbal status` showed all 92 table
 cut**, and every client's next version was higher than any that it had seen.
 
 Four servers of two shards were also cut, at 15,000 writes a second. `gimbal recover` took 3.6 s for their 3.3 M records.
+
+## A real power cut, before 0.1.0
+
+Before 0.1.0, with direct I/O on ext4, four servers of two shards on separate cloud machines lost power together, and then the
+coordinator and etcd. They held 1.1 to 1.2 M records; 32 clients logged about 6,000 writes a second, beside a load of 15,000 more.
+The cluster was cut again after its recovery; there were no other runs. [An earlier build's run](earlier-runs-at-scale.md#a-power-cut) ended alike.
+
+| | first cut | second cut |
+|---|---|---|
+| slots that answered `CLUSTERDOWN` to reads and writes, at every server | all | all |
+| `gimbal recover`, once `gimbal status` had listed the disks with the time of the cut | 3.4 s | 3.1 s |
+| logged writes lost, of those acknowledged | 517 of 85,992 | 167 of 128,393 |
+| the oldest lost, before the last acknowledgement | **0.12 s** | **0.07 s** |
+| wrong values or versions; writes lost from before a kept one of their slot | none | none |
+| new writes, to every lost key and logged slot, with a version not above all logged in that slot | 0 of 16,891 | 0 of 16,527 |
+
+These cuts drop unsynced writes in the page cache, but keep direct ones and tear no page. A drive that loses its own cache falls
+back to the last sync, which these runs do not show.
+
+## During the work on 0.4.0
+
+### Three billion records
+
+```sh
+python3 -m benchmarks.fleet --index $I --hosts ... --clients 24 --records 3G --no-disk --memory 29G --move-mb 20000 \
+  --rate 1.35M --rates 2.7M,5.4M,8.1M,10.8M,13.5M --p99-ms 1000 --restarts 2
+```
+
+Records of 222 bytes in three copies were on 90 servers of three shards, without disks. They ran on virtual machines of 8 cores and 32 GiB, of which 60 would not hold the data. 4,000 plain clients went through gateways, with Zipf 0.8.
+The network is a tunnel on the machines' own cores, and one bare stream carried 181 MB/s. The hosts took 0.4 to 0.9 cores from the median server, and 3 to 5 from the worst. So this says nothing of the 10 ms.
+
+It is one run. **No answer was wrong, every record was right at the end, and `gimbal check` passed.** The operations ran under 1.35 M keys a second.
+
+| | took, s | the limit, s | the goal, s | failed requests |
+|---|---|---|---|---|
+| the load | 240 | 123 | 300 | none |
+| a move of 20 GB | 144 | 111, by one stream | 290 | 350 |
+| that server's drain | 28 | 9 | 140 | none |
+| two crashes in one team | **95**; some tablets had one copy for 91 | 41 | 92 | none |
+| a restart that copies the server's data away | 32 and 35 | | | none |
+
+| keys a second | for | failed, with the balancer on; off | auctions' median and p99, with it on |
+|---|---|---|---|
+| 1.35 M | 31 s | 0.007% | 44 ms; 283 ms |
+| 8.1 M | 6 s | none | 130 ms; 603 ms |
+| 8.1 M | 60 s | 0.015%; 0.6% | 117 ms; 1.0 s |
+| 10.8 M | 6 s | 16%; 0.002% | 698 ms; failed |
+| 13.5 M | 6 s | 0.035%; 0.008% | 167 ms; 2.5 s |
+| 27 M, of which 21 M were served | 45 s | 19%, and some for 9 s afterwards | 4.5 s; failed |
+
+**Two more goals are missed.** Requests fail at 13.5 M, as at lower rates, while a server that has lost half of its CPU time is still a member.
+And since some such server was always [limping](one-failure-detector.md#when-a-server-limps), some tablet lacked a complete copy in 203 of the 204 s of traffic before any fault, where the goal is a tenth.
+[The journal](where-the-time-goes-at-full-size.md#on-the-way-to-040) has where the time went.
+
+### Sixty servers, through gateways
+
+```sh
+python3 -m benchmarks.fleet --index $I --hosts ... --clients 18 --records 60M --no-disk --memory 4G \
+  --stages start,load,climb --no-balancer --rates 10.8M,8.1M --step-seconds 60
+```
+
+Sixty servers of three shards, without disks, ran on virtual machines of 8 cores. 4,000 plain clients sent auctions of 40 keys with Zipf 0.8, and each auction's five writes as one pipeline.
+The network is a tunnel on the machines' own cores, which carried at most about 130 MB/s from each, or 15 M keys a second. The hosts took 0.8 cores from the median server, and 3 to 4 from the worst; the processors differ too.
+So these runs show what the cluster carries, and say nothing of the 10 ms. **The goal, 13.5 M keys a second with a p99 under 250 ms, is missed.**
+
+| one minute, run once | failed | auctions: median; p99 | copied |
+|---|---|---|---|
+| **8.1 M keys a second**, with the balancer off | none | 92 ms; 251 ms | nothing |
+| 10.8 M, with the balancer off | 1.2% | 142 ms; failed | 0.7 GB |
+| 10.8 M | 1.7% | 209 ms; failed | 7.4 GB |
+| 24.8 M | 39%, and some for 14 s afterwards | 6.4 s; failed | 4.8 GB |
+
+No answer was wrong. [The journal](sixty-gateways.md#where-the-time-goes) has each step, and what binds.
+
+### Copying among 21 servers
+
+```sh
+python3 -m benchmarks.fleet --index $I --hosts ... --clients 2 --stages start,streams,load,operate --no-disk --threads 2 \
+  --operations catch-up move drain crashes --no-balancer \
+  --records 182M --move-mb 20000 --kinds stock,gimbal --bidders 40 --rate 80K --memory 12G   # 28G on the spare
+```
+
+Each server held 6 GB, on a virtual machine of 4 cores; the move's target had 8. Their network is a tunnel that uses those cores, with a round trip of about 2 ms. One bare stream carried 169 MB/s for the median pair, and 41 to 351 among them.
+A limit is the bytes over that stream for each server at the narrower end. This is one run; [the journal](a-pace-for-each-link.md#among-21-servers) has another, and 0.3.0's. No request failed and no answer was wrong.
+
+| | took, s | the limit, s | fillers: half; 90%; the last, s | auctions' p99, ms; 31 at rest |
+|---|---|---|---|---|
+| a move of 23 GB | 57, or 409 MB/s | 46, by three bare streams into the target | one | 46 |
+| that server's drain | 19 | 20 | 19; 19; 19 | 50 |
+| a catch-up of 0.7 GB | 3.5 | 4.3 | one | |
+| two crashes in one team, until two copies | 15.5 | 13.3 | | 56 |
+| and until three, 15 GB in all | **32** | 13.3 | 6; 17; 32 | |
+
+The hosts took up to 2.4 of a machine's cores, so this network cannot judge the bound of 1.5.

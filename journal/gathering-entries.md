@@ -50,3 +50,25 @@ order. The gain comes from spells that never begin.
 | new | 935, 623, 531, 869 | 1,283, 672, 576, 928 | 523, 481, 446, 3,228 | 268, 277, 276, 139 |
 
 **What it does not do.** An overloaded shard has long turns, and batches anyway; so this moves neither saturation nor the load at which a move overloads its target. It gains nothing for single requests.
+
+## The rules in 0.4.0
+
+### Batching and sizes
+
+On a shard that is over 70% busy, or 40% if it waits for its CPU, entries and acknowledgements share one packet for each **tick** of their link, which grows with the load to 700 µs. A write then waits for two ticks at most.
+It waits for none if its connection sends over 100 writes a second, or as soon as another reply depends on it.
+
+When a shard's pings usually queue for over 0.5 ms, on the network or for a CPU, its links also get a tick of twice the excess, up to 20 ms, whatever its own load.
+That holds for every entry and acknowledgement. Pings never wait.
+
+Backups learn the commit point from the next entry, or ask for it when a read is waiting or the log has been quiet for 50 to 100 ms.
+
+On Linux 6.15 or later, a link that is busy or has lately lost a packet repeats a lost one after about 8 ms, where TCP would wait 200. It does not while its tick is 4 ms or more.
+
+An entry has at most 16 MiB, and an owner orders one only while less than 2 MiB is pending. A merge joins at most 16 tablets, so no
+message can exceed the 1 GiB that a peer accepts. A connection sends a long message in pieces of 32 KiB, and lets pings and
+acknowledgements go between them, so a slow link is not taken for a broken one.
+A ping names the tablets for which it asks promises. After one that names more than 256, the pings to that peer name none until it has answered,
+so pings cannot fill a link however many tablets there are.
+
+A shard **must** heed only coordinators and the servers that its own map lists, since a clone of the cluster passes every other check. It keeps others' latest messages until a map lists them.

@@ -72,3 +72,37 @@ Planning strays again took more lines than that.
 - A move whose target limps waits for it: 18 s or more. A short one can then take far more than twice its time.
 - A fault still ends a cancel as `overtaken`, and a step of a drain or of the balancer loses its partial copy.
 - A disrupted network, a scan, a server that has not been dialled yet and, for the evening out of data, a drain still hold up the whole balancer.
+
+## The rules in 0.4.0
+
+### Faults in a move
+
+A move is a goal: the target is to own the range, with three complete copies. No fault that can be repaired ends it, nor does a change of coordinator. A repair takes the tablets that a fault touches, and the move then takes them back, in their waves.
+
+| fault | the move |
+|---|---|
+| the source limps, or stalls and is back | goes on from the backups |
+| a backup is away, or a server has crashed | leaves those tablets until it is back or they are repaired, and goes on with the others. To wait no longer for one in maintenance, end that |
+| a backup limps | goes on, and gives that seat to its stand-in for good; slots that have arrived are not waited for |
+| the target is down, limps, is cut off or is too full | waits for it, however long that takes; a new process with its name will do |
+| the same slots are set back again | waits 1 s before the next attempt, then 2, and so on up to 64 s |
+
+`gimbal move` and `gimbal status` say what it is waiting for, and so does `waits_for` in the API. The target keeps what it has copied if it is back within 3 s; of a longer absence it loses the unfinished wave.
+While a repair has a tablet, `--max-rate` does not hold for it, and its bytes count for the repair.
+
+### Cancelling
+
+`gimbal cancel ID` sends the slots back to the servers that they came from, with every write made meanwhile, and returns when they have
+three complete copies. It is safe at any moment, and is not slowed by `--max-rate`. Waves that have arrived are moved back; in a move of one wave, tablets that have arrived stay.
+If a wave cannot go back, the command exits with 1 and names it. If an earlier member is gone, one of the move's own takes its place. A move that has copied everything simply ends as `done`.
+
+Slots that have just changed their owner stay with it for 0.5 s, so that [a pipeline](../docs/clients.md#pipelines) that is being redirected keeps its order.
+
+A move that is given again, say with another `--max-rate`, takes the unfinished slots over under a new id. Cancelling that one sends them back to
+where they were before the first. Cancelling the first is refused meanwhile, with the id to cancel instead.
+If an older coordinator has left no record of where a move came from, it cannot be cancelled, and the refusal says to send the slots back with `gimbal move`.
+
+If a later move takes slots to another server, even ones that had arrived, the first ends as `overtaken`, and its command exits with 1. So it does if its target is drained before it has them all, or if `gimbal recover` or `gimbal accept-loss` is needed for its slots. Its other tablets go on, but not after a fault. Cancelling the first sends back only
+what it still has, and is refused if that is nothing. Cancelling the later one sends its slots to where it found them, which may be the first one's target.
+
+Tablets that a repair has taken stay where it puts them. A fault during a cancel ends the move as `overtaken`; giving the cancel again follows the rest back.

@@ -30,3 +30,23 @@ A shard's session has little state until then, which is why a stock client's mov
 
 A gateway's session has little state between any two requests, and so has a multiplexed one at a shard. The latter matter most: a server has one from each gateway, and only those of its own zone carry reads.
 So threads compare their keys every 250 ms, and the busier gives such connections away.
+
+## The rules in 0.4.0
+
+### Stopping a gateway
+
+A server that stops fails its `/readyz`, and goes on serving until its tablets are handed over, and then for the 5 s in which it redirects other gateways. Its gateway then refuses new connections, and hands its clients over:
+
+| client | what it gets |
+|---|---|
+| one that sends `CLIENT MAINT_NOTIFICATIONS ON` in RESP3, as node-redis does by default | A `MOVING` push with the address of another gateway, in the same zone if there is one, and 5 s to go there. Beyond loopback this needs `--announce-gateway`, since a client behind a load balancer may reach no server by itself. |
+| any other | The end of its connection, in the same packet as a reply that leaves nothing unanswered and no transaction open. A pool that checks its connections, as redis-py's does, dials again and no request fails. Give it a load balancer, or a name with several addresses. |
+
+In a restart that [keeps its memory](keeping-memory.md#kept-memory) it does not stay for those 5 s, and new connections wait for its next process.
+Connections that have had no such moment after 1 s are ended as below; in a restart, also those that have been silent for 1 s. **A server that hangs stalls all its gateway's clients**, so give them a short timeout and a second address.
+
+On SIGTERM a proxy answers the requests that it has read, ends each connection in good order, and exits.
+A connection that has a watch is served until its `EXEC`, for up to one timeout; a `WATCH` that comes too late for that gets `ERR`.
+
+What has no result one timeout later gets an error, even if it waited behind its own connection's large replies.
+The rest of a pipeline is not run, so the writes that got no reply were not applied, provided that the client takes its replies within the timeout and one more second.

@@ -43,3 +43,14 @@ A second series, of a later program and with 4,000 clients throughout, ran on a 
 
 The key inflates the mean, so all other servers are far under their share, where unevenness among them costs nothing. The balancer then piled their slots on one server, for the sake of a smaller map.
 A step for evenness must now gain some.
+
+## The rules in 0.4.0
+
+### Finding and relieving them
+
+`gimbal status` and the dashboard name the ten busiest keys that have 1,000 requests a second or more, so whoever may use the admin API sees those names.
+The rates are estimated from one request in 32, by its first key. A key with under a 32nd of its shard's requests may be missed.
+
+When a shard is 85% busy because a key has just become hot, or has been so for 3 s with hot keys, their server at once hands as much other work to the backups as the keys have brought, or all its other slots. That copies nothing,
+and waits for no scan or repair. No backup is made more than 75% busy. The slots come back once the key has cooled. This needs the balancer to be on, and leaves out tablets that are being
+copied or that an operator has just moved. `./dev bench hot-key` measures it.

@@ -45,3 +45,40 @@ cases with 15 to 21 rounds, one was void, in the run with stolen time.
 
 The emergency and repair cases, the mode for Redis, `move-report` and `grow`. `failover` and [the bad day](a-bad-day.md) have repairs,
 a hot region, Redis and many machines. Nothing now times the relief of a source that is past saturation, or counts the bytes that growth copies.
+
+## Reading its output
+
+```sh
+./dev bench move                                   # short and long moves, with the hottest shard 60% and 90% busy
+./dev bench move each/mb=10000/moves=3 each each/busy=90/mb=300   # the bound, move by move: 18 minutes, and 128 GB is enough
+./dev bench move long/gimbal/disk drain grow/tls   # --help lists the words of a case; --all covers them
+GIMBAL=old/gimbal ./dev bench move short/rate=650K/mb=5
+./dev bench move whole/mb=20000/rate=1M --at c1:7400   # on a running cluster, from a machine of its own
+```
+
+A machine's speed wanders, so a stretch before a move differs from one during it even if nothing moves. The benchmark
+therefore runs rounds of three periods in random order: a move (or one wave of a long one), a *sham* that only polls the
+coordinator, and rest. A case takes about 30 s, on six servers of two shards and a spare core.
+
+Slots with half a server's share of the requests go back and forth between two equal servers. A move lasts from the command
+until the target owns the slots with three complete copies. `drain` and `grow` are compared with the cluster at rest without
+that server, and also with it; their moving slots are not reported apart.
+
+| figure | |
+|---|---|
+| ratio | the highest of the four pooled ratios. The promise is 1.5 |
+| pooled | p99 in all the moves over p99 in all the rests: of all requests, the moving slots, writes and whole auctions |
+| median period | the same for the median period. If it is far below the pooled ratio, a few stalls decide that |
+| shams | the same two for the shams. If their median period is off by more than 1.1 either way, the case is `VOID` |
+| freeing | the pooled ratio from each move's end until the source has freed its memory, and for at least `--freeing` |
+| whole moves | each whole move's own ratio, as the median and the worst, and the worst second of any |
+| % busy | the share of its time that the hottest shard spent on requests |
+| p99 inside | by the servers' own histograms, which leave out the network and the generator |
+| lag | how late the generator sent. It is part of every latency, so a large lag pulls ratios towards 1 |
+| bare stream | one TCP stream between two of the servers' CPUs, by `iperf3` |
+
+The kind `each` judges whole moves one by one, at a fixed rate. Each stands between two shams, one as long as the move before and one as long as itself, and is compared with the rests beyond those.
+It prints `sham [move] sham` for every move, each the highest of the four ratios. A move is void, and counts neither way, if one of its shams is off by more than 1.5; so a fifth more are made than are asked for.
+
+To compare two programs, let `busy=` find the rate once, and give both that `rate=`. Choose `mb=` so that a short move takes
+0.1 to 0.3 s: longer periods mean fewer rounds, and more void cases. Judge a change by three runs in turn on a quiet machine.

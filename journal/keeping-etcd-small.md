@@ -40,3 +40,21 @@ A refused compaction is no alarm while someone else keeps the history within a s
 
 **Left.** No etcd that demands root was at hand, so the tests put a refusing relay before 3.4.23. The metrics' names and the errors' words were read in etcd's source of December 2026.
 If the coordinator may not compact and nobody heeds the warning, a cluster of that size still fills etcd, in four days.
+
+## The rules in 0.4.0
+
+### What etcd must allow
+
+Gimbal uses the JSON gateway of etcd's version 3 API. It is tested with etcd 3.4, and has been run with 3.5; 3.6 has the same gateway, but has not been tried.
+
+| when etcd | do this |
+|---|---|
+| has authentication on | Give coordinators `--etcd-user` and `--etcd-password-file`, for a user who may read and write the prefix. **Give etcd `--auto-compaction-retention 1h` too**, or that user the root role: from 3.4.42, 3.5.28 and 3.6.9 only root may compact. etcd's gateway refuses client certificates that have a common name; [those in the manual](../docs/installing.md#security) have none. |
+| is shared | Give each cluster its own `--etcd-prefix`, none inside another; the default is `gimbal/`. The coordinator reads no other key. |
+| refuses to compact, or to give its status or `/metrics` | The log, `gimbal status` and an alert say so, with the remedy. etcd 3.6.0 to 3.6.11 give their status only to root; without it a restored etcd [may go unnoticed](../docs/operations.md#etcd-has-lost-its-data). |
+| has under a quarter of its quota left | `gimbal status` and [an alert](../docs/operations.md#gimbaletcdfillsup) say so. |
+| is full, or refuses for another reason | No failed server is replaced meanwhile. `gimbal status` and the log give etcd's own words. |
+| has its default timeouts | A server that fails during an election can be replaced later than the promised 2 s. The log and an alert report each such election. |
+
+The active coordinator compacts etcd's history. Of an etcd with no other keys it keeps 1,000 to 2,000 revisions. Of a shared one it keeps a day or two,
+but less when its own writes of that time would take over an eighth of the quota, or half of the free space. Compaction drops the other users' history too.

@@ -105,3 +105,31 @@ An heir is given its seats on its first report. One that heard no coordinator al
 - **Open connections are ended, and not passed on.** That needs each session's login, options and the writes that `WAITAOF` would wait for, in a form that another version reads; TLS sessions could not go at all.
 - The two checksums could run beside the describing and the adoption, if they left the blocks' headers out.
 - systemd's part has run only against a stand-in that speaks its protocol.
+
+## The rules in 0.4.0
+
+### Kept memory
+
+In a restart a server passes its memory and its listening sockets to its next process, with or without a `--data-dir`. [The journal](keeping-memory.md#where-the-time-goes) has the times.
+The next process takes the records over where they lie, and their index too unless it is a version that lays that out differently.
+
+| restarted by | who holds the memory meanwhile |
+|---|---|
+| `gimbal restart`: under any supervisor, in a container, or in `gimbal local` | the process itself |
+| `systemctl restart`, with the package's unit | systemd, within the unit's memory limit. It frees it if the unit stays stopped |
+| any other SIGUSR2; a SIGTERM; a new container or pod | nobody: the server loads its disk or, without one, hands its data over first |
+
+- **It needs Linux 6.1 or later** for huge pages, and no `ulimit -f`, but no setting of the machine. Otherwise the server says so at its start, and restarts as in the last row.
+  Containers need no privilege, volume or size for `/dev/shm`. But a new image is a new container, so to upgrade this way put the program on a volume.
+- **It first asks the program that is now at its path**, with the settings as they are now. It keeps nothing, and says so, if that is 0.3.0, refuses the settings, has another `--name`, `--threads` or `--data-dir`, or has too little `--memory`.
+- **Only a clean stop leaves memory that is used**, and only once. The next process checks every byte, the server's name and the cluster, and that the disk is as it was left. It frees what fails, and the copies then come from the disk or from other servers.
+- The memory is a file without a name, which only the server's user can read. Tools count it as shared memory (`shmem`), and it is within `--memory` throughout.
+- **Clients that connect meanwhile wait**, instead of being refused. Open connections are ended: a cluster client's once no request has been redirected for 0.1 s, and [a gateway's](../docs/gateway.md#stopping-it) between two requests.
+- Without a disk, a kill during the restart is a crash like any other. A SIGTERM that comes after the server has stopped serving is left to the next process, which hands the data over.
+
+### One restart, file by file
+
+1. The map tells S to restart, and stand-ins take its seats. `cli/daemon/succession` asks the next program whether it would take the memory over, and `shard/departure` says when S may stop.
+2. Each shard's store lies in a file in memory (`store/paging/pages`). `disk/kept_shard` adds notes on its copies and on where their segments and tables are, and `node/server/kept_memory` a label with a checksum.
+3. `cli/daemon/invocation` passes the files and the listening sockets through `exec`, or to systemd.
+4. The next process checks them, and `store/store_keeping` gives the blocks new handles. From `disk/inheritance` on, the copies are those of a disk after a clean stop.

@@ -94,3 +94,42 @@ at 8f3a4333. Remembering the failed recruit had mended only the turns before the
 
 Seed 213 of `swarm-of-stopped-full-machines` never settled. By the coordinator's figures a leaver's last tablet fitted on the other server of its machine, but that ran out of memory, and the seat went back and forth once a second.
 After five such returns the search for an heir now rests for 10 s after each, with the leaver in its seat. Five, because another tablet of that run found room at its third try. The figures are still wrong, and why was not traced.
+
+## The rules in 0.4.0
+
+### Machines
+
+Servers with the same `--host` are on one machine. **Wherever the cluster knows of three machines, three copies means three machines.** It knows of a machine while it lists a server
+there that no operator is draining. A server that is down stays listed for an hour, or for ten seconds if it was drained with `--force`.
+
+- **While servers on three machines run, no step takes a tablet's data or its new writes off the third**, nor off the second while the third is down. `decide/machine_rule` has the rule, and every change of a tablet is checked against it.
+  A donor on a machine that has no member gets a seat back, and until then the tablet does not settle. A server that is told to stop and has no heir on a third machine [stays a member](#stopping-a-machine-of-three).
+- So only a failure, `gimbal maintenance` or `gimbal drain --force` makes copies share a machine, and only if no server on another can take the copy: a third copy beside the second is better than none.
+- A broken link between two machines takes no tablet off either, if no other machine can have its copy. The member that reaches both others, the *hub*, becomes the owner, and the backups send it their reads.
+  A member that is lost meanwhile is replaced by a server with room that keeps the three machines, and that server may be the hub.
+  Until the link is mended the status says `repairing`, the tablet cannot be moved, and drains wait. See [the journal](a-hub-beside-a-broken-link.md).
+- A tablet whose copies share a machine takes writes on two only while every other is down, drained, or cut off from both. `gimbal status` then says `cut off from`, and counts the tablets in an alarm.
+- Otherwise it gets a *log member* on a third machine: a fourth member that takes every new write and copies nothing, which the status lists as a stand-in.
+  If the other two machines are lost, its keys can still be read, and `gimbal accept-loss` puts them in the salvage file. The tablet's older keys are lost.
+  If all its copies are on one machine, the same map also replaces a backup by a server on a second. If none has room, it refuses writes.
+- If no server there has room for the whole tablet below 90% of its budget, the tablet instead answers `OOM` to all writes but deletions.
+  While a server of that machine that exited after SIGTERM is expected back, for up to ten minutes, it keeps its log member, so that a rolling restart fails no write. That is [missed](../README.md#known-issues) once the log member is 95% full: the tablet then refuses writes (M6).
+- A move that would leave a tablet on fewer machines is refused, and so is a drain without `--force`. The balancer takes no such step.
+  While copies are being parted, so is a move that would drop an unfinished copy from the third machine.
+- A member that only the coordinator cannot hear, or a move's target that lacks memory, is not replaced by a server on a machine that has a copy already. The tablet serves, and waits.
+- Copies that share a machine are parted as soon as a third has room, in pieces if need be. That changes only a backup, so it does not wait for a scan, and it goes on with the balancer off. It lifts the cap or the pause of a move that has the tablet.
+- Parting counts as a repair. If all the copies can be parted, it takes the third machine's room to serve, up to 98.8% of a budget, and writes may then get `OOM`. If they cannot, it stops at 90%.
+  Full machines swap copies in pieces. If only the machines that have a tablet have room, those that lack it first pass them copies of other tablets.
+- Until then `gimbal status` does not say `healthy`, `gimbal_tablets_sharing_a_machine` is above 0, and no server's `/readyz` answers 200. Parting never waits for readiness.
+- A server that is 97% full passes some of its copies to a server on its machine that is at least two points emptier. It gives up those that it owns, or that an operator has just moved, only if no other can go. That too goes on with the balancer off, on three machines or more.
+
+### Stopping a machine of three
+
+No signal takes a tablet off a third machine. A server's copies go to its neighbours, or to a fourth machine. If there is none, as when one of three machines reboots, or none has the room, the server stays a member and frees nothing. It only passes its ownership on.
+
+- **With a disk** it saves its copies and exits, a second later. Clients see a crash, and **its absence is one of the two crashes** until `gimbal status` is healthy again.
+- **Without one** it stays until a server there or on a new machine can take its copies, or until a second signal. Its log and `gimbal status` say so.
+
+If the link between the other two machines breaks meanwhile, their tablets stop serving rather than go on at one end, where one crash would lose them. They serve again when the link is mended, the machine is back or one end crashes, and at the latest ten minutes after the stop.
+
+To stop a whole machine without a failed request, run `gimbal maintenance` first. That counts as a crash too.

@@ -30,7 +30,7 @@ of a leaving server with an empty update. An older coordinator does not, and the
 
 If `/readyz` simply meant "the cluster is healthy", one crash would take every server out of a Service at once. So it waits only until the
 process has seen one fully replicated map, and then stays true. A new process may own tablets before that, so its name must resolve, and
-[the guide](../docs/upgrades.md#under-systemd-and-kubernetes) asks for `publishNotReadyAddresses`. `/servingz` has the old meaning.
+[the guide](#under-systemd-and-kubernetes) asks for `publishNotReadyAddresses`. `/servingz` has the old meaning.
 None of this has been run under a real Kubernetes.
 
 ## What the tests then found
@@ -63,3 +63,65 @@ The same seed passes once it does. The hole was real all the same, and a story n
 | Go back to serving when the save fails | A write that hangs may still arrive. The disk would then claim to be exact while the server acknowledged more, and its next incarnation would be trusted with a short log. |
 | Stay, and answer seals and pulls | The coordinator would need a new kind of server, which is live but may not be a member. It helps only when the disk stays dead and both other members are lost too. It was [added later](bugs/bug-a-leaver-with-a-failed-disk-gave-nothing.md), without that new kind. |
 | **Stay silent, keep trying to save, and exit when that succeeds or no tablet names the server** | This was chosen, and only this was built. The usual failure is a full disk, which an operator can mend while the data is still in memory. |
+
+## The rules in 0.4.0
+
+### SIGTERM
+
+`systemctl stop` and Kubernetes send it.
+
+**A server** goes on serving while the coordinator gives each of its tablets to a backup and recruits a new third member, as in a
+move. It exits when the new members have complete copies, which takes as long as a repair of that server would. Like a repair, it may fill the others beyond 90% if only then all copies fit.
+
+While any client is still connected it stays to redirect it,
+for up to 5 s after its last handover. A move that it is a donor
+to loses its `--max-rate`. Restarted, it joins as a server with no tablets, and the balancer gives it some.
+
+**It never gives up a copy that a tablet still needs**, however long that takes. Its log's lines `leaving: …` and `gimbal status` say what it is waiting for.
+
+| when | with a working `--data-dir` | without one |
+|---|---|---|
+| the others are still copying, or have no room for its copies | it stays | it stays |
+| fewer than three other servers are up, counting those being drained | it saves its copies and exits | it stays |
+| [no server on a third machine](keeping-the-third-machine.md#stopping-a-machine-of-three) can take its copies | it saves its copies and exits | it stays |
+| no coordinator answers for 2 s, or for 15 s once one has answered | it saves its copies and exits | it stays |
+| it gets a second SIGTERM or SIGINT | it saves its copies and exits | it exits, and its copies are gone |
+
+If the disk fails while the server is saving to it, the server stays and keeps trying. It serves no clients then, and is replaced as if it had crashed; but other servers can still copy its tablets from it.
+It exits when the disk has saved everything, or when other servers have complete copies of its tablets. One that has never had a map waits for its disk alone.
+Clients see an exit without a handover as a crash. A cluster of three stops serving while one server is away, so run at least four.
+A server that is killed while it waits counts as one of the two failures that are survived.
+
+**An active coordinator** records in etcd that it resigns, and a standby takes over at its next look, within 50 ms, in place of
+waiting 500 ms for it to be missed. Serving does not depend on this.
+
+### Stopping every server
+
+Run `gimbal shutdown`. Signalling every server also works if they have disks. Without disks, stopping them all
+destroys the data, so it takes `gimbal shutdown --force` or a second signal to each. The shutdown does not count as a server's first signal.
+
+- A server whose disk fails meanwhile stays, as after SIGTERM, and the command fails and names it. Mend the disk and run the command again; `--force` makes such a server exit unsaved.
+- The command also fails if a server crashed or was started while it ran.
+- Unless it is forced, it stops nothing while some slots are only on servers that are out of reach.
+
+### Under systemd and Kubernetes
+
+A server asks systemd for as long as its handover takes. `systemctl restart` returns when the new process has its copies, so wait for `/readyz` before the next server.
+
+A StatefulSet's rolling update is safe with these settings:
+
+| setting | why |
+|---|---|
+| `readinessProbe` on `/readyz` | The update waits for it, and it waits for the repair. |
+| `livenessProbe` on `/healthz` | It fails only if the process is stuck. `/readyz` here would kill servers during a repair. |
+| `publishNotReadyAddresses: true` on the Service | A server that is not ready yet may own tablets, so peers and clients must be able to resolve its name. |
+| `podManagementPolicy: Parallel` | After a full stop, no server is ready until the others are back too. Updates still go one at a time. |
+| `terminationGracePeriodSeconds` longer than a repair | The default of 30 s loses nothing, but some tablets then have two copies until the repair ends. |
+| a `PodDisruptionBudget` with `maxUnavailable: 1` | Draining nodes then waits for the probe too. |
+
+A server that has been ready stays ready through later repairs, so a crash never empties a Service. Only where several servers have one `--host` can copies come to
+[share a machine](keeping-the-third-machine.md#machines); no server is then ready until they are apart, and the Service keeps them all by `publishNotReadyAddresses`. A load balancer that gives
+clients their first address should check `/servingz`, which does not wait for repairs.
+
+On exactly three machines, a stopped server's copies go to its neighbours. If all the data only just fits on those, [writes get `OOM`](bugs/bug-parting-fills-a-machines-last-server.md) until some seconds after it is back.
+If it does not fit, the server [exits with its copies](keeping-the-third-machine.md#stopping-a-machine-of-three), and those tablets are on two machines until it is back. Their new writes also go to a neighbour, for ten minutes or until that is 95% full. Then they [refuse writes](keeping-the-third-machine.md#machines) until the server is back.

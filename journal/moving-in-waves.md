@@ -3,7 +3,7 @@
 **Problem.** With ownership first, any read of the range can miss until its slot has arrived. Misses alone, with no data flowing, raised p99 by 1.3 to 1.66 times; a sixteenth
 of them raised it by 1.05. [Predicting that](choosing-a-way.md) and changing the way cost 490 lines, and under load three ranges of four did not end ownership first.
 
-**Choice.** A part of the range changes its owner just before its data comes. [moves.md](../docs/moves.md) has the rules.
+**Choice.** A part of the range changes its owner just before its data comes. [The rules](#the-rules-in-040) are at the end.
 
 | question | options | choice |
 |---|---|---|
@@ -56,3 +56,32 @@ Each wave is one reload of the map, so what counts is how many there are in a se
 
 **Wrong guesses.** We took the overlap of waves to hide their handovers. It goes by reports that come every 100 ms, so for shorter waves it never began one early.
 A wave cost about 30 ms then; with the second build, sixteen were as fast as one. The overlap first went only by bytes, and began a wave whenever the size of the one before was not yet known. It now goes by slots too.
+
+## The rules in 0.4.0
+
+### Waves
+
+The range is cut into up to 16 waves, each of at least half a second: 500 MB, or less with a `--max-rate`. `--waves` gives another number. A wave changes its owner just before its data comes, so only its reads
+can miss. Each wave has a piece for every shard of the target, and begins when an eighth of the one before is left. Drains and the balancer's steps move in the same way if their new owner has to fill, and otherwise in one wave. A drain begins all its tablets together, so a pause holds only their later waves. A drained backup leaves the log at once, and keeps its copy until the new one is complete.
+
+A piece that waits for its wave is `queued`: it is served by its old members, and its state is `moving`. Its memory is set aside against other moves, but not against repairs or writes.
+The pieces are merged afterwards. Each wave costs a stock client one `MOVED`.
+
+`gimbal pause` returns when the waves that have begun have arrived, so no read misses during a pause. The next coordinator keeps the pause.
+
+### Ways
+
+All members share the log, so ownership can pass to any complete copy with a pause of about two round trips. A move's *way* says who owns the slots while the target fills.
+
+| way | owner meanwhile | the source is relieved | reads wait for pulls | redirections of each client |
+|---|---|---|---|---|
+| the default: `ownership-first`, in waves | the target, wave by wave | wave by wave | those of stock clients, in one wave | one for each wave |
+| `--ownership-first` | the target | at once | those of stock clients, in the whole range | one |
+| `--through-backups` | the source's backups, which share it by their loads | at once | no | two |
+| `--copy-first` | the source | at the end | no | one |
+
+If the link between the source and the target is broken at the start, the default is to go through the backups.
+A drain copies first wherever the new owner has to fill: all its tablets fill at once, so every auction would otherwise meet misses.
+
+Only `gimbal steer` changes a way. The target keeps what it has copied;
+a source that has left the log first fetches the writes that it missed, while a backup owns the slots.

@@ -71,3 +71,22 @@ One run each of `./dev bench auctions`: 60 servers of 5 shards on 32 cores, with
 
 The old code could not keep up, so its latencies mean nothing, and its costs are those of an overloaded machine. The new code with writes was near the machine's limit too: 4% of auctions were late before any fault, and 4 to 44% between faults.
 So this run says nothing about late auctions after a fault, and the servers' 0.66 misses the goal of 0.6. Sixty servers need more than one machine.
+
+## The rules in 0.4.0
+
+### Multiplexed connections
+
+After `GIMBAL MULTIPLEX`, each reply is preceded by an integer:
+the number of its request, counted from 0. The requests are independent and have no order, even for one key, so one that waits holds up no other.
+The login, the protocol and `READONLY` stay as they were. Only commands on keys (not `WATCH`), `PING`, `GIMBAL MAP`, `CLOCK`, `DEADLINE` and `GAP` are allowed.
+
+Each request follows the rules above at the shard that holds its slot, whichever thread runs it. The server stops reading a connection that has 4,096 requests
+or 8 MiB waiting, or one read that needs more than a turn's budget. While the connections to one shard have 65,536 waiting together, it stops at 16 for each.
+While 4 MiB of replies are unread or wait for a commit, a request that was held,
+or forwarded to another thread, gets `TRYAGAIN` if its reply would pass 1 KiB, and changes nothing. All of a connection's requests together get one connection's share of a shard's time.
+
+`CLIENT CAPA LARGE-APART` before `GIMBAL MULTIPLEX` makes a connection on which no request waits behind megabytes. On it, a command that needs more than a turn's budget,
+or a reply of over 64 KiB, gets the error `LARGE` and changes nothing. The client then sends that command on another connection.
+
+After `GIMBAL GAP n`, a reply that has had to wait, as for a commit, goes with the answers to the connection's next input, or after n ms more.
+[A gateway](../docs/gateway.md#what-a-client-gets) says this while it keeps its own packets that far apart.

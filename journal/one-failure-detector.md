@@ -62,3 +62,89 @@ spread evenly, a server with a tenth of its CPU was found after 3.0 s.
 
 **Limits.** A link of 0.5 to 2 Mbit/s under that load fell silent within 2 to 3.5 s, and the server was removed for broken links before it could be found limping. A server is not judged while it fills, however long that takes. One
 shard that is slow among several counts for only its share of the mean. Two slow servers among fewer than eight count as many, and both stay.
+
+## The rules in 0.4.0
+
+### When a server fails
+
+| what is seen | what is done |
+|---|---|
+| peers call it silent, and it has not reported for 300 ms | it is down; each of its tablets gets a new member at once |
+| the same holds of one of its shards, while another still reports | that thread has most likely lost its core, and gets 0.4 s more |
+| its process has ended, another has just ended too, and the map has over 2,048 tablets | it gets up to 0.3 s more, so that one round of proposals replaces both |
+| only the coordinator cannot hear it | it keeps its tablets and gets no new ones; it is replaced only in a tablet that cannot settle without its report |
+| the coordinator hears neither of two servers, and a third reports that their pings call each other silent | one of the two is down |
+| it reports, but the coordinator cannot connect to its `--host` | it is [`unreachable`](#an-unreachable-server) |
+| two servers with different names announce one host and port, or hosts that resolve to one address | those of them that have no tablets are `unreachable` too |
+| one server calls another silent, and both report | the link is broken; the end with more broken links leaves the tablets that have both, unless that would [cost a machine](keeping-the-third-machine.md#machines) |
+| a new process reports under its name | the old one is down once it has not reported for 300 ms; while both report, the old one keeps the name. If the other has a copy of slots that are unavailable, it is admitted as `NAME@HOST:PORT` and drained |
+| two complete copies are left, and the removed member has not ended, or has crashed with a working disk | its replacement takes every new write, but copies the older data only after 3 s |
+| a removed member is up, and so is every other holder of the tablet | its replacement is a [stand-in](stand-ins.md#when-a-server-comes-back), and copies nothing |
+| a filling member has lacked memory for 1 s | its copy [goes elsewhere, or is split](reserving-room-for-copies.md#a-copy-that-lacks-memory) |
+| a filling member has asked for data for 10 s, and got none | its copy goes to another server, unless only an operator's move waits for it; each further try lasts 10 s longer. For a minute the status names the server, and it is chosen last |
+| a proposal has not started after 3 s | it is proposed again under another owner; the wait doubles each time |
+| all the members of a tablet are down | it is `unavailable` until one returns, or `gimbal accept-loss` |
+| fewer than three servers are live | every tablet is `unavailable` until there are three |
+
+### An unreachable server
+
+A server is `unreachable` if the coordinator cannot connect to it, though it can to three others, and to over two thirds of those that have tablets. So is one that has tablets, if the only two others are reached.
+It passes its tablets' ownership to their backups after 3 s, and gets no new tablets, unless a repair has no other choice.
+If its peers reach it and its machine is the third, it is a backup of the tablets whose copies would otherwise share a machine.
+If its host is new to the cluster and has never been reached, it also loses the copies that it got before that was known. `gimbal init` waits for this check.
+
+### How long a silence is given
+
+The times above are those on a steady network. Silence is given longer when there is reason to blame the network, but a process that
+has ended is never waited for: its kernel closes its connections, which no network does. `watch/failure_detector` gathers the evidence,
+and `watch/verdict` has all the rules, as pure functions. The network is in one of four states:
+
+| state | when | a silent server gets | a silent link gets |
+|---|---|---|---|
+| steady | otherwise | | 50 ms more for each server beyond 16, up to 0.7 s |
+| unsteady | in the last ten minutes a running server's messages were held up for 0.15 to 1.3 s, or a server stalled for 0.3 to 0.7 s within ten minutes of another such stall; or three servers are late at once | 0.4 s more | 0.3 s more |
+| disrupted | it would take three faulty servers to explain what peers complain of | 1 s more | 5 s |
+| congested | ten servers have begun or ended a silence of 0.6 s within 2.5 s; or ten are unheard, and they are at least half. Servers that hold nothing, or whose processes have ended, are not counted as unheard, and a confined silence begins no congestion | until it is over, or 30 s | the same |
+
+The waits do not add up: the longest applies. A silence keeps a disruption's wait after the others have ended, since connections recover one by one.
+
+A silence is *confined* if it takes at most two servers; or the servers of at most two machines, while another machine is heard; or those of one zone and one more machine, while
+at least as many are heard, some of them in another zone. A confined silence gets at most the 0.4 s, in every state. So **what two crashes can explain is acted on within 0.7 s, in a cluster of any size**,
+or within 1 s if they take half of the servers.
+
+Silent links are confined too if each has an end in those places, unless they join every two of three or more machines. They get the 5 s only if they are not.
+A server that is silent in a wider crowd is waited for, and in congestion until 1 s after the silence has become confined. That can break the promise of 2 s ([F1](../README.md#the-2-s-and-reads-beside-a-fault)).
+
+Events of the kind `network` say when messages were held up, and when
+there is congestion. `--grace-ms` on every coordinator adds a wait whatever has been seen, for machines
+that stall. See the journal on [the waits](sitting-out-silences.md) and [the states](one-failure-detector.md).
+
+### When a server limps
+
+A server that answers, but slowly, delays every write that it backs up. So four times a second each shard reports the round trips of its pings, and
+what TCP has lost, for each peer. A shard with no tablets pings three servers for this purpose. Twice a second the coordinator takes the median of each server's links, so that one bad link blames nobody.
+
+| verdict | when |
+|---|---|
+| slow | its mean round trip is over three times the typical server's plus 8 ms; or its loss, over 1.5 s, is over three times the others' plus 0.4%; or its machine's host takes 40% of its CPU time, and twice the typical share, while its round trip is 1.5 times the typical and it sends under three quarters of the typical bytes |
+| not judged | one of its shards has a CPU and yet keeps its input waiting for 4 ms, a quarter of the time; it is filling; or it carries three times the typical traffic plus 10 MB/s |
+| limping | it was slow in six of the last seven periods, which takes 3 to 3.5 s; it was not [busy](slowness-is-a-lack-of-capacity.md#when-links-are-full) in the last two; and no more than a quarter of the servers, or one, are slow |
+| well again | it has not been slow for 15 s, by a stricter standard. If it limps again within a minute or so it is out for at least 1 minute, then 4, 16 and 64 |
+
+A limping server passes its ownership on, then leaves the log of each of its tablets, and [comes back](stand-ins.md#when-a-server-comes-back) when it is well. Where no other server has room, or copies would then share a machine, it stays a
+backup and only gives up its ownership. Moves that would make it a member are refused, the balancer passes it over, and a repair takes it last.
+Its `state` stays `up`; `limping` is in `gimbal status`, the events, the metrics and the dashboard.
+
+Not detected: a server that limps while it is not judged, or is busy with work that its backups cannot take; and trouble that only clients' connections have. A link that carries little and yet
+leaves pings unanswered for 200 ms is treated as broken instead.
+
+### A server's fitness
+
+Every planner asks `Context::FitnessOf`, which gives a server's *contact* (steady, shaky, cut off or silent) and its *pace* (brisk, slow, full or limping).
+
+| it may | if it is up, heard and reachable, and |
+|---|---|
+| join a tablet that serves without it | no peer calls it silent |
+| have its seats back | it is also brisk |
+| then have its ownership back | it may join, is not full or limping, and its zone loses no packets |
+| be seated only for the sake of a zone | all of that holds, it has had no broken link for 10 s, and has not lately failed to get data |

@@ -37,3 +37,18 @@ was refused for ever, by each coordinator in turn. Cutting it into several updat
 such a change is written as a snapshot, in parts of 512 KiB under keys that no loader looks at. Each part is an ordinary transaction on
 the head, and took 30 to 47 ms on a busy machine. The last transaction names the parts and raises the map's version. Reading 1 to 6 MiB
 back took 16 to 82 ms, too near the usual timeout, so that one read is given more time. The simulator's etcd has the same limits.
+
+## The rules in 0.4.0
+
+### Which coordinator is active
+
+The active one rewrites a key in etcd every 100 ms. A standby takes over when that key has not changed for 500 ms, or
+when it has heard more servers than the active one for as long. A few that have each fallen silent twice in 30 s do not count.
+
+Where etcd is slow or the coordinators are busy, that wait grows, up to 4 s. It doubles when one takeover follows another within 8 s, stays above the gaps between beats, and shrinks again with each prompt beat.
+
+If servers have seen a map that etcd does not have, the coordinator changes nothing and says so. But one that still has the newest map writes it back into an emptied or rolled-back etcd.
+Once all the servers of its map have borne that map out, any other process that has a later one is taken for a server of a clone, and is not admitted.
+
+No transaction exceeds etcd's default limits of 1.5 MiB and 128 operations. A larger map is written in parts, and counts only once the
+last transaction has named them.

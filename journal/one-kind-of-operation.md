@@ -20,3 +20,35 @@ A move that a later one sends elsewhere is now `overtaken` at once. It used to s
 
 **Rounds.** The draft lists the tablets that are unsettled or have a member down, and settling, repair and recalls look only at those. While any link is broken, repair still looks at all.
 A round repairs at most 2,048 tablets, so that the loss of a zone does not hold up the beats.
+
+## The rules in 0.4.0
+
+### Operations
+
+Every change of members belongs to an *operation*, which has an id, a cause, a phase and progress. `gimbal status`, `GET /v1/operations`, the metrics and the dashboard show them.
+They are recorded in etcd, so the next coordinator goes on with them.
+
+| cause, highest priority first | there is one for | `pause`, `resume`, `cancel` |
+|---|---|---|
+| `recovery` | all tablets that go on after a loss | refused |
+| `repair` | all tablets that have lost a member | refused |
+| `departure` | all copies of servers that got SIGTERM | refused |
+| `drain` | each drained server | yes; a cancel ends the drain, and sends back what has not arrived |
+| `move` | each `gimbal move` | yes |
+| `balancer` | each step | yes; after a cancel the balancer leaves those slots alone for ten minutes |
+
+The first three take tablets from any operation below them, and an operator's move takes any tablet that serves. A drain and [a move](goals.md#faults-in-a-move) go on with those tablets afterwards. A tablet that a drain or a departure waits for
+is finished at once, whatever the cap or the pause of its own operation. One function writes tablets (`Operations::Write`), and checks each change against `decide/guards`.
+
+### Drains
+
+**To grow,** start another server with the same `--coordinators`. It joins with no tablets, and the balancer moves some to it while the cluster serves.
+With the balancer off, run `gimbal rebalance`, which lists the moves that it has made, and fails if they cannot begin for 10 s in which no repair advances.
+
+**To shrink,** run `gimbal drain NAME`, and stop the server when that returns.
+
+- A drain is refused if the data would not fit on the others below 90%, or while the server is being restarted. If that one will not come back, run `gimbal maintenance NAME --end` first.
+- If [etcd loses the map](../docs/operations.md#etcd-has-lost-its-data) meanwhile, the command exits with 1. Keep the server, and drain it again when the map is back.
+- One that would make copies share a machine is refused without `--force`. If that only comes about later, it waits for room, or to be repeated with `--force`.
+- It is [an operation](#operations), which `gimbal pause` and `gimbal resume` take. Moves and other drains of the server's slots are finished first, whatever their cap or pause.
+- It lasts until `gimbal drain NAME --cancel`, or until the server is stopped with SIGTERM or has been down for an hour. After a crash or `gimbal shutdown` the server comes back draining.

@@ -71,3 +71,19 @@ connections 80 ms, and multiplexed 107 ms. The hot hash served 448 increments a 
 
 - A short write waits behind an 8 MiB entry of its own tablet until three servers have that entry.
 - Costly requests are served in order of arrival, so an honest read of a 1 MiB value waits behind a crowd of hostile ones, and may get `TRYAGAIN`.
+
+## The rules in 0.4.0
+
+### Bounding a request
+
+No client can hold a shard for long, whatever it sends.
+
+- **The meter** (`tablet/work_meter`). A command reads and writes only through a `Transaction`, and replies only through a `Reply`. Both charge an estimate
+  for each step, so a new command is bounded without any code of its own. A command that passes 30 ms is stopped, changes nothing, and gets an error.
+- **The input queue** (`scheduler/input_queue`) says which sockets are left unread: those of deep pipelines and batch jobs while short requests wait, and in an overload those of the clients that rank last.
+  While the machine's link is full, `scheduler/link_budget` says how many bytes they may cause, so that pings and entries still get through.
+- **The run queue** (`shard/run_queue`). A connection yields after 200 µs of requests. A request that alone needs more is stopped, and is run again later with the whole
+  30 ms. A turn runs at most one of those, and then reads new input. A command or an `EXEC` is never paused halfway.
+- **The session** (`shard/session`) has one queue that puts replies in order (`shard/reply_queue`), and one rule for how long a request may wait (`shard/request_deadlines`).
+  The time in the socket counts against that wait, and so does the time for which most of the shard's peers have been silent.
+- **Writes wait for room before they run.** While a tablet's log is full, its writes are held without being run.

@@ -147,3 +147,141 @@ format away are now read, and further ones stop the server before it has told an
   Our first test passed without the fix, because it never swept far enough for that copy to be next.
 - **A full disk got a new file every second**, one for each retry, and each retry listed them all. A file that was never synced is now
   removed when the next is begun.
+
+## The rules in 0.4.0
+
+### One stream for each shard
+
+A shard writes every entry that it commits, as owner or backup. Among the entries it also writes an **image** of each copy in
+turn, oldest first, by the same sweep that serves a move. A copy on disk is its last finished image and every entry since that
+began. So there is no snapshot file, no fork and no burst, and a file goes once every image in it has been replaced.
+
+A pending entry may have been acknowledged, so a copy's pending entries are written too, as its **tail**: at a seal, at an install, with each image,
+and when a backup has had one for 0.2 to 0.6 s. A load keeps them pending.
+Each block ends with the **commit points** that have moved, and their times. So a loaded copy is known to lack nothing up to its tablet's commit point, even if its own slot was not written.
+
+| `src/disk` | thread | does |
+|---|---|---|
+| `Saver` | the shard's | hears of changes to copies; sweeps 32 KiB a slice |
+| `StreamWriter` | the shard's | gathers blocks, and hands one over at 256 KiB or after 100 ms |
+| `Scribe` | its own | checksums, writes a block at a time, syncs every 100 ms, removes files |
+| `LoadFolder`, `Replay` | at the start | rebuild the copies, as a rule in one pass |
+| `Bases`, `SyncAnswers` | the shard's | ask other shards what they have synced, and answer them |
+| `Horizons` | the shard's | erases old tombstones |
+| `ShardDisk` | the shard's | ties them together, closes the stream, reports |
+
+All I/O is behind `Folder`, so the simulator runs the same code. The real one (`io/file/direct_file`) bypasses the page cache where the
+file system allows that. So the scribe runs only briefly between waits for the disk, and can share a core with a shard.
+
+**Size.** Sweeping begins when the stream is 1.25 times the data plus 32 MiB, at one byte for each byte logged, which holds it
+near twice the data; until the first round of images ends it can reach 3.25 times. Allow four times `--memory`, plus 50 MiB a shard: a copy that was pulled is written whole, before older files can go.
+An image of a complete copy leaves out what is written after its start, since the entries have that. If a burst of writes has left the sweeps far behind, a clean stop waits for one round of them.
+
+**Pace.** Until the shard has stopped, a sweep takes at most 200 MB/s, and 25 MB/s while the shard is filling, but it keeps up with what is logged, on a shard that is never idle too. It does not if the writes take nearly all of the disk's speed, which is a [known issue](../README.md#known-issues); files that pass what is allowed for above raise an alarm.
+
+Pulled records are not logged: a copy is swept
+once it is complete, and the entries that were pending then have committed. A copy that has waited 1.5 s for its sweep raises an alarm.
+A loaded copy that has only caught up needs no sweep: its changes are logged as one entry.
+
+**A partial copy counts only once its base is on a disk.** A new member's writes build on earlier ones that only others have. So its copy is logged as *provisional*, and a load leaves it out, until
+a member or donor answers that it has synced those. The question makes them sync at once. So when every disk comes back, no write lies above a gap.
+So that the answers do not flood a slow link, a shard first asks about 256 slots, and then about twice as many, up to 1,024, at each answer or after 200 ms. A slot that has been written goes with the next of those batches.
+It **must** not vouch for the copy until its own note of that answer is synced.
+After 1.5 s without an answer the shard raises an alarm, and the copy counts anyway: a recovery then joins it or salvages it.
+
+**A whole copy leaves a disk only when two members have saved theirs.** Donors wait for that however slow the members' disks are, unless the members have no disks or their own are failing too.
+
+**Tombstones stay for 10 to 20 s,** and a load keeps those of the stream's last 10 s. So a disk that is a little behind the others is sent only the changes.
+In the tablets of a server that is down they stay until it is back, or for ten minutes after the repair. They go at once when
+they outgrow a quarter of their slot, or less than a sixteenth of the memory is free. That slot is then copied whole.
+
+**A slow or full disk.** With 64 MiB waiting, or after a failed write, the shard stops logging and raises an alarm. When the disk
+works again it sweeps every copy. The older images stay until then, so the disk is stale but never wrong.
+After a failed write the shard therefore writes nothing until the disk has free space for a quarter more than the server's data takes in memory. If it then fails again, it waits for up to three times that, for as long as the writes would fill it. The alarm says how much that is.
+If removing its own files would make the room, it **starts afresh**. It **must** first hear that two other servers have synced each of its tablets, all of which must be settled.
+
+### Files
+
+`DIR/shard-0-of-4/NAME.STREAM.POSITION.log`, of about 16 MiB each, are frames:
+
+| bytes | |
+|---|---|
+| 4 | `GMLG`; in a backup, `GMBK` |
+| 4 | the format, 3; a server reads every earlier format and the next one, and will not start on any other ([the manual](../docs/installing.md#upgrading)) |
+| 4 | the payload's size |
+| 8 | XXH3 of the payload, seeded by the format |
+| | the payload: a `BlockHead` and items (`log_format.h`), in the encoding of `wire/codec.h` |
+
+Entries and swept records have fixed layouts, and all other items have tagged fields. An item's first byte says whether a program that does not know it may skip it; if not, that program will not start.
+`format1.cc` reads files of format 1 as today's items. They log an inherited entry under its own version, so a load takes no horizon from them, and dates a slot's last write at its copy's end.
+
+Each block names its server, shard, stream and position, and the run that it follows. Anything wrong or missing is a **gap**: the
+copies stay as they were just before it, and only later images count again. What loads is therefore always a state that the copy
+really had. After a damaged frame the rest of that file is part of the gap: the loader never searches for the next frame, because
+a stored value can look exactly like one. The file is named in the log and in `gimbal status`. Files of another cluster go to `set-aside/`.
+
+**A folder that may hold the only copy is never touched.** The server names the reason and exits with 1, before it has joined or changed a file,
+if it cannot read one of its files, if the folder is another server's or another shard's, or if the files of two of its own folders are mixed in it.
+A stray file beside its own is named in an alarm and left where it is.
+
+**If a file is missing at the start,** the server removes none of the others until those slots have been repaired or recovered. Stop it, put the file back beside whatever is there now, and start it again.
+**If the disk was failing when the server last served,** only its files show that, so it removes none while it has loaded copies.
+**If a file is removed while the server runs,** that counts as a failed write: the alarm is raised, and every copy is saved again. It takes about a second for each gigabyte of a shard's files to notice, and a stop checks them all.
+
+### Coming back
+
+A server with an empty folder is admitted once it has synced a first block, or raised an alarm, so that a recovery can tell its disk from an emptied one.
+A restarted server is a new incarnation. What it loaded are sealed copies, of which it tells the coordinator.
+One that has [kept its memory](keeping-memory.md#kept-memory) has the same copies without a load. It reads only the last file, to see that the stream ends where it was closed, and goes on from there.
+
+- **After a clean stop** (SIGTERM, or `gimbal shutdown`) the stream ends with the shard's pending entries and a count of its copies.
+  If all of that loads, the shard is the **heir** of the incarnation that stopped. The coordinator puts it in that one's place in
+  members, histories and lineages, and proposes an epoch: an ordinary handover, which copies nothing. One heir among a tablet's
+  three members is enough. An older disk is the heir of someone who is no longer in the map, and so of nothing.
+  An heir that is stopped before it has seen a map still adds its name, since the map may already have it.
+- **After a crash** a copy may lack entries that it acknowledged, so it **must** never answer for a log, or be taken further than it
+  provably goes. While another member lives, it [pulls what it lacks](stand-ins.md#when-a-server-comes-back) from there.
+- **With every member gone** the slots answer `CLUSTERDOWN`, until `gimbal recover` [chooses each slot's cut](a-recovery-is-one-decision.md#after-a-loss) from the disks' copies.
+  The members are the servers whose disks have the tablet. Each goes on with its own copy, and pulls what that lacks.
+
+### Loaded copies
+
+A loaded copy is freed only when the coordinator has seen its slots served by a complete member whose disk has no alarm, or when the shard has saved a
+complete newer one.
+Unless it needs the memory, it also keeps the copy until the tablet is on three machines.
+So even a very old disk is kept while it may be the best there is, and a restart needs little more memory than the data.
+A shard that a recovery names as a donor **must** keep even a copy from before the settled epoch, until it has that newer
+one or the tablet settles again.
+On a server that is more than half full, or where a fill waits for memory, it does not wait for the repair to end, if two members have saved all of its slots.
+
+A member needs no room for a slot twice if it lacks only changes. If it needs the whole slot, it frees its loaded copy once two other members have saved theirs, and until then it waits.
+The copy of a clean stop is still the tablet's third, together with its stand-in's writes. So its member asks every holder for those, and **must** keep it while any has them.
+A recovery settles once every member's disk has it. A disk that has raised an alarm for being slow or failing is not waited for once another member has saved the tablet.
+
+### Loading
+
+**Loading keeps to `--memory`.** It may pass it by a sixteenth (at least 16 MiB), so that what a full server held loads again; writes are
+refused until there is room. If the files need more, the server says so and exits with 1, before it has joined or changed a file.
+Start it with more memory, and drain it before you give it less.
+
+A replay also holds data that was later deleted or moved away, and after a gap a copy beside its next image. If the shards do not fit side by side, those that failed load again one at a time (`JointLoad`), each cleaning the others' garbage as it needs.
+If that fails too, a shard reads its files once for each share of its keys, down to a 64th. So only what the files end with must fit.
+That is slow, so the shards sweep whenever their files together might need it, and a clean stop waits for that.
+The image of a copy that has missed nothing is loaded into that copy, so what was written while it filled is not held twice.
+
+### The cluster's history
+
+A shard with loaded copies takes no part until it has a map of their cluster that descends from the one that they were written under.
+Each block carries the cluster's number and the map's version. Each coordinator's term begins by skipping a random 17 to 34 million versions,
+and the map lists the last 256 such gaps. So a version from a history that etcd has forgotten is either above the map's or in a gap,
+however often the old map has been changed since. Files with another cluster's number are never a donor.
+
+**A map that is rebuilt from the disks** takes their cluster's number, and a version far above theirs. The files stay the cluster's own, and the keys keep
+their order. The disks may be copies of those of a cluster that still runs, so [to clients](../docs/client.md) it is another cluster, which they find through their seeds.
+
+### Limits
+
+- A power cut loses what was not synced: a few tenths of a second on a healthy disk. Tablets recover one by one, so their moments differ.
+- `gimbal recover` cannot tell which servers a cluster had once etcd has lost the map. One that misses it comes back as one that was replaced.
+- A server refuses connections while it loads, and cannot change `--threads` on a folder with data.
+- The files are not encrypted.

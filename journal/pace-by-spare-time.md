@@ -102,3 +102,45 @@ One run of 10 s each on a machine of 32 cores, with six servers of two shards an
 | unpinned, never counted as crowded | 70 | 929 | 1.26 | 0.1 | void |
 
 **Wrong guess: a shard that has stopped polling is crowded.** That takes one spell of 15 ms and lasts for 10 s, and the last two rows show its price. A shard now counts as crowded only if it still waits once it has stopped polling, and for 2 s.
+
+## The rules in 0.4.0
+
+### Pace
+
+A move goes as fast as spare time and the links allow. All the moves, drains and repairs through a shard share these limits:
+
+- **Time.** Bulk data gets a share of each shard's time, by the table below. Freeing the source's copy and saving the target's count too.
+- **The link.** Each donor keeps a pace, in bytes a second, for each server that it sends to. It cuts that to 0.8 of what arrives when all round trips of a spell meet a queue, and raises it again over some seconds.
+  So a move or a repair uses most of a link, also of a noisy one, and leaves no standing queue. It finds a link's speed by filling it for moments. Where round trips are steadily under 0.3 ms, a server with a spare core looks for a queue about every millisecond.
+  On a slow link, a short move [still misses the bound](../README.md#known-issues).
+  [The journal](a-pace-for-each-link.md) has the rule, and [the rules](earlier-runs-at-scale.md#copying-among-21-servers) the figures between machines.
+
+| work | its share of a shard's time | at least |
+|---|---|---|
+| a move or a repair; freeing the source's copy; saving the target's | the square of the spare time: 16% of a shard that is 60% busy | 3% |
+| the repair of a tablet that has only one copy | all the spare time | 6 to 12% |
+
+Time in which other threads have the shard's CPU is not spare. A shard with requests that waits for its CPU for a quarter of the time gives only the least share.
+
+A whole copy moves as its slots' segments, and needs little of that share. A server's spare core sends them, checks them, and builds each slot's index; a shard only pins, lends and adopts.
+So the speed is usually that of the target's spare core. A server with none, or whose shards compete for their CPUs, does that work within the shards' share.
+One with under a sixteenth of its memory to spare merges the records one by one, which is slower but needs no room beyond the copy's own. [The journal](slots-move-as-segments.md) has the reasons.
+
+On a virtual machine, memory that was never touched can hold a move to a fifth of that speed. So a server with `--cpus` and a spare core that joins a running cluster makes 45% of its `--memory` resident while it waits for its first tablet.
+
+`--max-rate` can only lower the pace. It gives way:
+
+- while the source, or another server that holds one of the copies, is down; or a drain or a stopping server waits for the tablet;
+- while [the tombstones of deleted and expired keys](bugs/bug-a-capped-move-filled-its-target-with-tombstones.md) are filling a new member that has under an eighth of its memory left.
+  If they are in the slot that is being pulled, it gives way as soon as that member has less room than the move has yet to bring;
+- while [a script](../docs/scripts.md#how-it-differs-from-redis) that has missed 32 keys in a row is waiting.
+
+The cap counts all that is copied, and the progress only keys and values, so a capped move can look slower than its cap. The rest is headers, deletions and the last minute's `ONCE` outcomes.
+At 2 MiB/s and 40,000 writes a second, progress showed 1.85 MiB/s with plain writes and 1.11 with `ONCE`.
+
+### The pace of repairs
+
+A tablet with one complete copy goes first. Its two new members begin at opposite ends, and ask each other first for every slot. So the survivor sends only about a tenth of the bytes twice, however unequal their speeds. Other tablets avoid that server as a donor meanwhile.
+The fillers get portions of an eighth of a server's data in turn, so an empty server takes no more than others.
+Each slot comes from the donor that has the fewest pulls waiting, so a slow one gives less.
+Once half of a repair's fillers have finished, a large copy that is under way but not a third done after 5 s goes to another server.

@@ -62,3 +62,33 @@ The test counts a turn's look-ups of servers, since its time would depend on the
 
 - A shard has two peers at first, and about eleven after a day of such shifts. A new copy [prefers existing links](balancing-by-work.md), which holds it there, but nothing gathers them again.
 - The bound on ranges holds at rest. In the first minute of a shift, with moves in flight, there were up to 500.
+
+## The rules in 0.4.0
+
+### Placement
+
+Slots are placed on servers in *ranges*, and a range's tablets are dealt to the server's shards. Clients see only the ranges.
+
+`gimbal init` gives each server three or four ranges to own, each with other backups, and at most eight peers. Up to 16 shards on up to eight servers get four ranges a shard.
+Copies go on three hosts and in three zones wherever there are three; without zones, on machines whose addresses are far apart.
+The map holds at most 6,144 tablets, or two for each shard.
+
+Later choices prefer, in this order, a server that:
+
+1. is heard and, in a repair, has no broken link;
+2. is on another machine than the other copies, and would accept the copy;
+3. has had no broken link for 10 s, has not lately failed to get data, and has room;
+4. is not draining or limping;
+5. shares no host or zone with the other copies, is not slow or full, and is not near both of them by address;
+6. keeps everyone within 16 peers and, in place of a limping server, needs the fewest new links;
+7. has the slots just before;
+8. holds least for its memory.
+
+These are preferences: a tablet that has lost a member takes any live server rather than wait, though one that is leaving only if there is no other.
+If it loses one during a step of the balancer, and the rest would share a zone, the step's target gives way to a server in the third zone.
+
+Every decision about room reads one account (`decide/memory_account`). For each server it has the memory in use, less garbage, and what its fills still need,
+from the moment that they are decided on. Moves, drains and the balancer stop at 90% of a budget. A drain splits a tablet that fits nowhere whole, and moves other copies if all the room is on servers that cannot take it.
+
+A repair or a SIGTERM may go further, by [the rules](reserving-room-for-copies.md#memory-for-a-copy)
+that the servers apply; but a waiting copy is sent past another server's 90% only if the cluster as a whole has the memory for three copies of everything, and then only to five points above the level at which they would all fit.

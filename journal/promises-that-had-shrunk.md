@@ -74,4 +74,4 @@ The outcomes are model-labelled, by reading the documents and the code:
 | X16 | Batching costs 1 ms, or 1.4. | **worded**: up to 1.4 |
 | X17 | Only `CONFLICT` is a `ONCE` outcome, or other errors too; it is kept for 75 s, or 80. | **worded**: an error that came with a write is one too, and it is kept for 75 s |
 | X18 | Every request is answered within 2 s, but not `WAITAOF` or `GIMBAL DIGEST`. | **kept** for `WAITAOF`, as in Redis. **bug** for `GIMBAL DIGEST` |
-| X19 | Restart by SIGTERM, or by `gimbal restart`. | **worded**: [upgrades.md](../docs/upgrades.md#a-server) says when to use which |
+| X19 | Restart by SIGTERM, or by `gimbal restart`. | **worded**: [the manual](../docs/installing.md#restarting-a-server) says when to use which |

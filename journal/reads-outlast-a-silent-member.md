@@ -78,3 +78,35 @@ and with stalls of 50 to 500 ms the verdict must take about 500. Now the second 
 On a shared machine, 140 s in which each of five servers stalled every 10 s cost five epochs, no more than 14 s do, and 1.1% of auctions were late. The half hour was not run.
 
 In a cluster that never stalls, 150 ms would need pings and reports three times as often, and would turn every hiccup of 100 ms into a failover. We left the verdict at 200 to 300 ms.
+
+## The rules in 0.4.0
+
+### Leases, which the code calls promises
+
+- A member **must** hold a **promise** from every other member, checked after the value was read, on a clock that counts suspension. A promise is fresh for 180 ms from the asking,
+  or up to 400 ms on a slow link, and then **overdue** until 900 ms. All but one **must** be fresh, so one silent member stops no read. The giver counts from its answer, and 20 and 50 ms more. A promise
+  **must** be given only by a member that is installed and unsealed in that tablet and epoch. It gives none to a member
+  that has stopped answering its pings. A backup whose promises have lapsed because another backup is silent sends reads to the owner, if that answers its pings.
+- Any reply that commits nothing is a read: a `CONFLICT`, a failed `NX`, a `DEL` of nothing. (`OOM` needs the promises too: it says that
+  no earlier attempt was applied.) If it saw a pending entry it
+  **must** wait for that entry to commit. Outcomes of `ONCE` requests, conflicts too, are records, and so are logged.
+- A member **must** not read past a pending entry that another may have seen commit, unless it has [asked](#reads-that-wait-too-long). So an owner passes only those that it ordered itself and does not guard,
+  also of an earlier epoch if it has been the owner since.
+- Expiry is a deletion that the owner logs; "absent" **must** not rest on a wall clock alone. A backup that meets an expired
+  record asks the owner for that deletion, and holds the read until it comes. If the key lives by the owner's [time](the-median-clock.md#clocks), the owner says what that is,
+  and the backup goes by it for 500 ms. The backup sends the client to the owner only if that has not answered for 500 ms.
+
+A connection to any of a server's ports reaches every slot that the server holds.
+Requests of one connection that may share a key **must** run in the order sent, also if both only read. A request that is held
+does not stop reads of other keys, or any request for another slot.
+
+### Reads that wait too long
+
+A read of keys that has waited 1 ms for a commit makes its member ask the others how much all are known to have. After any one answer it applies that much, and the reads from before the question pass the rest.
+No clock is involved. A read **must** not pass its connection's own write, or its earlier read.
+
+- While clients read from its two backups, a complete owner **guards** its entries. The backups may then find without it that both have an entry, which makes it committed. They **must** not do so for any other.
+- The backup that finds this **must** not apply it until a second member knows, and every question **must** tell what its sender knows.
+- An owner **must** not tell of a commit that it has only counted: a turn applies about 2 MiB, and until an entry is applied the owner may read past it.
+
+A read-only script or transaction is such a read too. Scans, counts, and reads of an expired key or at a filling member still wait for a silent member's replacement. A read of a guarded entry that an epoch has inherited waits for its start.

@@ -18,7 +18,7 @@ They have one cause. Nobody knew how much memory a fill still needed, so nobody 
 - *Let the coordinator grant memory.* Its sizes are a second old, and it would have to give orders outside the map.
 - *Let the filler ask a holder for the size, and reserve it in its own pool.* The size is exact and follows deletions, and nothing depends on a coordinator.
 
-[The protocol](../docs/protocol.md#memory-for-a-copy) has the limits. The servers and the coordinator take them from one header, so the coordinator sends a copy only where, by its estimate of the size, it will be accepted.
+[The last section](#memory-for-a-copy) has the limits. The servers and the coordinator take them from one header, so the coordinator sends a copy only where, by its estimate of the size, it will be accepted.
 
 **Choices within it.**
 
@@ -44,3 +44,56 @@ They have one cause. Nobody knew how much memory a fill still needed, so nobody 
 **Afterwards**, in the same three runs: all 2,818 keys of the moving tablet were read; none of 100 writes was refused after the two crashes; and the paused server's cluster was healthy at the first look, a second after its return, with 235 MiB on each server.
 
 **Limits.** A deletion leaves a tombstone in an incomplete copy, which is stored whatever the room. A request at a member without room can gather at most 4 MiB of pulled records, or a 64th of the shard's share of the memory if that is more; a larger one gets `TRYAGAIN` until the coordinator has made a complete member the owner. `SCAN` waits for that too. While no member has a complete copy, the size comes from a donor, and so does not fall when keys are deleted.
+
+## The rules in 0.4.0
+
+### Memory for a copy
+
+A filler asks a holder of a complete copy how large the tablet is, and **reserves** what it lacks of that. Writes cannot take reserved memory, so a
+fill that has its reservation can finish however full clients make the server. An old copy that the new one will replace counts as held. The reservation is granted if the server would then be at most:
+
+| of its budget | when |
+|---|---|
+| 90% | always; the rest is room to serve |
+| 95% | the tablet is down to one complete copy |
+| 127/128 | this copy is seven eighths there; or a move has left fewer than two complete members; or all the copies that the server is filling fit, and this one has waited 5 s for the coordinator to do better, or [parts copies that share a machine](keeping-the-third-machine.md#machines), or makes room for a repair. A server that is 97% full need not fit all its copies, for one that is the last that its tablet lacks and that releases a donor |
+
+The map says when the servers are too small for three copies of everything. A server then makes its third copies only if they all fit within 90%, and otherwise gives up their reservations.
+So a repair that cannot be finished leaves the room to writes, and one that can be finished is, even if the cluster is then full. A fill that is refused pulls no bulk data, and says so in its reports;
+[the coordinator](one-failure-detector.md#when-a-server-fails) looks for another server. The member still takes part in the log, so every new write is on three servers. It also still answers for
+every stored key: records that it has no room for are pulled for the requests that need them, and then forgotten.
+
+While no member is complete the size is a donor's, so later writes **must** not count towards it. Until that size comes, such a move reserves by the map's estimate. Waves that have not begun keep writes out of their room by the same estimate, which the coordinator keeps up to date, but a repair may take it.
+
+On a server that is over half full, a fill waits up to 2 s to hear its size, and then goes on without a reservation. That wait is not reported as a lack of memory.
+
+A filler's tombstones are freed only when their slot is complete, so a reservation that has been granted does not shrink for them. Once they take more than a copy still lacks, finishing it frees memory.
+Such a copy goes on even on a full server, a slot at a time, and may overdraw by a 32nd of the shard's share of the memory. While only a donor can tell the size, the tombstones must also stand for half of that.
+
+Tombstones have [one bound](a-bound-on-tombstones.md), whatever their copy waits for:
+
+- A stand-in begins its copy once they outweigh what it lacks, or take a quarter of the server's room while the copy still fits. If it does not, the stand-in reports that it lacks memory. A move whose target they are filling goes as fast as a repair. Writes that find no room wait for such a fill, if it lacks at most 256 MiB.
+- A filler that has no room, and no disk, raises its `since` and erases them. The complete members and those whose witnesses saw them die **must** make three, with no other absentee. It **must** drop whatever it had asked of a donor, or had been shown, before then.
+- Otherwise they may take the server 32 MiB or a 32nd past its budget. In the tablets that it is filling, owners then admit only deletions that add nothing to it. Others wait for the first second, and while such a fill gets on. Then they are refused, which is the open bug [M10](../README.md#known-issues).
+
+A slot's old copy is freed only when its new copy is complete. So a filler begins such a slot only if it has the room to finish that one and all that it has begun, and puts the others off.
+The new copy may be smaller than the old, so it asks the donor for the size of such a slot. It also asks every other donor for the slot, since one may have just the changes. If none has fitted for half a second, it tries one anyway, unless that is known not to fit.
+An old copy that was never finished keeps the writes after its `since`. What it had pulled is erased as the new copy grows, if the server is over half full and some member is complete.
+
+### A copy that lacks memory
+
+- It goes to a server that would accept it, a former member for preference; or it is split, and the parts go where they fit. Tablets with the fewest copies choose first.
+- A copy that will be granted its room, on a server no fuller than the repairs make necessary, goes only where it need not wait for that again, unless it has stalled for 7 s.
+- After 16 epochs without settling it goes back to no donor that it would fill to the limit.
+- If there is no such server, a complete member becomes the owner. After 7 s a tablet with several donors is split in place, so that its complete parts release them.
+
+### Memory for repairs
+
+`gimbal status`, the dashboard and `gimbal_repairable_crashes` say how many more crashes the cluster has the memory to repair. It is the number of
+servers, largest first, that could be lost with three copies of all the data still fitting within 90% of the others' budgets. Garbage that the cleaner
+could win back does not count as data, and draining servers do not count as memory. **Keep it at 2 or more.** With
+N equal servers that means using at most 0.9 × (N − 2) / N of each: 54% with five, 72% with ten, 87% with sixty.
+On exactly three machines, also let each hold all the data without one of its servers: 45% with two on each. Otherwise a crash [stops some writes](keeping-the-third-machine.md#machines).
+
+The cluster does not refuse writes to protect that figure. If more servers crash than it can repair, the survivors [keep room to serve](#memory-for-a-copy),
+and tablets stay at two complete copies until there is memory.

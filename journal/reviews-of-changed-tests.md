@@ -151,7 +151,7 @@ These are sound:
 
 | test | why |
 |---|---|
-| `a-rebalance-waits-for-calm-after-a-repair` | It forbade any move, and now only copies by the repair's servers. That is narrower, and was done after 7 seeds of 12 failed, but it is the rule that `docs/coordinator.md` already gave. The times are the same, and such a copy must then begin. |
+| `a-rebalance-waits-for-calm-after-a-repair` | It forbade any move, and now only copies by the repair's servers. That is narrower, and was done after 7 seeds of 12 failed, but it is the rule that the manual already gave. The times are the same, and such a copy must then begin. |
 | `delivery_test` and `bulk_fuzz` | The slices that they checked are gone. The fuzzer compares as before. |
 | The coordinator's rig | It no longer reports answered pings of a server that is not running. |
 | The simulator's network | It delays the same two messages as before. |

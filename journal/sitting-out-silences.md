@@ -54,7 +54,7 @@ That left a second cause, which 12,000 more seeds showed: three had outages of 1
 storm had just ended. Congestion lingers for 2 s, so that the last link to come back is not blamed, and a fresh cut within that time got its 5 s too.
 Among up to 16 servers only the links that were silent during the congestion now do. Among more it is as it was.
 
-We gave something up. One or two servers that are alone in being silent for 0.7 to 1.3 s are now replaced, and [get their seats back](../docs/coordinator.md) if they return in time.
+We gave something up. One or two servers that are alone in being silent for 0.7 to 1.3 s are now replaced, and [get their seats back](../docs/architecture.md#the-coordinator) if they return in time.
 Nothing tells them from crashed ones, and the promise comes first. Among 1,000 servers a silence took a machine with 40 of them, which is company; and links
 among many keep their 0.7 s, since no crash is found by its links. **The runs with 60 and 1,000 servers were not repeated** with this rule.
 

@@ -45,3 +45,24 @@ A part had the number of its load in the place of its version, so `--keep-newer`
 
 A restore that failed in mid-collection left the parts so far under their hidden key, for ten minutes and out of reach of a flush. With a hash of 24 MB restored over itself on servers of 32 MB, every write got `OOM` meanwhile.
 The tool now ends its unfinished loads before it exits. It needs no new command, since a last part that has expired does that. One that is killed still leaves them to expire.
+
+## The rules in 0.4.0
+
+### A backup
+
+It has each slot as it was at one moment, so it splits no transaction or script. Different slots are of different moments. It waits for slots that are still being copied to a new owner.
+
+- While a slot is read, its owner keeps the old values of what is overwritten, in up to half of its free memory. If those do not fit, the backup begins the slot again, and fails the tenth time.
+  Then raise `--max-rate`, or give the slot a server with more room.
+- A collection that has lost pages is named and left out; the file is written, and the exit code is 1.
+- The file is written as `FILE.partial-XXXXXX`, which only you can read, and is renamed once it is whole. A backup that is killed leaves that file for you to remove.
+  The same folder also needs room for the slots that are being read, up to eight for each shard.
+
+### How writes are applied once
+
+A restore or an import applies each write once, by sending it under `ONCE`. The outcomes take memory for 75 s, and get a quarter of what the fullest
+server has free. Beyond that, and after an `OOM`, it goes on without names, and stops at any such write whose outcome is unknown; `--max-rate` keeps it within that share.
+After an `OOM` it waits up to two minutes for its outcomes to make room.
+
+Every write of these tools has a deadline of about 5 s on
+its server's clock. If a connection fails, or an error stops them, they wait that out, so that nothing which they gave up on arrives after they have finished.

@@ -78,3 +78,78 @@ The target's shards spent about 50, of which probes were 10.
 
 - The first move to a server that already holds data is still bound by cold memory.
 - While a slot is built, none of it can be read, and an interrupted sweep keeps nothing. That matters only for slots of gigabytes.
+
+## The rules in 0.4.0
+
+### Filling
+
+A **copy** of a slot has the outcome of every write after `since`, up to `through`. It is complete when `since` is 0. It **must** have no later write.
+With disks, a new copy's `since` is the commit point of its slot's last write, which the handover brings. An inherited entry's own version **must** not stand for that, since a member of its epoch may lack it.
+The same holds for what `WAITAOF` asks the disks about, and that question **must** change no copy.
+
+- A donor's copy **must** reach the filler's `since`. It may apply its pending entries to get there, but **must** have been
+  installed in that commit point's epoch or a later one; otherwise it may hold abandoned entries.
+- The higher version wins, so records may come twice and in any order. A copy **must** keep deletions as tombstones while it is
+  incomplete, and **must** drop replies that come after it is complete.
+- "Not here yet" **must** never be taken for "absent". A command that reads a missing key, or a missing `ONCE` record, is run again after
+  a **priority pull**. A donor without the key answers with its own `since`: 0 means absent, and otherwise the filler **must** ask
+  further back. A plain `SET` reads nothing, and so waits for nothing. Nor does a `ONCE` request whose client
+  knew, before its first attempt, that the log had passed the copy's `since`. A record that is pulled for one read may be shown to it without
+  being stored, but only where the copy is still incomplete and has nothing of that key; it is stored if it is missed again.
+  The same holds for a key that a donor says is absent. That goes into a cache of bounded size and age, and never into the copy.
+- A bulk pull sweeps the donor's copy of a slot, and the filler then takes the donor's `since`. The sweep goes along the log to its end, where the cleaner puts what it moves, and where an incomplete copy puts what it gains.
+  An incomplete copy **must** be swept so. The sweep leaves out
+  versions after the filler's own `since`, which the log brings. So the filler **must** not take the sweep as ended until it has
+  applied its log as far as the donor had; a removed member never gets that far.
+  - Another thread reads the segments that the donor has listed. It **must** see them as they were then, so a record that dies meanwhile gets its mark later.
+  - A whole, complete copy is **built** apart from the filler's copy, which goes on serving. Last, the copy's own records and tombstones are merged over it, in slices that **must** miss no write, and it takes their place.
+      A sweep that another filler is making of this copy **must** then begin again. What was built is dropped if its own sweep is.
+  - A server with under a sixteenth of its memory to spare merges the records as they come. It gets them in the order of the donor's index, which is cheapest for that, as does a filler whose sweep the cleaner has lengthened by half.
+- A server that rejoins after missing a write of a slot **must** start an empty copy of it. The old one stays, as a separate donor, until the new copy of that slot is complete.
+- The **lineage** is the list of removed members. They **must** keep their copies until the map says that an epoch has
+  *settled*: it started, and every member reported complete.
+- If no live copy continues the chain, and no holder is away for a planned restart, the slot answers `CLUSTERDOWN` until one returns or an operator accepts the loss. It
+  **must** not guess, and to say so is a read of the map: the active coordinator **must** have confirmed that the shard's map was the latest in etcd, within the last 400 ms and
+  after the last donor refused. Copies that come back from a disk have rules of their own: [the manual](../docs/operations.md#disks).
+
+So every acknowledged write is on three servers throughout a move: older ones on the donors, newer ones on the members.
+
+### Pulls that wait
+
+A bulk pull is given up after four times the waits that the filler has lately seen at that donor, between 0.3 and 5 s. The sweep then goes on from its cursor, unless the donor is down, has been silent for 1 s, or has sent no chunk for 10 s.
+A filler has in flight about what came in the last 0.2 s, from 16 KiB to 4 MiB; the donor [paces](pace-by-spare-time.md#pace) it.
+The answer to a priority pull counts even if it comes after the pull was given up.
+
+### One move, file by file
+
+`gimbal move 0-99 --to T`, of slots that S owns with backups B1 and B2. This is ownership first, the first of [three ways](../docs/operations.md#moves).
+
+```
+coordinator          T (new owner)              S, B1, B2               a client
+     |--- the map ------->|                         |                       |
+     |                    |--- Seal --------------->|  requests are held    |
+     |                    |<-- Sealed, with logs ---|                       |
+     |                    |--- Install (B1, B2) --->|  S: MOVED ----------->|
+     |                    |<-- Ack -----------------|                       |
+     |<-- "started" ------|<------------------------------------- GET k ----|
+     |                    |<-> KeyPull k ---------->|                       |
+     |                    |-------------------------------------- value --->|
+     |                    |<=> SlotPull, paced ====>|                       |
+     |<-- "complete" -----|                         |                       |
+     |--- the map: settled ------------------------>|  S frees its copy     |
+```
+
+1. `cli/admin/move` posts to `node/coordinator/admin_routes`. `coordinator/move/waves` splits the range into waves. For each in turn, `coordinator/decide/operations`
+   puts the next epoch in the draft: members T, B1 and B2, with T filling and S as a donor. `coordinator/ledger/ledger` records that
+   in etcd, and only then does `coordinator/ledger/publisher` send it out.
+2. T's `shard/map_follower` applies it, and `tablet/tablets` sees a proposal that T is to own. `tablet/handover/handover` seals the old
+   members and picks the log to continue (`tablet/handover/log_choice`). The new `tablet/log/owner` installs it, and serves when the backups
+   acknowledge. Only this step holds requests up.
+3. A command that reads a key which T lacks is held, while `tablet/fill/key_puller` fetches it in a batch with others, and is then
+   run again. A key that is read only once is not even stored (`tablet/slots/glimpses`). A plain `SET` does not wait.
+4. Meanwhile `tablet/fill/fill_reservations` sets the memory aside, and `tablet/fill/bulk_puller` asks the three donors for whole slots, those with most misses first.
+   Each `tablet/fill/donor` lists a chunk's segments, without reading them. Its `node/server/bulk_relay` sends their live records, on a connection of their own.
+   T's relay checks them, makes them into segments again (`node/server/delivery`), and lays out the slot's index (`store/index/index_build`).
+   T's shard only adopts both, in a `store/slot_builder`, and merges the keys that have been written meanwhile over them.
+5. `shard/reporter` says that T is complete. `coordinator/decide/settling` marks the epoch settled, S's `tablet/slots/slot_table` frees
+   its copies a slice at a time, and the command returns. It waits only some seconds for a source that is too busy to free.

@@ -3,7 +3,7 @@
 **Problem.** Eighteen servers on links of 40 Mbit/s got three times their load for 15 s. At aa31933d that changed members 931 to 1,147 times, and requests still failed 98 s later.
 With the links 68% full, one crash did the same: its heirs were found limping, then theirs. Each remedy made the traffic that called for the next. [Two patches to the detector](bugs/bug-an-overload-got-sound-members-replaced.md) had failed.
 
-**Choice.** `watch/paces` asks whether a slow server is slow for what it carries. [The manual](../docs/coordinator.md#when-links-are-full) has the rules.
+**Choice.** `watch/paces` asks whether a slow server is slow for what it carries. [The rules](#when-links-are-full) are below.
 The one new measurement is what a server's process sends, to clients and peers alike. The bytes between peers, which it already had, miss the replies and the copies that fill a link.
 
 ## What a full link looks like
@@ -119,3 +119,31 @@ Not run: 200 real processes, the status of 340 servers, and five times the capac
 
 - A spare member of the log whose acknowledgement can stand in.
 - One link that stays 0.5 s late is still called broken: `known/a-link-that-fills-up-again-changes-no-member`.
+
+## The rules in 0.4.0
+
+### When links are full
+
+Replacing a server whose link is full would only fill another. So `watch/paces` first takes slowness for a lack of capacity.
+
+| verdict | when |
+|---|---|
+| busy | it sends over 0.9 of the typical server's bytes plus 250 KB/s, and no server sends 1.5 times as much without being slow |
+| full | in the last 8 s it was both slow and busy, or held its clients back for its link |
+| all are full | over a quarter of the links answer 50 ms later than is usual, and two faults do not explain them. Under heavy traffic half a second of that is enough, and otherwise 1.5 s. It ends 8 s later than the queues |
+
+| a full server | what is done |
+|---|---|
+| has more than its share of the work | the balancer relieves it before any other goal, by handovers |
+| stays slow and busy for 3 s | it hands a quarter or more of its work to its backups, a little to each, with the balancer on or off. If it is still slow 1 s later, it is limping; one whose pings are quick again gets 8 s to stop holding its clients back |
+| stays slow or full for 3 s, and is not busy | it is limping |
+| has a silent link | the link is broken once it has carried nothing for 5 s, or for 30 s if all are full |
+| is unheard, while reports have lately been held up | it gets 5 s more |
+| has answered no peer for 1 s | nothing is excused, so one that has died, hangs or is cut off is replaced in time |
+| is an absentee | it is neither recalled nor given up |
+
+The balancer makes no copy to or from a full server, except to fill one that holds under 0.8 of its share. It gives a slow or full one no ownership either.
+While all are full, none is found limping, and the balancer acts only on what has been uneven for 15 s.
+
+Handovers and ejections for slowness share one budget: the number of slow servers up to which they are made. It starts at a quarter of the cluster, and at half for handovers. It is halved, down to one, whenever another server becomes full
+within 10 s of such a change, and doubles again every 15 s.

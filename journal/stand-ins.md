@@ -31,3 +31,20 @@ And a limp counts as a relapse only within about a minute, not an hour, since a 
 A member that is back still starts a second copy of each slot, and joins the two. Changes of any size now join without a whole copy, as long as they fit in memory and, with disks, two members have saved theirs.
 [One store that is caught up in place](a-recovery-is-one-decision.md#for-catching-up-in-place) would also end the known issues about slots that do not fit twice. But its old records stop being a state that existed,
 so it changes the files, the donors and the salvage together.
+
+## The rules in 0.4.0
+
+### When a server comes back
+
+A member that a fault or a limp removes is an *absentee*, and keeps its copy. While it and all the other holders are up, its replacement is a *stand-in*: it takes every new write, and copies nothing unless [its tombstones grow too large](reserving-room-for-copies.md#memory-for-a-copy).
+So every write is on three servers, though the status says `repairing`. Any further fault in the tablet ends that.
+
+| an absentee | what is done |
+|---|---|
+| has been heard for 300 ms and is brisk, and its replacement has a quarter or more to go | it gets its seat back, and copies only what it missed; then the tablet gets its earlier owner, once the coordinator has reached that process at its `--host` |
+| has restarted, or has crashed and been started again on its disk | the repair rests while it loads, for up to 30 s and 5 s more for each GB; then the same, at once |
+| is started on its disk after the repair has ended, within ten minutes of its last write | it takes a backup's seat wherever it has a copy, and copies only what it missed. That backup is a donor until then. This needs the balancer to be on, unless copies share a machine |
+| fails again before it has caught up, or within 5 s of its return | it must be well for 4 s, then 8, 16 and so on |
+| has had a stand-in for 20 s, and 10 s more for each GB that it holds | it is given up, and its data is copied. No other server is given up for those 10 s a GB, so this copies 100 MB/s at most on average |
+
+The balancer counts a stand-in's seat for its absentee, and so moves nothing to make up for the absence.

@@ -5,7 +5,7 @@
 connection, tagged its cursors, and left a note for its heir. Two sweeps from one host could still miss the slot, and a job with a new address for each try failed for good.
 
 **Chosen: B does the slot's part, by asking its owner.** Nothing is used up, so any number of sweeps may overlap. We had rejected this because keys come twice. But `SCAN` allows that, and
-a key that comes twice costs time, where the other choices cost a right answer. [protocol.md](../docs/protocol.md#sweeps) has the rules. The options below were weighed by reasoning; only the chosen ones were built.
+a key that comes twice costs time, where the other choices cost a right answer. [The rules](#sweeps) are at the end. The options below were weighed by reasoning; only the chosen ones were built.
 
 ## Who remembers a loss
 
@@ -62,23 +62,16 @@ That needs the start of its scan in each cursor, and the oldest such start in ea
 `sim/stories/sweep_stories.cc` has a story for each rule, and they catch the ten planted bugs `sweep.*`, `coverage.*` and `flush.*`; an eleventh is in `sweeps-do-not-pass-over-a-lost-slot`.
 The simulator's scanner loads a map and scans every primary, and goes on through restarts. It excuses no missing key. `swarm-of-sweeps` also flushes, beside a key that is appended to all the time.
 
-## The finer rules, as of 0.4.0
+## The rules in 0.4.0
 
-The manual leaves these out, since a user seldom needs them.
+### Sweeps
 
-A key whose slot changes hands meanwhile is not missed: a node also scans and flushes the slots that it has lately lost, by asking their owners. That holds
-through moves, failovers and restarts, for any number of clients at once. These are its limits, of which the first three and the last are [known issues](../docs/known-issues.md#a-command-does-something-other-than-it-says):
+A stock client sends `SCAN` or `FLUSHALL` to each primary of its map in turn. A tablet's **primary** is the server of its first live member, or else the next tablet's primary.
 
-- **Do not rest for over an hour**, counting from when the client loaded its map. Begin again after a recovery that also lost etcd.
-- **A scan may list a key twice**, if its slot moved within an hour of some scan, to a new primary, or in a failover. That lasts until no node has been scanned for an hour.
-  To keep it rare the balancer waits for a scan, until 10 s after its last request and for up to ten minutes.
-- **`FLUSHALL` at one primary may also empty slots that it has lost**, if they moved within an hour of some flush or to a new primary. It never deletes a write that is made after its reply.
-  A node that has no slots left says `UNCERTAIN` instead, unless their new owners have just been flushed too.
-- **A scan by node-redis 5 or later fails** with `ERR invalid cursor` if a primary comes or goes meanwhile; begin again.
-- **A sum of `DBSIZE`s** is off by a slot that moves between two of its counts. The proxy's `DBSIZE` is not.
-
-While a tablet has no live member, the map names another tablet's primary for it. That node's `SCAN`, `DBSIZE` and `FLUSHALL` then fail with
-`CLUSTERDOWN`, which `FLUSHALL` puts behind `UNCERTAIN`. A node answers `TRYAGAIN` if it has no map, or can reach neither a coordinator nor all the other servers.
-
-A replica owns nothing, so asking every node meets no more keys. After `READONLY` a replica refuses `SCAN` and `DBSIZE`, since
-the client would take its answer for its primaries'. So GLIDE's `scan()`, and ruby-redis's `scan` and `dbsize`, need a client that reads from primaries.
+- When an address stops being a slot's primary, the same change of the map **must** say that it **covers** the slot. Whichever process has that address sweeps the slot, by asking its owner.
+- The coordinator ends that when the new epoch starts if no node has been swept for an hour, and the new primary has been one for that long. It **must** first have a report of that map from every shard of the new primary, and for scans
+  of the old one. Otherwise it ends when sweeps of that kind have rested for an hour.
+- A node **must** not begin its part until it has every map that was published when the request came. It asks the coordinator, or else every other server.
+  A shard **must** not go on with a scan by an older map than another shard of its server has swept by.
+- An owner deletes for another shard only under a lease of 200 ms, from an earlier reading of its own monotonic clock, and **must** run each request once. That node **must** not reply while a lease lasts.
+- An address that has no slots **must** pass a flush on only to an owner that a client has flushed in the last minute.

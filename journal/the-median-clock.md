@@ -55,3 +55,17 @@ One without a deadline took 514 and 535 ns, so that difference is within the noi
 Five older stories stepped a backup's clock to make it disagree with its owner. The median now outvotes that, so they forge the answers to its pings instead.
 
 **What is left.** Two wrong clocks among three machines outvote the right one. Nobody can tell that from one wrong clock. With two wrong among four, each server goes by its own, and keys can end early too.
+
+## The rules in 0.4.0
+
+### Clocks
+
+**Expiry** **must** go by the median of the wall clocks of a shard and its peers, both to set a deadline and to judge it. Each answer to a ping carries the
+peer's wall time, which the shard carries forward on its monotonic clock. The servers of one machine have one vote. If only two machines vote, deadlines
+count from the later clock and are judged by the earlier. A request that needs the time **must** wait until two other servers have been heard,
+one of them on another machine if it has such a peer. A first answer that took over 10 ms counts only with a second.
+After a start or a stall, two machines that differ by over 10 ms wait up to 5 s for a third, if the shard has a live peer on one.
+
+**A monotonic clock that has stood still** makes promises seem to last. So after it reads a connection, a shard compares that clock with the processor's counter. If the counter
+has gained 10 ms, or lost 20 ms at once, reads **must** wait for promises that were asked for since, and the peers' times are read anew. `GIMBAL CLOCK ms` does the same for the reads of one connection, if the clock
+has not reached `ms`. Gimbal's client sends it so that a standstill of over 150 ms shows.

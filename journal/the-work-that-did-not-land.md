@@ -39,7 +39,7 @@ The next commit, cabdf9f, restores 3e19b13. We then read that work for the bugs 
 | At full size, Gimbal's client sent nearly every read twice when its own machine lacked CPU time. | Not reproduced, and not fixed. A client that was stopped for 75 to 94% of the time, in four patterns, sent 2 to 4.4% of its reads twice, which is within its share of 5%. |
 | Between machines, some shards' windows stayed at 4 KB beside others of megabytes, so a move was slow. | We have not tried to reproduce it. A repair now has a floor under its rate (H6). |
 | Lettuce cannot read from replicas, and ruby-redis gets `MOVED` on an idle cluster. | Its remedies were a new form of `CLUSTER NODES` and a new flag, and were not brought over. No answer is wrong. `lettuce_finds_no_replica_to_read.py` and `ruby_redis_is_redirected_on_an_idle_cluster.py` in `tests/known/scripts` show them. |
-| A full server of 256M or 512M takes 1.32 or 1.14 times its `--memory`. | Not fixed; [sizing.md](../docs/sizing.md) and `--help` say to allow for more under 2G. |
+| A full server of 256M or 512M takes 1.32 or 1.14 times its `--memory`. | Not fixed; [the manual](../docs/installing.md#sizing) and `--help` say to allow for more under 2G. |
 
 Its other bugs were in code that only it has: collections, scripts, the second flow controller and the import that follows Redis.
 

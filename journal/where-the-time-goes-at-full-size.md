@@ -3,6 +3,35 @@
 **The question.** Three billion records in three copies need 2.3 TB, so no single machine can show what a move of 20 GB, a drain
 and a repair wait for at the size that Gimbal is meant for.
 
+## The method
+
+One command on each machine does all of it. The machines need what [the bad day's](a-bad-day.md#the-day-on-many-machines) do, except `nft`. They wait for each other at a port of
+the control machine, which prints each stage's figures as it ends and adds them to `fleet.jsonl` in `--results`. `./dev bench fleet` rehearses it on one machine.
+
+```sh
+export PYTHONPATH=tests   # --hosts: the control machine, the clients, the servers, and a spare
+python3 -m benchmarks.fleet --index $I --hosts c,b1,b2,s1,s2,s3,s4,s5,s6,x --clients 2 --records 200M --memory 50G \
+  --rate 200K --move-mb 20000 --rates 400K,800K,1.35M
+```
+
+| `--stages`, in their default order | |
+|---|---|
+| `start`, `streams` | Forms the cluster, and times bare TCP streams between its machines. Each operation's limit is counted from those. |
+| `load` | Writes every record. It says when half of the machines had loaded theirs, 90% and the last. |
+| `operate` | At `--rate`, each of `--operations` when the last has ended: `rest`, `move`, `drain`, two `crashes` in one team, those servers' `return`, some `restarts`, and time for the balancer to `settle`; if named, also a paused server's `catch-up`. A copy gets its limit, and when half of its fillers had ended, 90% and the last. `gimbal check` judges a history of it all. |
+| `climb` | Each of `--rates` in turn, until two in a row are not borne. A rate is borne if no request fails, and the auctions' p99 is within `--p99-ms`. |
+| `hold` | A minute at the highest rate that was borne, after which the written keys are read back. |
+| `overload` | A minute at five times that, between stretches at 70% of it. |
+| `verify`, `stop` | Reads every record, and ends the processes. Leave `stop` out to run more stages later, with `--rate` as the rate that was borne. |
+
+The 4,000 clients are plain ones, spread over all gateways, with Zipf 0.8. Each pipelines an auction's five writes, unless given `--writes-together 1`.
+A period's first line has its failures, the median and p99 of auctions and of writes, and what the coordinator changed. The next two have what a server's machine and a clients' machine used in a second,
+as the median machine's figure and the highest: cores by kind of thread, stolen cores, packets and bytes. The command fails if an answer, a record or the history was wrong, or a record was not read.
+
+- **Time.** `--limits all=1200,move=200` bounds the run, its stages and its operations, in seconds. What runs out of time is reported as such, and the run goes on, unless it is the load. The time for `overload` and `verify` is set aside.
+- **The balancer is on.** If it is still copying after half of the time for a load or an operation, it is off for the rest of that. A rate that is not borne while it is at work is played again without it. The results say so each time.
+- **Samples.** `fleet.jsonl` has each machine's use in each period, and every machine saves its samples of each second in its `--results`. With `--profile-every N`, every Nth server's also saves short profiles by `perf`.
+
 ## 0.3.0 (aa31933d)
 
 These figures are from one outside run, by a model that wrote none of the code, with default flags. They were not repeated here.

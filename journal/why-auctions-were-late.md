@@ -16,3 +16,19 @@ Shards already sent every coordinator their histograms, with the wait in the soc
 `tests/watching/test_lateness.py` plays both incidents, and reads the page in a browser.
 
 **What it does not see.** Time in the network, unless a gateway gives a read up. A costly request is reported by the server that has its connection, which is not the one that ran it if the read was relayed. Behind a gateway, the client that is named is that gateway.
+
+## The rules in 0.4.0
+
+### Late reads and spells
+
+*Late reads* has a row for each server, with its last six hours by the minute. A read is late if it spent over 10 ms in the server, its wait in the socket included, or if that server's gateway gave up on it.
+Every coordinator keeps this in memory, so it outlasts a takeover but not a restart of them all.
+
+When five or more of a shard's reads in a quarter of a second are late, and those are 0.1% of them, a *spell* begins. Three seconds after its end, or each minute while it lasts, an event names the servers, and the costliest request that each ran:
+
+```
+latency: for 15 s, 1500 reads were over 10 ms in a server: 1500 at s2, with a p99 of 47 ms, while it ran `hgetall big` for 10.0.0.5:1234 (job). Gateways gave up on 30
+```
+
+That server's `SLOWLOG GET` has some of the requests that waited. If the client that is named is a gateway, its own `SLOWLOG GET` names the real one. Time that is lost in the network shows only as reads that gateways gave up, so give them [a deadline](../docs/gateway.md#options).
+The coordinators know nothing of proxies; list those in `prometheus.yml`.

@@ -29,7 +29,7 @@ L for lost data, W for wrong answers, S for security, H for crashes and hangs, a
 |  | [A capped move filled its empty target with tombstones](bug-a-capped-move-filled-its-target-with-tombstones.md) | partly fixed | a move exceeds its `--max-rate` while its tombstones are filling a server that has less than an eighth of its memory left for writes, or, if they are in the slot that is being pulled, less than the move still has to bring. |
 |  | [A catch-up that would fit stops at one complete copy](bug-a-catch-up-that-fits-stops-at-one-copy.md) | open | none yet |
 |  | [The proxy and the C++ client can miss that a server stood still](bug-a-client-can-miss-that-its-server-stood-still.md) | open | none |
-|  | [A proxy wrote to a cluster that was made from copies of its own cluster's disks](bug-a-client-followed-a-copy-of-its-cluster.md) | partly fixed | after a rebuild of the map, clients come back through a seed, after at least 1 s, and a `gimbal backup` that spans it fails. A coordinator of format 3 forgets what the new tag is made of (docs/upgrades.md). One more command on each new connection, which a server refuses until it has heard of the client's term |
+|  | [A proxy wrote to a cluster that was made from copies of its own cluster's disks](bug-a-client-followed-a-copy-of-its-cluster.md) | partly fixed | after a rebuild of the map, clients come back through a seed, after at least 1 s, and a `gimbal backup` that spans it fails. A coordinator of format 3 forgets what the new tag is made of. One more command on each new connection, which a server refuses until it has heard of the client's term |
 |  | [Starting a clone took its running original down](bug-a-clone-took-its-original-down.md) | partly fixed | a look-up in the map for each message from a peer, and up to 256 KiB a shard. When servers and coordinators all start anew, the first map comes one report later. Not measured |
 |  | [A digest of much data takes over 2 s](bug-a-digest-of-much-data-takes-over-2-s.md) | open | none |
 |  | [A disk that was given up came back, and tore a slot without a name](bug-a-disk-that-was-given-up-tore-a-slot.md) | partly fixed | after a recovery that was cut short, more slots are named that may be whole. A second recovery pulls again what the first had not finished. Each copy takes 8 more bytes. No field or note is added. None of this was measured. |

@@ -15,7 +15,7 @@ Once its hello is answered a connection is an ordinary one, so that those who ca
 
 `tests/test_tls_burst.py` failed without the fix, and the slowest write now takes about 0.25 s on the same machine. `EventLoopTest` has two new cases for the order.
 A tester found that a second hello, which a client sends if its first offers no key that the server takes, is served as an ordinary request. With 4,000 of those held back and sent at once, a user waited 1.3 to 2.04 s.
-That takes an attacker, and [security.md](../../docs/security.md) does not promise to withstand a determined flood.
+That takes an attacker, and [the manual](../../docs/installing.md#security) does not promise to withstand a determined flood.
 
 A first version kept a connection in the second queue until its handshake was over. Users were then served, but still none of the crowd got in.
 

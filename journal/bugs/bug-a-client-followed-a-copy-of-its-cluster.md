@@ -3,7 +3,7 @@
 - Row: J12
 - State: partly fixed
 - Found by: an independent model tester
-- Cost: after a rebuild of the map, clients come back through a seed, after at least 1 s, and a `gimbal backup` that spans it fails. A coordinator of format 3 forgets what the new tag is made of (docs/upgrades.md). One more command on each new connection, which a server refuses until it has heard of the client's term
+- Cost: after a rebuild of the map, clients come back through a seed, after at least 1 s, and a `gimbal backup` that spans it fails. A coordinator of format 3 forgets what the new tag is made of. One more command on each new connection, which a server refuses until it has heard of the client's term
 
 A second cluster was made from copies of the first one's folders, with its own etcd and `gimbal recover`. One of its servers got the address of a crashed server of the first.
 A proxy of the first then had writes acknowledged by the second.

@@ -18,4 +18,4 @@ even if one of its members answers. We first let such an answer count, and Spin 
 has `-DLOSS`, and finds the same bug as `LOSS_COVERS_LATER_EPOCHS`.
 
 One case remained, which we thought had no fix; [the membership lease](../the-membership-lease.md) has since mended it for a minority. If the servers that were given up are in fact all running, and reach each other and some clients but nobody else, they go on serving.
-They cannot tell that from the failure of every coordinator, through which they must serve. `docs/protocol.md` tells the operator to stop one of them first.
+They cannot tell that from the failure of every coordinator, through which they must serve. The manual tells the operator to stop one of them first.

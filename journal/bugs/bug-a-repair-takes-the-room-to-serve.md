@@ -20,4 +20,4 @@ An independent model tester found a plainer way there. Five servers were 86% ful
 A copy that waits for memory is a member, and stores every new write. `tests/known/test_memory.py::test_overwrites_go_on_while_a_repair_cannot_end` shows it.
 
 Some of those overwrites must be refused whatever we do. Every acknowledged write is on three servers, so after a whole pass all the data would be, and that takes 107% of the four servers' memory.
-That is now under the limits in `docs/sizing.md`. The rest is [mended](../charging-for-memory.md): such a repair copies nothing, and a key that all three members have can always be overwritten again.
+That is now [a documented limit](../../docs/installing.md#memory-for-repairs). The rest is [mended](../charging-for-memory.md): such a repair copies nothing, and a key that all three members have can always be overwritten again.

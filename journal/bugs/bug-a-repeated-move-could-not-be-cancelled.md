@@ -15,4 +15,4 @@ A repeat now records the members that its slots had before the first move, and a
 
 The tests are in `src/coordinator/tests/cancel_test.cc`. `Move.ThereAndBackBeforeTheFirstHasFinishedAndThenTheTabletIsWholeAgain` had expected `done` of a move whose target never had a complete copy, and now expects `overtaken`.
 
-Tablets that a repair took out of a move stay where the repair put them, which may be the target. `gimbal cancel` then says that some slots had left the move, and why. [moves.md](../../docs/moves.md#cancelling) has the rules.
+Tablets that a repair took out of a move stay where the repair put them, which may be the target. `gimbal cancel` then says that some slots had left the move, and why. [The entry on goals](../goals.md#cancelling) has the rules.

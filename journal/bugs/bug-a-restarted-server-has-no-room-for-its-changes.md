@@ -9,7 +9,7 @@ A slot of 190 MB was on servers of 256M. During a restart, a quarter of its keys
 
 The stand-in's changes do not fit beside the loaded copy. That used to be freed after 10 s, which healed the tablet but [let two crashes lose it](bug-a-restarted-server-freed-the-third-copy.md). So c2fd27b4 stays.
 
-**The fix.** The member [thins its old copy](../../docs/protocol.md#thinning): it erases each record for which its new copy has a later one. Whoever may pull from the old copy has those later writes, so it stays the base of the third copy.
+**The fix.** The member [thins its old copy](../coming-back.md#thinning): it erases each record for which its new copy has a later one. Whoever may pull from the old copy has those later writes, so it stays the base of the third copy.
 The tester's script then settled 1 s after the start.
 
 | option | |

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: [the check from outside](../../docs/testing.md#the-check-from-outside), on crowded cores
+- Found by: [the check from outside](../../CONTRIBUTING.md#the-check-from-outside), on crowded cores
 - Cost: none
 
 A whole `SCAN` of 25,000 keys through the proxy took 0.4 to 0.6 s, where `60206d1` took 0.04 to 0.07 s. Both need about 45 steps. That is with five servers of two threads on three crowded cores.

@@ -10,6 +10,6 @@ that epoch may have abandoned them. The fear was that a crash, and a second acce
 
 By reading, it cannot. The decider skips to the furthest point, and any write of the later epoch has a higher version than every abandoned entry. A copy that was last installed before that
 epoch cannot be taken to such a point (`Copy::CatchUp`), so it is not mixed in. Only if the later epoch wrote nothing to the slot do the entries stay. They are then writes that got no answer, which
-`docs/disk.md` allows to take effect after a loss, and the first acceptance may already have shown them.
+the manual allows to take effect after a loss, and the first acceptance may already have shown them.
 
 We wrote no story of exactly this. `swarm-of-power-cuts` abandons entries and interrupts recoveries, but always brings every disk back.

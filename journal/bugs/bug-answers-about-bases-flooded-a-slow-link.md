@@ -34,4 +34,4 @@ That is far more often than with the earlier batches, which ran on a busy machin
 
 The installs and the writes that waited for them can still overflow that link for a moment: the router dropped 0 to 16 packets in nine runs, against 44 in one run before. A lost SYN then makes an answer take over 1 s.
 In that move of 16,284 slots the link was still called broken in one run of four, and in all three with fixed batches of 256. So something else in the move's start floods it too; we did not trace what.
-The flood also used to get the server removed again within a second, as if its link were broken. Now it stays while it catches up, which took 7 to 19 s, and [a filler is not judged](../../docs/coordinator.md#when-a-server-limps). Requests take up to 0.7 s meanwhile.
+The flood also used to get the server removed again within a second, as if its link were broken. Now it stays while it catches up, which took 7 to 19 s, and [a filler is not judged](../one-failure-detector.md#when-a-server-limps). Requests take up to 0.7 s meanwhile.

@@ -11,7 +11,7 @@ the loss of two machines then lost acknowledged keys.
 There were four causes. Placement ranked room to serve before hosts. A drain, a limper's replacement and the making of room all took whatever placement offered. Only the balancer
 parted copies, and only while it was on. And neither the status nor readiness looked at hosts.
 
-[coordinator.md](../../docs/coordinator.md#machines) has the rules now. A server on another machine that would accept the copy comes first. No step that could wait leaves a tablet on fewer machines; a drain that would
+[Keeping the third machine](../keeping-the-third-machine.md#machines) has the rules now. A server on another machine that would accept the copy comes first. No step that could wait leaves a tablet on fewer machines; a drain that would
 is refused, unless it has `--force`. `PlanParting` runs whether the balancer is on or off, and splits a tablet that fits nowhere whole. `ClusterMap::SharesAMachine` is read by the status, an alarm and `/readyz`.
 
 A machine whose servers are down still counts, or a reboot would look healthy. So that this cannot hold up a rolling restart for good, `gimbal drain --force` gives up a server that is down, and

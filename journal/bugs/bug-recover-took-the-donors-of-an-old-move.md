@@ -10,7 +10,7 @@ The power failed in a slow move to three new servers, and those came back with e
 It compared the disks only with the settled epoch. It cannot simply demand the last one that started, since a cut may keep a young epoch from every disk.
 
 Now it also refuses if a member of the last epoch that started is back without any file of this cluster, no other has kept running, and no disk has that epoch.
-A member that comes back with an old disk of its own still passes for one that lagged, as docs/disk.md says.
+A member that comes back with an old disk of its own still passes for one that lagged, as the manual said.
 
 The story `recover-takes-no-donors-disk-alone` fails with `recover.forgets_a_started_epoch` planted.
 

@@ -19,6 +19,6 @@ The rule by which disks are judged has not changed. Disks that are all in troubl
 The first fix left out tablets with donors. A tester then moved the slots during the wait, and cut the power at once, and the old fault came back in three runs of four.
 It also counted from the proposal, so a merge that took 2 s to start got no wait. `sound-disks-pass-just-after-a-merge-and-a-move` and `sound-disks-pass-just-after-a-merge-that-starts-late` fail with that version.
 
-If the power fails during the wait, and every member's folder is then exchanged for an old copy of itself, only the times in `gimbal status` show that. It is so for any [disk that is put back](../../docs/disk.md#limits).
+If the power fails during the wait, and every member's folder is then exchanged for an old copy of itself, only the times in `gimbal status` show that. It is so for any [disk that is put back](../one-stream-on-disk.md#limits).
 
 To judge each disk by its highest epoch in the tablet would need no wait. That was not done, because a disk that is catching up has some slots new and others very old.

@@ -2,7 +2,7 @@
 
 - Row: none
 - State: fixed
-- Found by: [the check from outside](../../docs/testing.md#the-check-from-outside), in `many-tablets` with seed 407621
+- Found by: [the check from outside](../../CONTRIBUTING.md#the-check-from-outside), in `many-tablets` with seed 407621
 - Cost: none
 
 With 5,960 tablets, a server and the active coordinator were killed together. Tablets were out for 2.76 s, and the proxy gave up 12 requests. The cores were half idle.
