@@ -104,7 +104,7 @@ def test_every_command_has_an_example_made_of_real_flags():
 
 def test_the_documents_name_only_real_commands_and_flags():
     pages, root, named = dict(helps()), Path(__file__).parents[1], 0
-    for document in [root / "README.md", *root.glob("docs/*.md")]:
+    for document in [root / "README.md", root / "CONTRIBUTING.md", *root.glob("docs/*.md")]:
         text = document.read_text().replace("\\\n", " ")
         for command, rest in re.findall(r"(?:^|[` '])(?<!-n )gimbal ([a-z][a-z-]+)([^`'|#;\n]*)", text, re.M):
             known = "".join(page for key, page in pages.items() if key[:1] == (command,))
@@ -119,3 +119,17 @@ def test_a_command_ignores_the_environment_variables_of_the_others(tmp_path):
     result = run_gimbal("local", "down", "--dir", tmp_path, env=stale)
     assert result.returncode == 1 and "no cluster was started" in result.stderr
     assert run_gimbal("status", env=stale).returncode == 2
+
+
+def test_the_admin_apis_reference_has_exactly_the_calls_that_are_served():
+    root, served, documented = Path(__file__).parents[1], {}, {}
+    source = "".join(path.read_text() for path in root.glob("src/node/coordinator/*.cc"))
+    source = source.replace(r"(?:moves|operations)/(\d{1,20})", "moves/ID")
+    route = r'(kPost, )?(?:R"\(|")(/v1/[\w/-]+)\)?"(?:, \w+, "([\w ]+)")?'
+    for is_post, path, fields in re.findall(route, source):
+        served["POST" if is_post else "GET", path] = set(fields.split()) - {"id"}
+    page = (root / "docs/admin-api.md").read_text()
+    for method, path, body in re.findall(r"^\| `(GET|POST) (\S+)` \|([^|]*)\|", page, re.M):
+        documented[method, path] = set(re.findall(r"`(\w+)`", body))
+    assert "max_rate" in served["POST", "/v1/moves"]
+    assert documented == served
