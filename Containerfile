@@ -1,4 +1,4 @@
-# The image has Gimbal's Debian package and Debian's etcd. docs/containers.md says how to use it.
+# The image has Gimbal's Debian package and Debian's etcd. docs/installing.md says how to use it.
 #
 #   ./dev package && podman build -t gimbal .
 #

@@ -1,1 +1,1 @@
-"""Benchmarks of whole clusters; see docs/bench.md."""
+"""Benchmarks of whole clusters; see docs/benchmarks.md."""

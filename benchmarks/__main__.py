@@ -66,7 +66,7 @@ class HelpFormatter(argparse.ArgumentDefaultsHelpFormatter, argparse.RawDescript
 
 
 def parse_args():
-    parser = argparse.ArgumentParser(prog="./dev bench", description="See docs/bench.md.")
+    parser = argparse.ArgumentParser(prog="./dev bench", description="See docs/benchmarks.md.")
     names = parser.add_subparsers(dest="name", required=True)
     for name, module in BENCHMARKS.items():
         own = names.add_parser(name, help=module.__doc__.splitlines()[0], description=module.__doc__,

@@ -22,7 +22,8 @@ def named_rate(text):
 
 def define(parser):
     add = parser.add_argument
-    add("--workload", nargs="+", default=["zipf", "uniform", "auction"], help="see docs/bench.md",
+    add("--workload", nargs="+", default=["zipf", "uniform", "auction"],
+        help="see benchmarks/rig/workloads.py",
         choices=[name for name, workload in WORKLOADS.items() if workload.records == PROFILES])
     add("--percent", nargs="+", type=int, default=[25, 50], help="of Redis's saturation")
     add("--saturation", nargs="+", type=named_rate, default=[], metavar="WORKLOAD=RATE",

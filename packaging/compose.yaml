@@ -1,5 +1,5 @@
 # A small cluster for trying Gimbal on one machine. It has no credentials, and publishes only the
-# dashboard and one gateway, on loopback. See docs/containers.md.
+# dashboard and one gateway, on loopback. See docs/installing.md.
 
 x-common: &common
   image: gimbal

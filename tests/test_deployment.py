@@ -234,7 +234,7 @@ def test_a_server_is_reached_at_whichever_address_of_its_host_it_has(new_cluster
 
 def test_the_documented_authority_passes_strict_checks_and_tls_ends_cleanly(new_cluster, tmp_path):
     """Python 3.13 checks as strictly by default."""
-    manual = (Path(__file__).parents[1] / "docs/security.md").read_text()
+    manual = (Path(__file__).parents[1] / "docs/installing.md").read_text()
     steps = re.search(r"```sh\n(certify=.*?)```", manual, re.S)[1].replace("10.0.0.1", "127.0.0.1")
     subprocess.run(["sh", "-ec", steps], cwd=tmp_path, check=True, capture_output=True)
     tls = ["--tls-cert", tmp_path / "host.pem", "--tls-key", tmp_path / "host.key",

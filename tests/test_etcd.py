@@ -87,7 +87,7 @@ def test_a_user_with_rights_to_one_prefix_is_enough_and_logs_in_again(new_cluste
 
 
 def test_the_documented_certificates_open_an_etcd_that_also_wants_a_login(new_cluster, tmp_path):
-    manual = (Path(__file__).parents[1] / "docs/security.md").read_text()
+    manual = (Path(__file__).parents[1] / "docs/installing.md").read_text()
     steps = re.search(r"```sh\n(certify=.*?)```", manual, re.S)[1].replace("10.0.0.1", "127.0.0.1")
     subprocess.run(["sh", "-ec", steps], cwd=tmp_path, check=True, capture_output=True)
     ca, certificate, key, password = (

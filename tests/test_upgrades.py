@@ -20,7 +20,7 @@ def ahead(formats):
 
 
 def roll(cluster, program):
-    """As docs/upgrades.md says to."""
+    """As docs/installing.md says to."""
     for process in cluster.coordinators + cluster.servers:
         assert process.kill(signal.SIGTERM) == 0
         process.command[0] = program

@@ -1,4 +1,4 @@
-"""One machine's part of a bad day on many. docs/bench.md says how to run it."""
+"""One machine's part of a bad day on many. journal/a-bad-day.md says how to run it."""
 
 import argparse
 import resource

@@ -1,7 +1,7 @@
 """Why an auction was late, from what its client saw and what the servers' threads did meanwhile.
 
-docs/bench.md lists the causes. Samples are 4 ms apart, so one auction's cause may be wrong; the
-shares of many are what counts.
+journal/a-bad-day.md lists the causes. Samples are 4 ms apart, so one auction's cause may be wrong;
+the shares of many are what counts.
 """
 
 import collections

@@ -1,4 +1,4 @@
-"""One machine's part of a whole run on many. docs/bench.md says how to run it."""
+"""One machine's part of a whole run on many. docs/benchmarks.md says how to run it."""
 
 import argparse
 import resource

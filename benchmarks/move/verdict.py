@@ -1,4 +1,4 @@
-"""Turns a case's periods into its figures. docs/bench.md says what each means."""
+"""Turns a case's periods into its figures. journal/interleaved-periods.md explains each."""
 
 import math
 import statistics

@@ -1,5 +1,5 @@
 # Run ./make-secrets.sh once, name your image below, and then: kubectl apply -k .
-# See docs/containers.md.
+# See docs/installing.md.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 # The processes' names, and so their certificates, contain the namespace.

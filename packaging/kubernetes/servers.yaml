@@ -74,7 +74,7 @@ spec:
           command:
             - sh
             - -c
-            - ': "${ZONE:?the pod has not been given the zone label of its node; see containers.md}"'
+            - ': "${ZONE:?the pod has not been given the zone label of its node; see docs/installing.md}"'
           env:
             - &zone
               name: ZONE

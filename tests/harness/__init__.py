@@ -1,4 +1,4 @@
-"""Runs real Gimbal processes for tests; see docs/testing.md."""
+"""Runs real Gimbal processes for tests; see CONTRIBUTING.md."""
 
 from .background import repeating, running, starving
 from .ballast import Ballast

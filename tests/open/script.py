@@ -1,4 +1,4 @@
-"""Finds and runs the scripts that show open bugs. docs/testing.md says how to write one."""
+"""Finds and runs the scripts that show open bugs. CONTRIBUTING.md says how to write one."""
 
 import os
 import re

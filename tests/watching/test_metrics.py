@@ -68,7 +68,7 @@ def test_a_move_shows_in_the_metrics(cluster):
     for page in pages:
         promtool("check", "metrics", input=page)
     served = set(re.findall(r"# TYPE (\w+)", "".join(pages)))
-    assert served == set(re.findall(r"^\| `((?:gimbal|process)_\w+)", (ROOT / "docs/monitoring.md").read_text(), re.M))
+    assert served == set(re.findall(r"^\| `((?:gimbal|process)_\w+)", (ROOT / "docs/metrics.md").read_text(), re.M))
     alerted_on = re.findall(r"gimbal_\w+", (PROMETHEUS / "alerts.yml").read_text())
     assert {re.sub("_(bucket|count)$", "", name) for name in alerted_on} <= served
 

@@ -1,1 +1,1 @@
-"""Runs the project's tests from one queue. `./dev test` starts it; see docs/testing.md."""
+"""Runs the project's tests from one queue. `./dev test` starts it; see CONTRIBUTING.md."""

@@ -4,7 +4,7 @@ import argparse, collections, contextlib, json, os, pathlib, random, re, signal,
 import client, cluster
 from client import Error, ask, now
 
-SERVER, REDIS, MEMORY_MIB, found, tried = "127.0.0.1:7000", "127.0.0.1:6999", 1024, [], 0  # sizing.md promises its bound from 1G up
+SERVER, REDIS, MEMORY_MIB, found, tried = "127.0.0.1:7000", "127.0.0.1:6999", 1024, [], 0  # the manual promises its bound from 1G up
 
 
 def expect(kind, holds, what):
