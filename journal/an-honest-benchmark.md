@@ -82,7 +82,7 @@ It exits with 1 if an answer was wrong or a command failed. `--help` lists every
 
 - **Load.** With `--rate`, which counts keys, requests are due at random times whether or not earlier ones were answered. Latency
   counts from then, through every redirect and retry. A request that fails is infinitely late. `send_lag` is the generator's own part.
-- **Clients.** Each of `--maps` clients finds out about a move for itself. [client.md](../docs/client.md) describes `--client stock` and `gimbal`.
+- **Clients.** Each of `--maps` clients finds out about a move for itself. [client.md](../docs/clients.md#the-c-client) describes `--client stock` and `gimbal`.
   With `--client plain`, `--servers` names gateways. Each of `--connections` clients sends an auction as one `MGET`, and its writes on a second connection, as [the example bidders](../examples/bidders) do.
   When a connection breaks, or is silent for `--patience` (writes: at least 2 s), it turns to another gateway. It sends again what has no answer, except auctions older than that patience, which fail.
   An error is not retried. Bidders have `--patience 0.02 --read-deadline 0.01`; the defaults wait, so that a closed loop can find the saturation.

@@ -2,7 +2,7 @@
 
 Newest first, roughly.
 
-**At `81fa3b0f`, 87 of 92 runs of [the check from outside](../docs/testing.md#the-check-from-outside) passed. It saw no lost write and no wrong answer, but four rows were broken by delays.**
+**At `81fa3b0f`, 87 of 92 runs of [the check from outside](../CONTRIBUTING.md#the-check-from-outside) passed. It saw no lost write and no wrong answer, but four rows were broken by delays.**
 An independent model tester ran it once, on 32 cores, as `tools/promises/round.py build/gimbal --seed 868058` with `GIMBAL_OLDER` set to 0.2.0: 21.6 M operations, 211 moves and 485 faults.
 The longest outage that it judged was 1.80 s. The upgrade passed.
 

@@ -124,7 +124,7 @@ The next process takes the records over where they lie, and their index too unle
 - **It first asks the program that is now at its path**, with the settings as they are now. It keeps nothing, and says so, if that is 0.3.0, refuses the settings, has another `--name`, `--threads` or `--data-dir`, or has too little `--memory`.
 - **Only a clean stop leaves memory that is used**, and only once. The next process checks every byte, the server's name and the cluster, and that the disk is as it was left. It frees what fails, and the copies then come from the disk or from other servers.
 - The memory is a file without a name, which only the server's user can read. Tools count it as shared memory (`shmem`), and it is within `--memory` throughout.
-- **Clients that connect meanwhile wait**, instead of being refused. Open connections are ended: a cluster client's once no request has been redirected for 0.1 s, and [a gateway's](../docs/gateway.md#stopping-it) between two requests.
+- **Clients that connect meanwhile wait**, instead of being refused. Open connections are ended: a cluster client's once no request has been redirected for 0.1 s, and [a gateway's](../docs/installing.md#stopping-a-server) between two requests.
 - Without a disk, a kill during the restart is a crash like any other. A SIGTERM that comes after the server has stopped serving is left to the next process, which hands the data over.
 
 ### One restart, file by file

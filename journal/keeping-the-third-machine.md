@@ -113,7 +113,7 @@ there that no operator is draining. A server that is down stays listed for an ho
   If the other two machines are lost, its keys can still be read, and `gimbal accept-loss` puts them in the salvage file. The tablet's older keys are lost.
   If all its copies are on one machine, the same map also replaces a backup by a server on a second. If none has room, it refuses writes.
 - If no server there has room for the whole tablet below 90% of its budget, the tablet instead answers `OOM` to all writes but deletions.
-  While a server of that machine that exited after SIGTERM is expected back, for up to ten minutes, it keeps its log member, so that a rolling restart fails no write. That is [missed](../README.md#known-issues) once the log member is 95% full: the tablet then refuses writes (M6).
+  While a server of that machine that exited after SIGTERM is expected back, for up to ten minutes, it keeps its log member, so that a rolling restart fails no write. That is [missed](../docs/known-issues.md) once the log member is 95% full: the tablet then refuses writes (M6).
 - A move that would leave a tablet on fewer machines is refused, and so is a drain without `--force`. The balancer takes no such step.
   While copies are being parted, so is a move that would drop an unfinished copy from the third machine.
 - A member that only the coordinator cannot hear, or a move's target that lacks memory, is not replaced by a server on a machine that has a copy already. The tablet serves, and waits.

@@ -100,7 +100,7 @@ A thread shares its time among three classes of work, however many connections e
 |---|---|---|
 | short | all others | whatever it needs |
 | pipelined | those that have just sent 64 reads, 13 writes or 16 KiB at once; for Gimbal's client and the proxy, eight times that | the spare time, and at least about a tenth. On a thread that shares its CPU, less while short requests are late, as for batch jobs |
-| batch | those of a [user with `batch`](../docs/security.md), and those that have sent `CLIENT CAPA BATCH`, as the C++ client does with `Options::is_batch` | the spare time, in smaller pieces; less while short requests are late, but at least about a fortieth |
+| batch | those of a [user with `batch`](../docs/installing.md#security), and those that have sent `CLIENT CAPA BATCH`, as the C++ client does with `Options::is_batch` | the spare time, in smaller pieces; less while short requests are late, but at least about a fortieth |
 
 When short requests have queued for 4 ms throughout 50 ms, the thread is overloaded. It then keeps as many clients on time as it can. Every server favours the same clients: hosts take turns, once a minute, and a host's oldest connections go first.
 

@@ -57,12 +57,12 @@ and gives it a timeout of at most 8 s.
 
 | when | it |
 |---|---|
-| always | keeps one connection to each server, which [reaches all its shards](../docs/protocol.md#multiplexed-connections) and answers in any order, so a request that waits holds up no other |
+| always | keeps one connection to each server, which [reaches all its shards](one-connection-to-a-server.md#multiplexed-connections) and answers in any order, so a request that waits holds up no other |
 | all is well | places the reads of one `Poll()` together, on few servers: about 15 for 40 keys among 60. A read alone goes to its owner |
 | `Options::zone` is set | reads from the copy in that zone, or first from the server `home`, unless it is slow, missing or filling. These reads are linearizable too |
 | a server is late, or has many reads in flight | gives it fewer reads, which also spreads a hot key over its three copies |
 | a server's round trips or its silence pass twice the recent p99 (at least 1 ms), or its connection breaks | sends it no read that another copy can take, and moves those that it has elsewhere. It pings it about five times a second, and goes back to it gradually once several pings in a row are quick |
-| the owner is filling | reads from a complete backup, which saves the priority pull, and tells servers so, which lets moves [pass ownership first](../docs/moves.md); it reloads the map about twice a second until that ends |
+| the owner is filling | reads from a complete backup, which saves the priority pull, and tells servers so, which lets moves [pass ownership first](../docs/operations.md#moves); it reloads the map about twice a second until that ends |
 | it writes to an owner that is filling | adds `SINCE`, so that the owner need not pull the `ONCE` record |
 | a read gets `MOVED` | asks one of the old backups, and reloads the map |
 | a server keeps redirecting to the address that was dialled | connects again, since the name must have led to another server |
@@ -70,14 +70,14 @@ and gives it a timeout of at most 8 s.
 | a server has a queue, and two or more reads are unanswered | holds further requests until it answers, and sends them in one packet (`gather`); for at most four times its usual queueing time, or 100 ms |
 | packets queue, and a server has not answered an earlier write | holds further writes in the same way, unless a read goes with them |
 | equal `SharedRead`s wait for one packet | fetches once for them all |
-| `carries_many` is set | puts its writes on [tracks](../docs/protocol.md#named-writes), so that servers keep few outcomes |
+| `carries_many` is set | puts its writes on [tracks](a-floor-under-forgotten-outcomes.md#named-writes), so that servers keep few outcomes |
 | a request or its reply is large, and `large_apart` is set | uses a second connection to that server, so that short requests do not wait behind it |
 | servers have host names, and `looks_up_ahead` is set | asks for the map every 1 to 1.5 s, and looks a new server's name up before the server has slots. Set it unless the program forks |
 | 4 MiB are unsent behind a request that has been given up | sends that connection nothing more until they have left |
 | a server's machine has ignored three repeats of a packet, which takes about 1.5 s, or a dial for 1 s | drops that connection and dials again, instead of sitting out TCP's doubling waits. It does so for ten connections a second at most until a dial is answered quickly, and for none while dials queue, since new ones would only lengthen that queue |
 | a write's connection breaks, or it gets `UNCERTAIN` | sends it again with the same `ONCE` name |
 | a slot refuses the date of a write's only attempt | sends it again with the date that the slot offers |
-| it sends a request, and has not read that server's clock for 100 ms | first says what that clock should show, so that [a server whose clock stood still](../docs/protocol.md#clocks) gives no stale read |
+| it sends a request, and has not read that server's clock for 100 ms | first says what that clock should show, so that [a server whose clock stood still](the-median-clock.md#clocks) gives no stale read |
 | a write gets `OOM`, perhaps only because a full server has no room for its `ONCE` record | sends it without a name, and never again after an attempt that may have been applied: the outcome is then `kUncertain` |
 | a write times out unanswered, or a read does at a server that has been silent for 20 ms | reloads the map |
 | a write is unanswered for twice as long as recent ones took (4 to 200 ms) | reloads the map, and sends it to the new owner if there is one |
@@ -101,12 +101,12 @@ Once three servers of a zone are silent so, and none there answers, all reads av
 
 With `policy = Policy::kStock` it does none of this, and behaves as stock clients do against any Redis Cluster: `CLUSTER SLOTS`,
 plain `GET` and `SET` to the owner, `MOVED` followed at once with that slot patched and one reload in flight, `ASK`, and retries
-after 10 to 100 ms. That is how [`gimbal bench`](../docs/bench.md) measures what other clients would see.
+after 10 to 100 ms. That is how [`gimbal bench`](../docs/benchmarks.md#running-the-benchmarks) measures what other clients would see.
 
 ### Limits
 
 - It does not work with servers of 0.1.0.
-- If the owner fails, the backups [settle its writes in flight](../docs/protocol.md#reads-that-wait-too-long) only where clients were reading from both. Elsewhere a read of such a key waits for the failover ([J74](../docs/known-issues.md#the-2-s-and-reads-beside-a-fault)).
+- If the owner fails, the backups [settle its writes in flight](reads-outlast-a-silent-member.md#reads-that-wait-too-long) only where clients were reading from both. Elsewhere a read of such a key waits for the failover ([J74](../docs/known-issues.md#the-2-s-and-reads-beside-a-fault)).
 - With `zone`, each zone's servers carry its own clients' reads, so spread the clients evenly.
 - A slow server slows the writes of all its tablets, since a write needs all three copies.
 - It connects to every server that holds a tablet, and keeps a few hundred bytes for each that it has ever heard of.

@@ -89,4 +89,4 @@ or forwarded to another thread, gets `TRYAGAIN` if its reply would pass 1 KiB, a
 or a reply of over 64 KiB, gets the error `LARGE` and changes nothing. The client then sends that command on another connection.
 
 After `GIMBAL GAP n`, a reply that has had to wait, as for a commit, goes with the answers to the connection's next input, or after n ms more.
-[A gateway](../docs/gateway.md#what-a-client-gets) says this while it keeps its own packets that far apart.
+[A gateway](../docs/clients.md#the-gateway) says this while it keeps its own packets that far apart.

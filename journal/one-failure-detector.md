@@ -113,7 +113,7 @@ at least as many are heard, some of them in another zone. A confined silence get
 or within 1 s if they take half of the servers.
 
 Silent links are confined too if each has an end in those places, unless they join every two of three or more machines. They get the 5 s only if they are not.
-A server that is silent in a wider crowd is waited for, and in congestion until 1 s after the silence has become confined. That can break the promise of 2 s ([F1](../README.md#the-2-s-and-reads-beside-a-fault)).
+A server that is silent in a wider crowd is waited for, and in congestion until 1 s after the silence has become confined. That can break the promise of 2 s ([F1](../docs/known-issues.md#the-2-s-and-reads-beside-a-fault)).
 
 Events of the kind `network` say when messages were held up, and when
 there is congestion. `--grace-ms` on every coordinator adds a wait whatever has been seen, for machines

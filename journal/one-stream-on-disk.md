@@ -177,7 +177,7 @@ file system allows that. So the scribe runs only briefly between waits for the d
 near twice the data; until the first round of images ends it can reach 3.25 times. Allow four times `--memory`, plus 50 MiB a shard: a copy that was pulled is written whole, before older files can go.
 An image of a complete copy leaves out what is written after its start, since the entries have that. If a burst of writes has left the sweeps far behind, a clean stop waits for one round of them.
 
-**Pace.** Until the shard has stopped, a sweep takes at most 200 MB/s, and 25 MB/s while the shard is filling, but it keeps up with what is logged, on a shard that is never idle too. It does not if the writes take nearly all of the disk's speed, which is a [known issue](../README.md#known-issues); files that pass what is allowed for above raise an alarm.
+**Pace.** Until the shard has stopped, a sweep takes at most 200 MB/s, and 25 MB/s while the shard is filling, but it keeps up with what is logged, on a shard that is never idle too. It does not if the writes take nearly all of the disk's speed, which is a [known issue](../docs/known-issues.md); files that pass what is allowed for above raise an alarm.
 
 Pulled records are not logged: a copy is swept
 once it is complete, and the entries that were pending then have committed. A copy that has waited 1.5 s for its sweep raises an alarm.
@@ -277,7 +277,7 @@ and the map lists the last 256 such gaps. So a version from a history that etcd 
 however often the old map has been changed since. Files with another cluster's number are never a donor.
 
 **A map that is rebuilt from the disks** takes their cluster's number, and a version far above theirs. The files stay the cluster's own, and the keys keep
-their order. The disks may be copies of those of a cluster that still runs, so [to clients](../docs/client.md) it is another cluster, which they find through their seeds.
+their order. The disks may be copies of those of a cluster that still runs, so [to clients](../docs/clients.md#the-c-client) it is another cluster, which they find through their seeds.
 
 ### Limits
 

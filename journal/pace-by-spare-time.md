@@ -112,7 +112,7 @@ A move goes as fast as spare time and the links allow. All the moves, drains and
 - **Time.** Bulk data gets a share of each shard's time, by the table below. Freeing the source's copy and saving the target's count too.
 - **The link.** Each donor keeps a pace, in bytes a second, for each server that it sends to. It cuts that to 0.8 of what arrives when all round trips of a spell meet a queue, and raises it again over some seconds.
   So a move or a repair uses most of a link, also of a noisy one, and leaves no standing queue. It finds a link's speed by filling it for moments. Where round trips are steadily under 0.3 ms, a server with a spare core looks for a queue about every millisecond.
-  On a slow link, a short move [still misses the bound](../README.md#known-issues).
+  On a slow link, a short move [still misses the bound](../docs/known-issues.md).
   [The journal](a-pace-for-each-link.md) has the rule, and [the rules](earlier-runs-at-scale.md#copying-among-21-servers) the figures between machines.
 
 | work | its share of a shard's time | at least |
@@ -133,7 +133,7 @@ On a virtual machine, memory that was never touched can hold a move to a fifth o
 - while the source, or another server that holds one of the copies, is down; or a drain or a stopping server waits for the tablet;
 - while [the tombstones of deleted and expired keys](bugs/bug-a-capped-move-filled-its-target-with-tombstones.md) are filling a new member that has under an eighth of its memory left.
   If they are in the slot that is being pulled, it gives way as soon as that member has less room than the move has yet to bring;
-- while [a script](../docs/scripts.md#how-it-differs-from-redis) that has missed 32 keys in a row is waiting.
+- while [a script](../docs/commands.md#lua-scripts) that has missed 32 keys in a row is waiting.
 
 The cap counts all that is copied, and the progress only keys and values, so a capped move can look slower than its cap. The rest is headers, deletions and the last minute's `ONCE` outcomes.
 At 2 MiB/s and 40,000 writes a second, progress showed 1.85 MiB/s with plain writes and 1.11 with `ONCE`.

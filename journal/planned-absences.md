@@ -50,7 +50,7 @@ After `gimbal restart` the server runs its program anew under the same process i
 If it is not back in 30 to 60 s, and 5 to 10 s more for each GB, its data is copied; without a disk, after 10 s of silence.
 
 **A restart and two crashes lose nothing**, because the server stops only when its disk, or else its kept memory, will have its exact last state. But if a tablet's other two servers both crash just then,
-its requests wait, or get `TRYAGAIN`, until it is back. If it has to load its disk, that can take over 2 s, which is a [known issue](../README.md#the-2-s-and-reads-beside-a-fault) (F15). SIGTERM has no such risk.
+its requests wait, or get `TRYAGAIN`, until it is back. If it has to load its disk, that can take over 2 s, which is a [known issue](../docs/known-issues.md#the-2-s-and-reads-beside-a-fault) (F15). SIGTERM has no such risk.
 
 **Maintenance is one of the two crashes.** It ends when the server has started again. If that is not within `--minutes`, 15 by default, or you run it with `--end`, its data is copied.
 You can also give it after a crash, to stop the repair. Either kind of wait ends for a tablet that loses another server.

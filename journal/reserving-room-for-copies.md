@@ -74,7 +74,7 @@ Tombstones have [one bound](a-bound-on-tombstones.md), whatever their copy waits
 
 - A stand-in begins its copy once they outweigh what it lacks, or take a quarter of the server's room while the copy still fits. If it does not, the stand-in reports that it lacks memory. A move whose target they are filling goes as fast as a repair. Writes that find no room wait for such a fill, if it lacks at most 256 MiB.
 - A filler that has no room, and no disk, raises its `since` and erases them. The complete members and those whose witnesses saw them die **must** make three, with no other absentee. It **must** drop whatever it had asked of a donor, or had been shown, before then.
-- Otherwise they may take the server 32 MiB or a 32nd past its budget. In the tablets that it is filling, owners then admit only deletions that add nothing to it. Others wait for the first second, and while such a fill gets on. Then they are refused, which is the open bug [M10](../README.md#known-issues).
+- Otherwise they may take the server 32 MiB or a 32nd past its budget. In the tablets that it is filling, owners then admit only deletions that add nothing to it. Others wait for the first second, and while such a fill gets on. Then they are refused, which is the open bug [M10](../docs/known-issues.md).
 
 A slot's old copy is freed only when its new copy is complete. So a filler begins such a slot only if it has the room to finish that one and all that it has begun, and puts the others off.
 The new copy may be smaller than the old, so it asks the donor for the size of such a slot. It also asks every other donor for the slot, since one may have just the changes. If none has fitted for half a second, it tries one anyway, unless that is known not to fit.

@@ -96,7 +96,7 @@ A slot that its pace cannot bring in a second still gives that script `TRYAGAIN`
 The manual leaves these out, since a user seldom needs them.
 
 - **It may run for 30 ms**, like any request. After that it gets `ERR the request would take too long`, which `pcall` cannot catch. There is no `BUSY` state.
-  A script that needs more than 0.2 ms is stopped, and starts again in the [queue of costly requests](../docs/architecture.md#bounding-a-request).
+  A script that needs more than 0.2 ms is stopped, and starts again in the queue of costly requests.
 - **It may be run more than once**, for example when it reads a key that a move has not brought yet. Only the last run has any effect.
   Each run after a pull gets the same `math.random`. From the eighth it gets the same `TIME` too, unless another script of the slot has seen a later one.
   While a script that has missed 32 keys in a row is waiting, the move ignores its `--max-rate`. One that follows thousands in a slot of over 30 MB may get `TRYAGAIN` meanwhile.

@@ -75,3 +75,24 @@ A stock client sends `SCAN` or `FLUSHALL` to each primary of its map in turn. A 
   A shard **must** not go on with a scan by an older map than another shard of its server has swept by.
 - An owner deletes for another shard only under a lease of 200 ms, from an earlier reading of its own monotonic clock, and **must** run each request once. That node **must** not reply while a lease lasts.
 - An address that has no slots **must** pass a flush on only to an owner that a client has flushed in the last minute.
+
+## The finer rules, as of 0.4.0
+
+The manual leaves these out, since a user seldom needs them.
+
+A key whose slot changes hands meanwhile is not missed: a node also scans and flushes the slots that it has lately lost, by asking their owners. That holds
+through moves, failovers and restarts, for any number of clients at once. These are its limits, of which the first three and the last are [known issues](../docs/known-issues.md#a-command-does-something-other-than-it-says):
+
+- **Do not rest for over an hour**, counting from when the client loaded its map. Begin again after a recovery that also lost etcd.
+- **A scan may list a key twice**, if its slot moved within an hour of some scan, to a new primary, or in a failover. That lasts until no node has been scanned for an hour.
+  To keep it rare the balancer waits for a scan, until 10 s after its last request and for up to ten minutes.
+- **`FLUSHALL` at one primary may also empty slots that it has lost**, if they moved within an hour of some flush or to a new primary. It never deletes a write that is made after its reply.
+  A node that has no slots left says `UNCERTAIN` instead, unless their new owners have just been flushed too.
+- **A scan by node-redis 5 or later fails** with `ERR invalid cursor` if a primary comes or goes meanwhile; begin again.
+- **A sum of `DBSIZE`s** is off by a slot that moves between two of its counts. The proxy's `DBSIZE` is not.
+
+While a tablet has no live member, the map names another tablet's primary for it. That node's `SCAN`, `DBSIZE` and `FLUSHALL` then fail with
+`CLUSTERDOWN`, which `FLUSHALL` puts behind `UNCERTAIN`. A node answers `TRYAGAIN` if it has no map, or can reach neither a coordinator nor all the other servers.
+
+A replica owns nothing, so asking every node meets no more keys. After `READONLY` a replica refuses `SCAN` and `DBSIZE`, since
+the client would take its answer for its primaries'. So GLIDE's `scan()`, and ruby-redis's `scan` and `dbsize`, need a client that reads from primaries.

@@ -54,12 +54,12 @@ A line may go on with more words, as in `ads read-write PASSWORD +@scripting ~ad
 
 | word | meaning |
 |---|---|
-| `+@scripting` | The user may send [Lua scripts](../docs/scripts.md). Without a users file anyone may. `--no-scripts`, on servers and proxies, refuses them from everybody. |
+| `+@scripting` | The user may send [Lua scripts](../docs/commands.md#lua-scripts). Without a users file anyone may. `--no-scripts`, on servers and proxies, refuses them from everybody. |
 | `~PATTERN` | The user may use only keys that match one of its patterns, which are those of `SCAN`. They hold in transactions, in scripts and through a gateway, and a scan lists only such keys. |
 | `batch` | Its requests [yield to all others](../docs/clients.md#overload-and-batch-jobs). |
 | `max-rate=N` | Each server, with its gateway, runs N of its commands on keys a second, and a second's worth at once. The rest get `TRYAGAIN`. A transaction counts as its commands; one with more than are left runs whole, and the user then waits until it is paid for. |
 | `max-cost-ms=N` | A command on keys, a transaction or a script that is estimated to take longer than N ms, from 1 to 30, gets an error and changes nothing. |
-| `read-deadline-ms=N`, `split-multi=yes`, `ordered=yes` | [Its options at gateways](../docs/gateway.md#options). |
+| `read-deadline-ms=N`, `split-multi=yes`, `ordered=yes` | [Its options at gateways](../docs/clients.md#options). |
 
 A user with patterns cannot run what reaches everybody's keys: `FLUSHALL`, `SCRIPT FLUSH`, the slow log, and the commands behind `backup`, `restore`, `import`, `export` and `flush`.
 Teams still share memory, and `DBSIZE` counts all their keys. They also share the names of `ONCE`, so draw client ids at random: a request is refused if another has used its name for other keys.

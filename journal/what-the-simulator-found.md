@@ -147,7 +147,7 @@ finds is kept as a story. [What it has found](what-the-simulator-found.md).
 | `swarm-compound` | The same, with hashes, `MULTI` and `WATCH`, and a scan of the whole cluster at each change of the map. |
 | `swarm-proxies` | The same as `swarm`, but most clients go through a proxy of their own, with Gimbal's real client in it. |
 | `swarm-of-sweeps` | Scans or flushes of every primary overlap with each other, and with moves and faults. No key may be missed, and no write after a flush deleted. |
-| `swarm-feed` | A reader of [the change feed](../docs/changes.md) is killed and resumed. It must get every acknowledged write and no other, and no gap while a server that kept the write lives. |
+| `swarm-feed` | A reader of [the change feed](../docs/data.md#the-change-feed) is killed and resumed. It must get every acknowledged write and no other, and no gap while a server that kept the write lives. |
 | `swarm-waves` | The same as `swarm`, but moves go in waves, and every operation is paused and resumed at random. |
 | `swarm-since` | The same as `swarm`, with a `SINCE` after every `ONCE`. |
 | `swarm-memory` | The same as `swarm`, on small servers that are from 30% full to full, and that clients sometimes fill in mid-move. [Its judge](#the-judges-of-memory-and-disasters) demands that it heals. |

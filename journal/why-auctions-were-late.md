@@ -30,5 +30,5 @@ When five or more of a shard's reads in a quarter of a second are late, and thos
 latency: for 15 s, 1500 reads were over 10 ms in a server: 1500 at s2, with a p99 of 47 ms, while it ran `hgetall big` for 10.0.0.5:1234 (job). Gateways gave up on 30
 ```
 
-That server's `SLOWLOG GET` has some of the requests that waited. If the client that is named is a gateway, its own `SLOWLOG GET` names the real one. Time that is lost in the network shows only as reads that gateways gave up, so give them [a deadline](../docs/gateway.md#options).
+That server's `SLOWLOG GET` has some of the requests that waited. If the client that is named is a gateway, its own `SLOWLOG GET` names the real one. Time that is lost in the network shows only as reads that gateways gave up, so give them [a deadline](../docs/clients.md#options).
 The coordinators know nothing of proxies; list those in `prometheus.yml`.
