@@ -15,7 +15,7 @@ The first three commits after 60206d1 stand for several hundred, which were lost
 | Moves and repairs | [One kind of operation](one-kind-of-operation.md); [Moving in waves](moving-in-waves.md); [Each move by itself](each-move-by-itself.md); [A pace for each link](a-pace-for-each-link.md); [A repair is spread evenly, and yields to requests](a-repair-yields.md); [The tail sets the pace](the-tail-sets-the-pace.md); [Pace by spare time](pace-by-spare-time.md); [One flow controller](one-flow-controller.md); [Pacing](pacing.md); [A move of 20 GB between machines](a-move-between-machines.md); [Resting between pulls](resting-between-pulls.md); [Crowded machines](crowded-machines.md); [Bulk work: in slices, or on other threads](slices-or-threads.md); [The extra hop, and staying awake](staying-awake.md); [What the tail was made of, and working only when idle](only-when-idle.md); [What a miss costs](the-cost-of-a-miss.md); [Very many misses](very-many-misses.md); [Merging without reading](merging-without-reading.md); [Bulk data off the shard](bulk-data-off-the-shard.md); [Slots move as segments](slots-move-as-segments.md); [The tail of a fast move](the-tail-of-a-fast-move.md); [Gathering log entries on a busy shard](gathering-entries.md); [Cheap writes](cheap-writes.md); [A member that comes back](coming-back.md); [Cheap blips](cheap-blips.md); [Stand-ins](stand-ins.md); [Planned absences](planned-absences.md); [A successor is waited for](a-successor-is-waited-for.md); [After a long cut](after-a-long-cut.md); [A move chooses its way](choosing-a-way.md) |
 | Recovery | [A recovery is one decision](a-recovery-is-one-decision.md); [Judging recoveries by one property](judging-recoveries.md); [Measuring a loss, and saving what lies above it](measuring-a-loss.md); [The membership lease](the-membership-lease.md); [One question tells what other disks have synced](asking-what-is-synced.md) |
 | Clocks | [Keys expire by the median of the servers' clocks](the-median-clock.md); [A slot remembers how far it has forgotten](a-floor-under-forgotten-outcomes.md); [Guards for a server whose clock stood still](a-clock-that-stood-still.md) |
-| Formats and tools | [Tagged fields, and one upgrade that stops the cluster](tagged-formats.md); [Comparing copies under writes](comparing-copies-under-writes.md); [Each kind of disk record is an item of its own](items-of-their-own.md); [A backup has each slot as of one version](slot-snapshots.md); [What an import must check](what-an-import-must-check.md); [Fitting where people deploy it](deployment.md); [Quick CI that can fail](quick-ci.md); [CI in one queue](ci-in-one-queue.md); [What the fixes before 0.1.0 cost](what-the-fixes-cost.md); [What the new recovery, clocks and data types cost](what-the-repairs-cost.md); [What the fixes after 0.2.0 cost](what-the-fixes-after-0-2-0-cost.md); [Bulk data goes by slots](bulk-data-by-slots.md); [One codec for Redis's formats](redis-formats.md); [Following a live Redis](following-redis.md); [A change feed](a-change-feed.md); [A standby region](a-standby-region.md) |
+| Formats and tools | [Tagged fields, and one upgrade that stops the cluster](tagged-formats.md); [Comparing copies under writes](comparing-copies-under-writes.md); [Each kind of disk record is an item of its own](items-of-their-own.md); [A backup has each slot as of one version](slot-snapshots.md); [What an import must check](what-an-import-must-check.md); [Fitting where people deploy it](deployment.md); [A short manual](a-short-manual.md); [Quick CI that can fail](quick-ci.md); [CI in one queue](ci-in-one-queue.md); [What the fixes before 0.1.0 cost](what-the-fixes-cost.md); [What the new recovery, clocks and data types cost](what-the-repairs-cost.md); [What the fixes after 0.2.0 cost](what-the-fixes-after-0-2-0-cost.md); [Bulk data goes by slots](bulk-data-by-slots.md); [One codec for Redis's formats](redis-formats.md); [Following a live Redis](following-redis.md); [A change feed](a-change-feed.md); [A standby region](a-standby-region.md) |
 | The store | [Segments and allocation](segments-and-allocation.md); [The index of a slot](the-index.md); [Keyed hashing](keyed-hashing.md); [The cleaner](the-cleaner.md); [One memory budget](one-memory-budget.md); [Charging for memory](charging-for-memory.md); [A bound on tombstones](a-bound-on-tombstones.md); [Writing in place](writing-in-place.md); [Faulting pages in, and giving them back](faulting-and-freeing.md); [The store outlives its process](keeping-memory.md); [One stream on disk, and heirs](one-stream-on-disk.md); [Fresh starts, and unattended recovery](fresh-starts-and-unattended-recovery.md); [The loader never searches for a frame](never-search-for-a-frame.md) |
 | Commands | [Commands run optimistically](commands-run-optimistically.md); [What a request costs](the-cost-of-a-request.md); [The request path](the-request-path.md); [One request path for every connection](one-request-path.md); [Reads from any thread](reads-from-any-thread.md); [A turn has a limit](a-turn-has-a-limit.md); [One meter, one budget](one-meter-one-budget.md); [Where a key's time goes](where-a-key-goes.md); [SCAN and FLUSHALL](sweeps-are-procedures.md); [An address covers the slots that it has lost](sweeps-cover-lost-slots.md); [WATCH without tombstones](watch-without-tombstones.md); [Collections in pages](collections-in-pages.md); [Scripts](scripts.md); [Each kind of command, beside Valkey](commands-beside-valkey.md) |
 | The coordinator | [One key elects it and fences it](one-head-key.md); [Keeping etcd small](keeping-etcd-small.md); [The status comes from snapshots](watching-from-snapshots.md); [Who is down](who-is-down.md); [Keeping the third machine](keeping-the-third-machine.md); [A witness proves a death](a-witness-proves-a-death.md); [Reads outlast a silent member](reads-outlast-a-silent-member.md); [Sitting out silences](sitting-out-silences.md); [One failure detector, which also sees limping](one-failure-detector.md); [Slowness is first a lack of capacity](slowness-is-a-lack-of-capacity.md); [A zone that loses packets](a-zone-that-loses-packets.md); [Balancing without oscillation](balancing.md); [Placing slots on servers](placing-slots-on-servers.md); [Balancing by work](balancing-by-work.md); [A balancer that rests](a-balancer-that-rests.md); [Hot keys](hot-keys.md); [Why auctions were late](why-auctions-were-late.md); [Few copies at a time](few-copies-at-a-time.md); [Operations are goals](goals.md); [Why growing was not invisible](growing-and-draining.md); [Leaving is an early repair](leaving-is-an-early-repair.md); [A server leaves only when no tablet needs it](leaving-with-no-copy-needed.md); [Failing over thousands of tablets](thousands-of-tablets.md); [What scale broke](what-scale-broke.md); [Writes beside a full third machine](writes-beside-a-full-third-machine.md); [A hub beside a broken link](a-hub-beside-a-broken-link.md) |
