@@ -177,8 +177,8 @@ Action Define(CLI::App& app) {
   flags->AddTo(app);
   flags->comparison.AddTo(app);
   app.footer(
-      "A server runs its program and reads its settings anew, so this also upgrades it. With a\n"
-      "--data-dir it copies only the writes that it missed. A zone's servers restart together.\n"
+      "A server runs its program and reads its settings anew, so this also upgrades it. It keeps\n"
+      "its memory, and copies only the writes that it missed. A zone's servers restart together.\n"
       "A server whose tablets are being repaired is passed over until they have three copies.\n\n"
       "Examples:\n  gimbal restart s3\n  gimbal restart zone-a zone-b zone-c");
   return [flags] { return Run(*flags); };
