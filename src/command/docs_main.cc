@@ -38,7 +38,14 @@ All the keys of a command must be in one slot, so give them the same `{hash tag}
 Every write to a key, by any command, gives it a higher *version* than it ever had, from 1 to 2^53. `GETV` returns it.
 `SETV` and `DELV` with `IFVERSION n` write only if the key still has version `n`, which never holds for an absent key.
 
-`ONCE` makes a write safe to send again. Put it before any write, as in `ONCE 7 1@1800000000000 0 INCR visits`, or before `TRANSACT` for a whole transaction. `SETV` and `DELV` also take it as an option.
+`ONCE` makes a write safe to send again. Put it before any write, or before `TRANSACT` for a whole transaction. `SETV` and `DELV` also take it as an option. Both of these requests get the answer 1:
+
+```sh
+born=$(date +%s%3N)
+redis-cli -p 7430 once 7 1@$born 0 incr clicks
+redis-cli -p 7430 once 7 1@$born 0 incr clicks
+```
+
 In `ONCE client seq@born since`, the first two arguments are the request's *name*, and every repeat must have all three the same:
 
 | argument | what to give |
@@ -92,8 +99,8 @@ HyperLogLogs have Redis's encoding, so `GET` and `SET` carry one between the two
 Gimbal runs Lua 5.1 scripts as Redis 7.0 does. This one counts visits in a window of a minute:
 
 ```sh
-redis-cli -c -p 7000 eval "local n = redis.call('incr', KEYS[1])
-                           if n == 1 then redis.call('expire', KEYS[1], 60) end return n" 1 visits:42
+redis-cli -p 7430 eval "local n = redis.call('incr', KEYS[1])
+                        if n == 1 then redis.call('expire', KEYS[1], 60) end return n" 1 visits:42
 ```
 
 A script is atomic and linearizable, like any command, and `ONCE` before it makes it safe to send again. Backups receive what it wrote, and not the script, so it may use `TIME` and `math.random`.

@@ -1,4 +1,4 @@
-"""The commands of the README and the tutorial, run as they stand but for their folder and ports."""
+"""The examples of the README and the manual, run as they stand but for their folder and ports."""
 
 import os
 import re
@@ -58,7 +58,7 @@ def test_the_readme_starts_a_cluster_that_stock_clients_use(follow):
                      + commands_in("docs/commands.md"))
     assert "Healthy." in printed
     assert printed.splitlines().count("hello") == 2
-    assert printed.endswith("['ann', 'bo', None]\n1\n")
+    assert printed.endswith("['ann', 'bo', None]\n1\n1\n1\n")
 
 
 def test_the_tutorial_does_what_it_says(follow):
