@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "client/login.h"
@@ -42,7 +43,7 @@ void GatewayConnection::Send(Command command) {
   command.began = now;
   command.first_gateway = gateway_;
   unfinished_ += command.done.size();
-  if (is_connected_) {
+  if (is_connected_ && !awaited_before_leaving_) {
     if (commands_.empty() && greetings_awaited_ == 0) silence_.Set(now + settings_.patience);
     Queue(command.encoded);
   }
@@ -69,6 +70,7 @@ void GatewayConnection::Connect() {
   stream_->Open(
       {.host = gateway.host, .port = gateway.port, .tls_ca_file = options_.login.tls_ca_file});
   is_connected_ = true;
+  connected_at_ = environment_.now();
   silence_.Set(environment_.now() + settings_.patience);
 
   std::vector<std::vector<std::string>> greetings;
@@ -85,9 +87,10 @@ void GatewayConnection::TurnAway(Journey::Detour detour, std::string_view why) {
   const std::string refusal = refusal_.empty() ? stream_->error() : std::exchange(refusal_, {});
   trouble_ = fmt::format("{}: {}", settings_.gateways[gateway_].ToString(),
                          refusal.empty() ? why : refusal);
-  if (stream_->has_sent()) {
-    for (Command& command : commands_) command.may_repeat = command.kind == Kind::kWrite;
-    counters_.retries += unfinished_;
+  const size_t sent = std::exchange(awaited_before_leaving_, {}).value_or(commands_.size());
+  for (Command& command : commands_ | std::views::take(stream_->has_sent() ? sent : 0)) {
+    command.may_repeat = command.kind == Kind::kWrite;
+    counters_.retries += command.done.size();
   }
   for (Command& command : commands_) {
     if (command.detour == Journey::kNone) command.detour = detour;
@@ -157,9 +160,16 @@ bool GatewayConnection::OnReply(const RespValue& reply) {
     return true;
   }
   if (commands_.empty() || !Answer(commands_.front(), reply)) return false;
+  // The time that it has waited for an earlier gateway is no fault of this one.
+  const Duration took = environment_.now() - std::max(commands_.front().began, connected_at_);
   unfinished_ -= commands_.front().done.size();
   commands_.pop_front();
-  return true;
+  if (awaited_before_leaving_) {
+    --*awaited_before_leaving_;
+  } else if (settings_.leave_after > 0ns && took > settings_.leave_after) {
+    awaited_before_leaving_ = commands_.size();
+  }
+  return awaited_before_leaving_ != 0;
 }
 
 bool GatewayConnection::Answer(const Command& command, const RespValue& reply) {

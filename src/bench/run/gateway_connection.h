@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -25,6 +26,8 @@ class GatewayConnection final : private client::Stream::Listener,
     Duration patience;
     // Sent after the login, and before any command.
     std::vector<std::string> greeting;
+    // See PlainClients.
+    Duration leave_after{};
   };
 
   enum class Kind : uint8_t { kRead, kWrite, kAuction };
@@ -63,7 +66,7 @@ class GatewayConnection final : private client::Stream::Listener,
   void Connect();
   void TurnAway(Journey::Detour detour, std::string_view why);
   void FailOverdueCommands();
-  // These return false if the reply does not fit what was asked.
+  // These return false if the connection is to end, as when the reply does not fit what was asked.
   bool OnReply(const RespValue& reply);
   bool Answer(const Command& command, const RespValue& reply);
 
@@ -77,6 +80,10 @@ class GatewayConnection final : private client::Stream::Listener,
 
   size_t gateway_ = 0;
   bool is_connected_ = false;
+  Instant connected_at_;
+  // Set while it leaves a slow gateway: how many of `commands_` that has yet to answer. The others
+  // are kept for the next.
+  std::optional<size_t> awaited_before_leaving_;
   bool has_been_greeted_ = false;
   size_t failures_in_a_row_ = 0;
   std::string trouble_ = "no answer";

@@ -33,12 +33,14 @@ PlainCaller::PlainCaller(client::Environment& environment, client::Options optio
                          const PlainClients& plain, size_t first)
     : options_(std::move(options)),
       reads_(environment, options_,
-             {InOrderFrom(first, plain.gateways), plain.patience, GreetingForReads(plain)},
+             {InOrderFrom(first, plain.gateways), plain.patience, GreetingForReads(plain),
+              plain.leave_after},
              counters_),
       writes_(environment, options_,
               {InOrderFrom(first, plain.gateways),
                std::max(plain.patience, plain.write_patience),
-               {"PING"}},
+               {"PING"},
+               plain.leave_after},
               counters_) {}
 
 std::optional<std::string> PlainCaller::WhyUnready() const {

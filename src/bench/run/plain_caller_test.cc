@@ -20,8 +20,10 @@ using testing::Not;
 class PlainCallerTest : public testing::Test {
  protected:
   void Start(client::Options options = {.timeout = 1h}, Duration patience = 1h) {
-    PlainClients plain{
-        .patience = patience, .write_patience = write_patience_, .read_deadline = read_deadline_};
+    PlainClients plain{.patience = patience,
+                       .write_patience = write_patience_,
+                       .read_deadline = read_deadline_,
+                       .leave_after = leave_after_};
     for (const FakeShard& each : gateways_) plain.gateways.push_back({"127.0.0.1", each.port()});
     caller_.emplace(reactor_, options, plain, 0);
   }
@@ -58,6 +60,7 @@ class PlainCallerTest : public testing::Test {
 
   Duration write_patience_{};
   Duration read_deadline_{};
+  Duration leave_after_{};
   std::array<FakeShard, 2> gateways_;
   client::Reactor reactor_;
   std::optional<PlainCaller> caller_;
@@ -130,6 +133,21 @@ TEST_F(PlainCallerTest, ItLeavesASilentGateway) {
   Submit(Verb::kGet, "a");
   AwaitResults(1);
   EXPECT_THAT(results_, ElementsAre("1"));
+}
+
+TEST_F(PlainCallerTest, ItLeavesASlowGatewayOnceThatHasAnsweredAll) {
+  leave_after_ = 1ns;
+  Start();
+  gateways_[0].usual = "+first\r\n";
+  gateways_[1].usual = "+second\r\n";
+  Submit(Verb::kSet, "a");
+  Submit(Verb::kSet, "b");
+  AwaitResults(1);
+  Submit(Verb::kSet, "c");
+  AwaitResults(3);
+  EXPECT_THAT(results_, ElementsAre("first", "first", "second"));
+  EXPECT_THAT(gateways_[0].received, ElementsAre("SET a v", "SET b v"));
+  EXPECT_THAT(gateways_[1].received, ElementsAre("SET c v"));
 }
 
 TEST_F(PlainCallerTest, AWriteThatNoGatewayAnswersIsUncertain) {

@@ -37,6 +37,11 @@ struct PlainClients {
   Duration write_patience = 2s;
   // If not 0, gateways are asked to answer each read by then, with errors for the late keys.
   Duration read_deadline{};
+  // If not 0, a connection whose answer takes longer awaits the rest, and goes to the next gateway.
+  // A weak machine's gateway then sheds its clients. It is off because few libraries do that
+  // unaided; turn it on to stand for a load balancer that goes by latency. See
+  // journal/where-the-time-goes-at-full-size.md.
+  Duration leave_after{};
 };
 
 struct Plan {

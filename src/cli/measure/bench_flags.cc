@@ -61,6 +61,9 @@ void BenchPlanFlags::DefineClient(CLI::App& app) {
              "A plain client's reads turn to the next gateway after this much silence, and its "
              "writes after at least 2 s; a bidder's is 0.02",
              0.001);
+  AddSeconds(app, "--leave-after", plain_.leave_after,
+             "A plain client goes to the next gateway once an answer has taken this long, and "
+             "repeats nothing; 0 is never");
   AddSeconds(app, "--read-deadline", plain_.read_deadline,
              "A plain client has the gateway give up its reads after this long; 0 is never");
   AddSeconds(app, "--timeout", plan_.client.timeout, "A request fails after this long", 0.001);
