@@ -152,3 +152,14 @@ The machines mostly waited, and for the few that were robbed. **Failures go by t
 
 **Wrong guesses.** We expected the rate to bind, as it did among sixty; 90 servers have a third to spare at 13.5 M. The replays without the balancer were meant to isolate its cost, but the hosts changed more between two steps than it did.
 In the rehearsal a load took 27.5, 20.5 and 24.9 s with 3, 8 and 20 threads for each loader, once each, so it has 8. The run cost 313 core-hours.
+
+## 0.4.0
+
+**The questions.** Since that run, a robbed machine is found limping under load, the balancer leaves a large load alone, a last copy is sent once, a restart keeps its memory, and a gateway has a door. None has run on many machines.
+
+1. Do the move, the drain and the repair end within 290, 140 and 92 s? Does a restart of 25 GB copy nothing?
+2. In how many seconds does a tablet lack a copy before any fault, and how many of those do the hosts force?
+3. Are 13.5 M keys a second served for a minute with no failure? If not, do failures end once clients leave slow gateways?
+4. In an overload of the CPUs, and of the links at five times their capacity, is 80% served, is nothing copied, and is service normal within 10 s?
+
+Fifteen servers of the same size go first. They show whether shared memory gets huge pages on these machines, whether the rule for robbed machines ejects servers during a load, and which cap on the links leaves the generators five times the capacity.

@@ -1,9 +1,11 @@
 """`gimbal check`, beside the bidders."""
 
 import json
+import shutil
 import signal
 import subprocess
 from collections.abc import Iterable, Sequence
+from pathlib import Path
 
 from ..rig.generator import GENERATOR
 from .machine import Machine
@@ -37,3 +39,9 @@ class History:
         broken = json.loads(judged.stdout or "{}").get("violations", {judged.stderr: 1})
         return "passed" if judged.returncode == 0 else "FAILED: " + ", ".join(
             f"{name} {count}" for name, count in broken.items() if count)
+
+    def keep_in(self, folder: Path) -> None:
+        """After judge(), so that it can be judged again."""
+        folder.mkdir()
+        for path in (self._path, self._path.with_name("outages.json")):
+            shutil.copy(path, folder)

@@ -4,6 +4,7 @@ import contextlib
 import math
 import os
 import subprocess
+from collections.abc import Sequence
 
 from ..bad_day.machine import Machine
 from ..rig.generator import GENERATOR
@@ -20,7 +21,7 @@ class Bidders:
     """They send from now until finish(), and record from the Unix second `origin`."""
 
     def __init__(self, machine: Machine, settings: Settings, rate: float, origin: int,
-                 reads_back: bool) -> None:
+                 flags: Sequence[object]) -> None:
         self._machine, plan = machine, machine.plan
         kind, count = plan.kind_of(machine.index), math.ceil(plan.bidders / plan.clients)
         self._recording = machine.scratch / "generator.run"
@@ -32,7 +33,7 @@ class Bidders:
             *plan.record_flags, "--zipf", plan.zipf, "--rate", rate / plan.clients,
             "--threads", min(settings.generator_threads, count), "--maps", count,
             "--connections", count, "--driven", "--start-at", origin, "--window", 1,
-            "--remember", REMEMBERED_KEYS, *["--read-back"] * reads_back,
+            "--remember", REMEMBERED_KEYS, *flags,
             "--save", self._recording, *settings.bench_flags.split(), stdin=subprocess.PIPE)
 
     def set_rate(self, rate: float) -> None:

@@ -9,7 +9,6 @@ from collections.abc import Callable, Iterable, Sequence
 from harness import COPIES, SLOTS
 
 from ..bad_day.events import start_again
-from ..bad_day.history import History
 from ..bad_day.machine import holds_by
 from ..bad_day.plan import Server
 from ..rig.api import finish_command
@@ -211,15 +210,11 @@ class Operations:
 
 def operate(run: Run) -> None:
     """At --rate, with a history that is judged afterwards."""
-    history = History(run.machine, []) if run.machine.is_control else None
     operations = Operations(run)
     steps = {"rest": operations.rest, "catch-up": operations.catch_up, "move": operations.move,
              "drain": operations.drain, "crashes": operations.crashes,
              "return": operations.bring_back, "restarts": operations.restarts,
              "settle": operations.settle}
-    run.under_traffic([(name, run.plan.rate, steps[name]) for name in run.settings.operations],
-                      reads_back=True)
-    if history:
-        verdict = history.judge(operations.outages())
-        run.is_sound &= verdict == "passed"
-        run.record({"name": "history", "verdict": verdict}, f"gimbal check {verdict}")
+    with run.recording_a_history(operations.outages):
+        run.under_traffic([(name, run.plan.rate, steps[name]) for name in run.settings.operations],
+                          reads_back=True)

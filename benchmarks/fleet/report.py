@@ -5,12 +5,13 @@ import itertools
 import math
 import statistics
 
-from ..rig.recording import Tally
+from ..rig.recording import FAILED, Tally
 from ..rig.table import show
 
 THREADS = ("gateway", "shard", "server", "generator", "sweep", "coordinator")
-CONDITION = ("members changed", "owners changed", "seconds short of a copy", "seconds balancing",
-             "seconds limping", "seconds down")
+CONDITION = ("members changed", "owners changed", "seconds short of a copy",
+             "tablet-seconds short", "tablet-seconds", "seconds balancing", "seconds limping",
+             "seconds down")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -100,6 +101,8 @@ def account(period: Period, parts: list[dict], clients: int) -> dict:
         "name": period.name, "at": period.start, "seconds": len(seconds),
         "offered M/s": period.rate / 1e6,
         "served M/s": (whole.count() - whole.failed) / len(seconds) / 1e6, "failed": whole.failed,
+        "whole auctions K/s":
+            (whole.count("auctions") - whole.buckets["auctions"][FAILED]) / len(seconds) / 1e3,
         "auction ms": ms("auctions"), "write ms": ms("writes"), "lag ms": ms("send_lag"),
         "last failure s":
             max((at for at, each in enumerate(seconds, 1) if each.failed), default=0),

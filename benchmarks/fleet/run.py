@@ -1,14 +1,17 @@
 """What every stage works with."""
 
+import contextlib
 import json
 import math
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
 from ..bad_day.gimbal_system import Gimbal
+from ..bad_day.history import History
 from ..bad_day.machine import Machine, sleep_until
+from ..bad_day.plan import Server
 from . import profiler, report
 from .balancer import Balancer
 from .bidders import Bidders
@@ -104,12 +107,27 @@ class Run:
 
         return self._gather(periods, conclude, took=took, **{"is done": is_done})
 
-    def under_traffic(self, steps: Sequence[Step], reads_back: bool = False) -> list[dict]:
-        """Plays them without a break. Returns for each if it was `borne`, and `balanced`."""
+    @contextlib.contextmanager
+    def recording_a_history(
+            self, outages: Callable[[], Iterable[tuple[Server, float, float]]] = list
+    ) -> Iterator[None]:
+        """It is judged after the block, and kept with the results if it fails."""
+        history = History(self.machine, []) if self.machine.is_control else None
+        yield
+        if history:
+            verdict = history.judge(outages())
+            self.is_sound &= verdict == "passed"
+            self.record({"name": "history", "verdict": verdict}, f"gimbal check {verdict}")
+            if verdict != "passed":
+                history.keep_in(self._results.with_name(f"failed-check-{time.time():.0f}"))
+
+    def under_traffic(self, steps: Sequence[Step], reads_back: bool = False,
+                      flags: Sequence[object] = ()) -> list[dict]:
+        """Plays them without a break. Returns for each if it was `borne`, and `share served`."""
         machine = self.machine
         start = self.meeting.next_second() + WARM_UP_SECONDS
-        bidders = (Bidders(machine, self.settings, steps[0][1], start, reads_back)
-                   if machine.is_client else None)
+        bidders = (Bidders(machine, self.settings, steps[0][1], start,
+                           [*flags, *["--read-back"] * reads_back]) if machine.is_client else None)
         periods = []
         for name, rate, what in steps:
             sleep_until(start)
@@ -149,7 +167,7 @@ class Run:
             self.record({"name": "checks", **checks, "notes": notes, "examples": examples},
                         "\n  ".join([f"answers: {report.line(checks)}", *notes, *examples[:3]]))
         return [{"borne": report.is_borne(row, self.settings.p99_ms),
-                 "balanced": row["seconds balancing"] > 0} for row in rows]
+                 "share served": row["served M/s"] / row["offered M/s"]} for row in rows]
 
 
 def _notes(parts: list[dict]) -> list[str]:

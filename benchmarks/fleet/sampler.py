@@ -110,8 +110,10 @@ class Sampler:
             self._changes["owners changed"] += now[0] != before[0]
             self._changes["members changed"] += len(set(now) - set(before))
         self._members = members
-        self._changes["seconds short of a copy"] += any(
-            each["state"] not in ("ok", "moving") for each in status["tablets"])
+        short = sum(each["state"] not in ("ok", "moving") for each in status["tablets"])
+        self._changes["seconds short of a copy"] += short > 0
+        self._changes["tablet-seconds short"] += short
+        self._changes["tablet-seconds"] += len(status["tablets"])
         self._changes["seconds balancing"] += any(
             each["cause"] == "balancer" for each in status["operations"])
         self._changes["seconds limping"] += sum(each["limping"] for each in status["servers"])

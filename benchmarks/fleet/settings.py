@@ -24,6 +24,8 @@ class Settings:
     rates: list[int]
     step_seconds: int
     hold_seconds: int
+    hold_rate: int
+    leave_after: float
     p99_ms: float
     overload: float
     limits: dict[str, int]
@@ -43,8 +45,13 @@ class Settings:
             default="1.35M,2.7M,5.4M,8.1M,10.8M,13.5M", help="of the climb, in keys a second")
         add("--step-seconds", type=int, default=6, help="of each of those")
         add("--hold-seconds", type=int, default=60, help="of the hold, and of the overload")
+        add("--hold-rate", type=size, default=0,
+            help="of the hold, and what the overload multiplies; 0 is the highest that was borne")
+        add("--leave-after", type=float, default=0.6, metavar="SECONDS",
+            help="a hold that is not borne is played again, with clients that leave a gateway "
+                 "once an answer has taken this long")
         add("--p99-ms", type=float, default=250, help="of auctions, at a rate that is borne")
-        add("--overload", type=float, default=5, help="times the highest rate that was borne")
+        add("--overload", type=float, default=5, help="times the rate of the hold")
         add("--limits", type=_limits, default=LIMITS, metavar="NAME=SECONDS,...",
             help="the most that each may take")
         add("--operations", nargs="+", choices=[*OPERATIONS, "catch-up"], default=OPERATIONS,

@@ -1,6 +1,7 @@
 """The stages of a run. Every machine runs each, and does the part that is its own."""
 
 import contextlib
+import math
 import time
 from collections.abc import Callable
 
@@ -14,6 +15,7 @@ CALM_SECONDS = 5
 RECOVERY_SECONDS = 10
 # Of the capacity, before and after an overload.
 USUAL_LOAD = 0.7
+SHARE_SERVED_MIN = 0.9
 
 
 def start(run: Run) -> None:
@@ -28,42 +30,39 @@ def _has_time_for(run: Run, name: str, seconds: int) -> bool:
     return has_time
 
 
-def _bears(run: Run, name: str, rate: float, seconds: int, reads_back: bool = False) -> bool:
-    """A rate that is not borne while the balancer is at work is played again without it."""
-    if not _has_time_for(run, name, seconds):
-        return False
-    [outcome] = run.under_traffic([(name, rate, seconds)], reads_back)
-    if outcome["balanced"] and not outcome["borne"] and _has_time_for(run, name, seconds):
-        run.balancer.set(False, "it was at work while that rate was not borne")
-        [outcome] = run.under_traffic([(f"{name} with no balancer", rate, seconds)], reads_back)
-        run.balancer.set(True, "that rate has been played again")
-    return outcome["borne"]
-
-
 def climb(run: Run) -> None:
-    """Raises the rate until two steps in a row are not borne. One stall of a host fails a step."""
-    misses = 0
+    """Raises the rate until two steps in a row fall well short. One stall of a host spoils one."""
+    misses, seconds = 0, run.settings.step_seconds
     for rate in run.settings.rates:
-        if _bears(run, "step", rate, run.settings.step_seconds):
-            run.capacity, misses = rate, 0
-        elif (misses := misses + 1) == 2:
+        if misses == 2 or not _has_time_for(run, "step", seconds):
             return
+        [outcome] = run.under_traffic([("step", rate, seconds)])
+        misses = misses + 1 if outcome["share served"] < SHARE_SERVED_MIN else 0
+        if outcome["borne"]:
+            run.capacity = rate
 
 
 def hold(run: Run) -> None:
-    """Stays at the highest rate that was borne."""
-    if run.capacity:
-        _bears(run, "hold", run.capacity, run.settings.hold_seconds, reads_back=True)
+    """If it is not borne, a second one shows whether that was down to a few slow gateways."""
+    rate, seconds = run.settings.hold_rate or run.capacity, run.settings.hold_seconds
+    if not rate or not _has_time_for(run, "hold", seconds):
+        return
+    [outcome] = run.under_traffic([("hold", rate, seconds)], reads_back=True)
+    if not outcome["borne"] and _has_time_for(run, "second hold", seconds):
+        run.under_traffic([("hold, leaving slow gateways", rate, seconds)],
+                          flags=["--leave-after", run.settings.leave_after])
 
 
 def overload(run: Run) -> None:
-    """Offers several times that, and then shows how soon service is normal again."""
-    usual = USUAL_LOAD * run.capacity
+    """Offers several times the hold's rate, and then shows how soon service is normal again."""
+    rate = run.settings.hold_rate or run.capacity
+    usual = USUAL_LOAD * rate
     steps = [("before", usual, CALM_SECONDS),
-             ("overload", run.settings.overload * run.capacity, run.settings.hold_seconds),
+             ("overload", run.settings.overload * rate, run.settings.hold_seconds),
              ("recovery", usual, RECOVERY_SECONDS), ("after", usual, CALM_SECONDS)]
     if usual and _has_time_for(run, "overload", sum(seconds for _, _, seconds in steps)):
-        run.under_traffic(steps)
+        with run.recording_a_history():
+            run.under_traffic(steps)
 
 
 def stop(run: Run) -> None:
@@ -75,11 +74,14 @@ STAGES: dict[str, Callable[[Run], None]] = {stage.__name__: stage for stage in (
 
 
 def play(run: Run, names: list[str]) -> None:
-    """No stage takes the time of an overload or a verify that comes after it."""
+    """No stage takes the time of an overload or a verify that comes after it.
+
+    One may overrun, as in reading back, and the verify then still has all of its time.
+    """
     limits = run.settings.limits
     for at, name in enumerate(names):
         set_aside = sum(limits[each] for each in ("overload", "verify") if each in names[at + 1:])
-        end = run.began + limits["all"] - set_aside
+        end = math.inf if name == "verify" else run.began + limits["all"] - set_aside
         run.deadline = run.meeting.gather(
             None, lambda _: min(time.time() + limits.get(name, limits["all"]), end))
         STAGES[name](run)
