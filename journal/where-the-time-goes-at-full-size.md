@@ -19,17 +19,17 @@ python3 -m benchmarks.fleet --index $I --hosts c,b1,b2,s1,s2,s3,s4,s5,s6,x --cli
 | `start`, `streams` | Forms the cluster, and times bare TCP streams between its machines. Each operation's limit is counted from those. |
 | `load` | Writes every record. It says when half of the machines had loaded theirs, 90% and the last. |
 | `operate` | At `--rate`, each of `--operations` when the last has ended: `rest`, `move`, `drain`, two `crashes` in one team, those servers' `return`, some `restarts`, and time for the balancer to `settle`; if named, also a paused server's `catch-up`. A copy gets its limit, and when half of its fillers had ended, 90% and the last. `gimbal check` judges a history of it all. |
-| `climb` | Each of `--rates` in turn, until two in a row are not borne. A rate is borne if no request fails, and the auctions' p99 is within `--p99-ms`. |
-| `hold` | A minute at the highest rate that was borne, after which the written keys are read back. |
-| `overload` | A minute at five times that, between stretches at 70% of it. |
+| `climb` | Each of `--rates` in turn, until two in a row serve under 90% of theirs. A rate is borne if no request fails, and the auctions' p99 is within `--p99-ms`. |
+| `hold` | A minute at `--hold-rate`, or else the highest rate that was borne, after which the written keys are read back. If it is not borne, a second minute has clients that leave a gateway once an answer has taken 0.6 s. |
+| `overload` | A minute at five times that, between stretches at 70% of it. It has a history too. |
 | `verify`, `stop` | Reads every record, and ends the processes. Leave `stop` out to run more stages later, with `--rate` as the rate that was borne. |
 
 The 4,000 clients are plain ones, spread over all gateways, with Zipf 0.8. Each pipelines an auction's five writes, unless given `--writes-together 1`.
 A period's first line has its failures, the median and p99 of auctions and of writes, and what the coordinator changed. The next two have what a server's machine and a clients' machine used in a second,
 as the median machine's figure and the highest: cores by kind of thread, stolen cores, packets and bytes. The command fails if an answer, a record or the history was wrong, or a record was not read.
 
-- **Time.** `--limits all=1200,move=200` bounds the run, its stages and its operations, in seconds. What runs out of time is reported as such, and the run goes on, unless it is the load. The time for `overload` and `verify` is set aside.
-- **The balancer is on.** If it is still copying after half of the time for a load or an operation, it is off for the rest of that. A rate that is not borne while it is at work is played again without it. The results say so each time.
+- **Time.** `--limits all=1200,move=200` bounds the run, its stages and its operations, in seconds. What runs out of time is reported as such, and the run goes on, unless it is the load. The time for `overload` and `verify` is set aside, and `verify` is never cut short.
+- **The balancer is on.** If it is still copying after half of the time for a load or an operation, it is off for the rest of that. The results say so each time.
 - **Samples.** `fleet.jsonl` has each machine's use in each period, and every machine saves its samples of each second in its `--results`. With `--profile-every N`, every Nth server's also saves short profiles by `perf`.
 
 ## 0.3.0 (aa31933d)
@@ -163,3 +163,52 @@ In the rehearsal a load took 27.5, 20.5 and 24.9 s with 3, 8 and 20 threads for 
 4. In an overload of the CPUs, and of the links at five times their capacity, is 80% served, is nothing copied, and is service normal within 10 s?
 
 Fifteen servers of the same size go first. They show whether shared memory gets huge pages on these machines, whether the rule for robbed machines ejects servers during a load, and which cap on the links leaves the generators five times the capacity.
+
+### Would the mends cure that run?
+
+We read its samples again first. **They cure neither the lacking copy nor most of the failures at 13.5 M.**
+
+**The lacking copy is the price of another promise:** a much slower server loses its tablets within about 5 s, and until it is back its stand-ins have only the new writes.
+The 19 verdicts before any fault were of 15 servers, and none was false: their round trips were 5 to 26 times the others'. In every one of those 204 s, some server had lost 40% of its CPU time over the last 5.
+
+| replayed over those verdicts | seconds of 204 in which a tablet lacks a copy |
+|---|---|
+| as it ran; the median spell was 29 s | 203 |
+| every server is back after 15 s, the least that the rule allows | 156 |
+| after 5 s, whether or not it is well | 76 |
+| the goal | 20 |
+
+Copying at once is no better, since a server's data takes about 30 s to copy. Finding robbed machines sooner can only add seconds.
+What would do is a slow member that goes on following the log while nobody waits for it. That changes the protocol, and was not begun.
+
+**At 13.5 M the failures were in a few gateways, and a verdict leaves a gateway its clients.** Gap 1 above was the wrong guess for those two steps: it holds for the failures at 5.4 and 10.8 M, which all 90 gateways saw.
+At 13.5 M six gateways had all of the 26,224 requests that were given up. One was of a server that had been ejected, and the first was hardly robbed.
+
+| at 13.5 M | requests given up | stolen cores | cores: gateway's two threads; tunnel's two | MB out a second | packets repeated a second |
+|---|---|---|---|---|---|
+| the median server | 0 | 0.4 | 0.9; 1.6 | 82 | 3 |
+| one with a slow processor | 13,818 | 1.1 | 1.5; 2.0 | 47 | 130 |
+| a robbed one | 9,282 | 2.9 | 1.3; 0.9 | 53 | 91 |
+| an ejected one | 1,697 | 4.0 | 1.1; 0.6 | 34 | 99 |
+
+The generator's clients leave only a gateway that is silent, and these never were. So it now has `--leave-after`, to measure what is left once clients leave a slow one. The goal is still judged without it.
+
+### Fifteen servers first
+
+One run, with 420 M records, 20 GB a server, and 668 clients. It cost 30 core-hours. No answer was wrong, and every record was right.
+
+- **Shared memory got huge pages**, for 99.9% of one server's 20 GB. The load took 223 s and had no verdict; the balancer copied nothing.
+- **No request failed** in a move of 5 GB (27 s), a drain (25 s), two crashes (33 s; limit 17) or three restarts (5.0, 3.8 and 5.3 s).
+- **2.25 M keys a second had no failure** for 6 s, which is the goal's rate for each server. At 3 M, 6% failed, and 96% of those at two gateways. One was of an ejected server, whose tunnel carried a third of the median's bytes.
+  Leaving slow gateways gained little there (5.7%): the cluster served 3.2 M at most, so the others had no room.
+- **Copies starved the requests on links that had shrunk.** Every server's link was capped at 200 Mbit/s, a tenth of what it had carried, just as a limper's data began to be copied.
+  For all of 80 s the links of four donors and five fillers were about 90% full, 39 to 74% of the requests failed outside the overload, and `gimbal check` found 697 requests with no answer within 2 s. Its other promises held.
+
+The model in `link_pace_test.cc` shows a likely cause. A connection allows itself the delay of one burst and one packet at its own pace, and this tunnel's packets have 60 KB. The more connections share a link, the slower each is, and the longer the queue that it takes for none.
+
+| mean queue in ms, 20 to 30 s after a link fell to 25 MB/s, half of which requests take | 2 connections | 6 | 12 |
+|---|---|---|---|
+| packets of 1,448 bytes | 4.5 | 5.1 | 7.1 |
+| packets of 60 KB | 12 | 194 | 243 |
+
+So Ethernet should meet this only on links some forty times slower. That was not tried, and the pace was not changed.
