@@ -259,7 +259,8 @@ void Connection::TurnAway() {
   services_.strangers.Remove(stranger_);
   broken_ = true;
   session_->Close();
-  std::string().swap(stream_.Output());
+  // The same poll may fill this room with other replies, before the connection is destroyed.
+  stream_.DropOutput();
   AskForTurn();
 }
 

@@ -91,5 +91,23 @@ TEST(Stream, ItHasFinishedOnlyOnceTheKernelHasSentAll) {
   EXPECT_TRUE(stream.FinishSending());
 }
 
+TEST(Stream, DroppingItsOutputAlsoFreesWhatTheSocketHasNotTaken) {
+  struct : Watcher {
+    void OnReady(Readiness /*ready*/) override {}
+  } watcher;
+  Connected pair;
+  EventLoop loop;
+  Stream stream(loop, std::move(pair.server), nullptr, watcher);
+  const size_t idle_bytes = stream.MemoryBytes();
+  while (!stream.Blocked()) {
+    stream.Output().assign(65536, 'x');
+    ASSERT_TRUE(stream.Flush());
+  }
+  stream.Output().assign(65536, 'y');
+  stream.DropOutput();
+  EXPECT_EQ(stream.MemoryBytes(), idle_bytes);
+  EXPECT_EQ(stream.Unsent(), 0);
+}
+
 }  // namespace
 }  // namespace gimbal

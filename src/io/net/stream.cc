@@ -149,6 +149,11 @@ void Stream::ReleaseSpareMemory() {
   }
 }
 
+void Stream::DropOutput() {
+  for (std::string* buffer : {&output_, &encrypted_, &sending_}) std::string().swap(*buffer);
+  sent_ = 0;
+}
+
 void Stream::SetReading(bool reading) {
   reading_ = reading;
   UpdateInterest();

@@ -92,6 +92,8 @@ class Stream {
   }
   // Gives back the capacity of the buffers that are empty or mostly so.
   void ReleaseSpareMemory();
+  // Frees all that is unsent, also of a reply that has partly gone. It must then be closed.
+  void DropOutput();
 
   Socket& socket() { return socket_; }
   // Null without.
