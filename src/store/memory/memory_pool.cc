@@ -124,9 +124,10 @@ size_t MemoryPool::ClientLimit() const { return AssuredClientBytes() + Room() / 
 void MemoryPool::TrimHeapIfOverBudget() const {
   if (!pager_ || mallctl == nullptr) return;
   // Where records leave room, as in a proxy, the heap is what is resident, so trimming helps early.
+  // There a crowd's buffers grow in one turn too, and each leaves its smaller self behind.
   const size_t margin = std::max(
       std::clamp(kTurnBytesMax, budget_ / kTrimMarginShareMin, budget_ / kTrimMarginShareMax),
-      std::min(kTurnBytesMax, (budget_ - std::min(budget_, Used())) / 4));
+      std::min(2 * kTurnBytesMax, (budget_ - std::min(budget_, Used())) / 2));
   if (ResidentBytes() + margin <= budget_ + budget_ / kResidentExcessShare) return;
   mallctl(kPurgeAllArenas, nullptr, nullptr, nullptr, 0);
 }
