@@ -37,6 +37,7 @@ def test_every_command_at_its_largest_harms_nobody_else(new_cluster):
     assert max(server.peak_resident_bytes() for server in cluster.servers) <= 1.1 * memory
 
 
+@pytest.mark.cpus(6)
 def test_every_command_at_its_largest_harms_nobody_else_at_a_gateway(new_cluster):
     memory = 512 * MIB
     cluster = new_cluster(servers=3, memory=str(memory), disks=False, gateways=True)

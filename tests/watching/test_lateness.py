@@ -43,9 +43,10 @@ def test_a_job_that_holds_reads_up_is_named_with_its_key(cluster):
     owner, big = cluster.tablet(5)["owner"], key_in(5)
     job, bidder = cluster.connect(owner), cluster.connect(owner)
     job.call("CLIENT", "SETNAME", "job")
-    for first in range(0, 50_000, 5000):
-        job.call("HSET", big, *(word for at in range(first, first + 5000) for word in (at, "v")))
-    # Otherwise those ten writes could share a report with the first late reads, and be named.
+    # Writes that are put off for their cost count as reads, so large ones could begin a spell.
+    for first in range(0, 50_000, 50):
+        job.call("HSET", big, *(word for at in range(first, first + 50) for word in (at, "v")))
+    # Otherwise a costly one could share a report with the first late reads, and be named.
     wait_until(lambda: not bidder.call("GET", key_in(6)) and total(cluster, "reads", owner) > 10,
                "a later report")
     # The stalls make sure that reads are late, however fast this machine runs the job.
