@@ -30,6 +30,8 @@ CONTROL_CPUS = 3
 PINNED_CPUS = 18
 # From a command to the day's start: for Python to start, and the clients to connect.
 LEAD_SECONDS = 3.5
+# More for each machine on a CPU beyond two, or a zone may be lost before its clients have begun.
+LEAD_SECONDS_PER_MACHINE = 0.7
 # Capacity is the highest rate at which requests keep this p99, and auctions their goal.
 P99_US_MAX = 3000
 LOAD_SHARE = 0.7
@@ -113,7 +115,8 @@ class Stage:
             raise SystemExit(f"{phase} failed; the logs are in {self._scratch}")
 
     def play(self, rate: float, *flags: object) -> Day:
-        at = time.time() + LEAD_SECONDS
+        crowding = max(0, len(self._hosts) / len(USABLE) - 2)
+        at = time.time() + LEAD_SECONDS + LEAD_SECONDS_PER_MACHINE * crowding
         with self._watch() as watch:
             self.run("play", "--at", at, "--rate", round(rate), *flags)
         return Day(self._results, f"play-{at:.0f}", watch)
