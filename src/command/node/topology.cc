@@ -8,14 +8,29 @@
 namespace gimbal {
 namespace {
 
-// The other shards' client ports, and then the ports for peers, which serve clients too.
-size_t CountReplicaPorts(const ServerInfo& server) { return size_t{2} * server.shards - 1; }
+constexpr size_t kReplicas = kCopies - 1;
 
-// Gives every primary one of its backups, and then a second. A server of one shard has a port for
-// only one primary, so this is a bipartite matching.
+// All servers must list the same replicas, or they would redirect each other's readers. Those of
+// 0.3 use any of a server's ports, and so do the simulator's, which name no version.
+bool MayKeepAddresses(const ClusterMap& map) {
+  return std::ranges::none_of(map.servers(), [&](const auto& entry) {
+    const std::string& version = entry.second.version;
+    return map.IsLive(entry.first) && (version.empty() || version.starts_with("0.3."));
+  });
+}
+
+// Gives every primary one of its backups, and then a second. A server has ports for only so many
+// primaries, so this is a bipartite matching.
 class ReplicaMatching {
  public:
-  explicit ReplicaMatching(const ClusterMap& map) : map_(map) {}
+  explicit ReplicaMatching(const ClusterMap& map)
+      : map_(map), keeps_addresses_(MayKeepAddresses(map)) {}
+
+  // The other shards' client ports, and then the ports for peers, which serve clients too.
+  size_t CountPorts(const ServerInfo& server) const {
+    const size_t all = size_t{2} * server.shards - 1;
+    return keeps_addresses_ ? std::min(all, kReplicas) : all;
+  }
 
   void AddTablet(const Tablet& tablet, ServerId primary) {
     std::vector<Candidate>& candidates = candidates_[primary];
@@ -29,11 +44,12 @@ class ReplicaMatching {
 
   // For each server, the primaries that it is a replica of.
   const std::map<ServerId, std::vector<ServerId>>& Match() {
+    if (keeps_addresses_ && candidates_.size() > kReplicas) ChooseAmongPrimaries();
     for (auto& [primary, candidates] : candidates_) {
       std::erase_if(candidates, [&](const Candidate& one) { return !map_.IsLive(one.server); });
       std::ranges::stable_sort(candidates, std::greater(), &Candidate::slots);
     }
-    for (size_t round = 1; round < kCopies; ++round) {
+    for (size_t round = 0; round < kReplicas; ++round) {
       for (const auto& [primary, candidates] : candidates_) {
         if (AddOne(primary)) full_.clear();
       }
@@ -47,6 +63,23 @@ class ReplicaMatching {
     size_t slots = 0;
   };
 
+  // The primaries have no more ports than they need, and can always fill them all with their
+  // successors in a ring. So the matching uses every one, whichever slots each server backs up.
+  void ChooseAmongPrimaries() {
+    for (auto at = candidates_.begin(); at != candidates_.end(); ++at) {
+      std::vector<Candidate>& candidates = at->second;
+      std::erase_if(candidates,
+                    [&](const Candidate& one) { return !candidates_.contains(one.server); });
+      auto next = at;
+      for (size_t i = 0; i < kReplicas; ++i) {
+        if (++next == candidates_.end()) next = candidates_.begin();
+        if (std::ranges::count(candidates, next->first, &Candidate::server) == 0) {
+          candidates.push_back({next->first});
+        }
+      }
+    }
+  }
+
   bool AddOne(ServerId primary) {
     for (const bool displaces : {false, true}) {
       for (const Candidate& candidate : candidates_.at(primary)) {
@@ -59,7 +92,7 @@ class ReplicaMatching {
   bool TakePort(ServerId server, ServerId primary, bool displaces) {
     std::vector<ServerId>& present = primaries_at_[server];
     if (std::ranges::count(present, primary) > 0) return false;
-    if (present.size() < CountReplicaPorts(*map_.FindServer(server))) {
+    if (present.size() < CountPorts(*map_.FindServer(server))) {
       present.push_back(primary);
       return true;
     }
@@ -70,6 +103,7 @@ class ReplicaMatching {
   }
 
   const ClusterMap& map_;
+  const bool keeps_addresses_;
   std::map<ServerId, std::vector<Candidate>> candidates_;
   std::map<ServerId, std::vector<ServerId>> primaries_at_;
   // Where no port could be freed since the matching last grew.
@@ -110,8 +144,9 @@ Topology::Topology(const ClusterMap& map, const ServerInfo& self) {
     for (const NodeId filler : tablet.filling) fills_from.emplace(filler.server, server.id);
   }
   for (const auto& [server, primaries] : matching.Match()) {
+    const ServerInfo& info = *map.FindServer(server);
     for (const ServerId primary : primaries) {
-      AddReplica(*map.FindServer(server), primary, fills_from.contains({server, primary}));
+      AddReplica(info, matching.CountPorts(info), primary, fills_from.contains({server, primary}));
     }
   }
 }
@@ -119,8 +154,9 @@ Topology::Topology(const ClusterMap& map, const ServerInfo& self) {
 // The search for a port starts from the primary's id, so that the replica mostly keeps its address,
 // and its clients their connections, as others come and go. A port for peers comes last, because
 // one thread serves all its connections.
-void Topology::AddReplica(const ServerInfo& server, ServerId primary, bool is_filling) {
-  const size_t client_ports = server.shards - 1;
+void Topology::AddReplica(const ServerInfo& server, size_t ports, ServerId primary,
+                          bool is_filling) {
+  const size_t client_ports = std::min<size_t>(server.shards - 1, ports);
   for (size_t i = 0;; ++i) {
     const auto offset = static_cast<PortOffset>(
         1 + (i < client_ports ? (static_cast<uint32_t>(primary) + i) % client_ports : i));

@@ -1,8 +1,11 @@
 #pragma once
 
 // The cluster as stock clients see it, which is in the shape of a Redis cluster. A server is one
-// primary, at its first port. Each of its other ports can stand for a replica of one other primary,
+// primary, at its first port. Each of its next two ports stands for a replica of one other primary,
 // and a primary has the same replicas for all its slots. See journal/one-node-for-each-server.md.
+//
+// Among three primaries or more, an address is listed for as long as its server has slots: a move
+// changes only whose replica it is. node-redis fails the calls in flight to one that drops out.
 
 #include <absl/container/inlined_vector.h>
 
@@ -41,7 +44,8 @@ class Topology {
   // What CLUSTER SHARDS calls a shard.
   struct Group {
     ClientNode primary;
-    // The servers that back up most of the slots. They pass on reads of those that they lack.
+    // Where their ports allow, the servers that back up most of the slots. They pass on reads of
+    // those that they lack.
     absl::InlinedVector<ClientNode, kCopies - 1> replicas;
     SlotSet slots;
   };
@@ -66,7 +70,7 @@ class Topology {
   bool IsReplicaOf(Slot slot, ServerId server, PortOffset offset) const;
 
  private:
-  void AddReplica(const ServerInfo& server, ServerId primary, bool is_filling);
+  void AddReplica(const ServerInfo& server, size_t ports, ServerId primary, bool is_filling);
 
   std::map<ServerId, Group> groups_;
   std::vector<Range> ranges_;

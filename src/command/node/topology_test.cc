@@ -14,11 +14,15 @@ namespace {
 
 // Servers are numbered from 1. Each tablet has the same share of the slots.
 ClusterMap MapOfEqualTablets(size_t servers, uint16_t shards,
-                             const std::vector<std::array<uint64_t, kCopies>>& members) {
+                             const std::vector<std::array<uint64_t, kCopies>>& members,
+                             std::string_view version_of_first = "0.4.0") {
   MapUpdate update{.cluster = 9, .to = 1};
   for (uint64_t i = 1; i <= servers; ++i) {
-    update.servers.push_back(
-        {.id = ServerId{i}, .host = fmt::format("10.20.30.{}", i), .port = 7000, .shards = shards});
+    update.servers.push_back({.id = ServerId{i},
+                              .host = fmt::format("10.20.30.{}", i),
+                              .port = 7000,
+                              .shards = shards,
+                              .version = std::string(i == 1 ? version_of_first : "0.4.0")});
   }
   const auto start = [&](size_t i) { return static_cast<Slot>(i * kSlotCount / members.size()); };
   for (size_t i = 0; i < members.size(); ++i) {
@@ -77,6 +81,53 @@ TEST(Topology, NoAddressOrIdIsInTwoGroupsOfAnyMap) {
       }
     }
   }
+}
+
+std::set<ClientAddress> ReplicasIn(const ClusterMap& map) {
+  const Topology topology(map, FirstServerOf(map));
+  std::set<ClientAddress> addresses;
+  for (const auto& [id, group] : topology.groups()) {
+    EXPECT_EQ(group.replicas.empty(), group.slots.empty());
+    std::set<std::string> hosts{group.primary.address.host};
+    for (const ClientNode& replica : group.replicas) {
+      EXPECT_TRUE(hosts.insert(replica.address.host).second);
+      addresses.insert(replica.address);
+    }
+  }
+  return addresses;
+}
+
+// So no move takes one away, unless it takes a server's last slot.
+TEST(Topology, TheAddressesDependOnlyOnWhichServersHaveSlots) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 2000; ++round) {
+    std::vector<uint64_t> ids(3 + random() % 12);
+    std::iota(ids.begin(), ids.end(), 1);
+    std::vector<std::array<uint64_t, kCopies>> members(1 + random() % 40);
+    std::set<uint64_t> owners;
+    for (auto& three : members) {
+      std::ranges::shuffle(ids, random);
+      three = {ids[0], ids[1], ids[2]};
+      owners.insert(ids[0]);
+    }
+    if (owners.size() < 3) continue;
+    const uint16_t shards = 1 + random() % 8;
+    std::set<ClientAddress> expected;
+    for (const uint64_t owner : owners) {
+      expected.insert({fmt::format("10.20.30.{}", owner), 7001});
+      if (shards > 1) expected.insert({fmt::format("10.20.30.{}", owner), 7002});
+    }
+    ASSERT_EQ(ReplicasIn(MapOfEqualTablets(ids.size(), shards, members)), expected) << round;
+  }
+}
+
+TEST(Topology, BesideAServerOfTheLastReleaseTheReplicasAreAsItListsThem) {
+  const std::vector<std::array<uint64_t, kCopies>> members{{1, 4, 5}, {2, 4, 5}, {3, 4, 5}};
+  std::set<ClientAddress> expected;
+  for (const char* host : {"10.20.30.4", "10.20.30.5"}) {
+    for (const uint16_t port : {7002, 7003, 7004}) expected.insert({host, port});
+  }
+  EXPECT_EQ(ReplicasIn(MapOfEqualTablets(5, 8, members, "0.3.0")), expected);
 }
 
 TEST(Topology, FourRangesForEachOfSixtyServersTakeUnder64Kb) {
