@@ -28,10 +28,13 @@ class ReadRelay final : private Requester {
   ReadRelay(SessionServices& services, const ClusterMap& map, Outbox& outbox)
       : services_(services), map_(map), outbox_(outbox) {}
 
+  static bool IsAReplicasRead(const ClientState& client, const Route& route) {
+    return client.read_only && client.port != kPrimaryPort && !client.multiplexed && route.slot &&
+           !route.writes;
+  }
   // Whether clients are told that the connection's port is a replica for this read.
   bool IsExpected(const ClientState& client, const Route& route) const {
-    return client.read_only && client.port != kPrimaryPort && !client.multiplexed && route.slot &&
-           !route.writes && IsReplicaOf(*route.slot, client.port);
+    return IsAReplicasRead(client, route) && IsReplicaOf(*route.slot, client.port);
   }
 
   // The request must be in the waitlist. Returns what it then waits for.

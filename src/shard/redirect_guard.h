@@ -64,7 +64,17 @@ class RedirectGuard {
   bool ForbidsRedirect(const Route& route, bool has_successor, const ClientState& client,
                        Instant now) const;
 
+  // After a MOVED, ioredis asks the replicas of its old map again at once, and gives up after 16
+  // tries. So until it can have loaded the map, a replica's port relays its reads of any slot.
+  void NoteRedirect(Instant now) { loads_map_until_ = now + kMapLoadMax; }
+  bool IsLoadingTheMap(Instant now) const {
+    return library_ == Library::kIoredis && now < loads_map_until_;
+  }
+
  private:
+  // The library's own limit. If it takes longer, one more MOVED costs one more try.
+  static constexpr Duration kMapLoadMax = 1s;
+
   HazardsOfHosts& hazards_;
   // kOther unless it is one of the table's.
   Library library_ = Library::kOther;
@@ -75,6 +85,7 @@ class RedirectGuard {
   uint64_t last_request_ = 0;
   uint64_t last_write_ = 0;
   size_t host_ = 0;
+  Instant loads_map_until_ = Instant::min();
 };
 
 }  // namespace gimbal

@@ -27,10 +27,14 @@ class RestartedShardTest : public testing::Test, Clock, Outbox {
     shard_.RunQueuedRequests();
   }
 
-  Instant Now() const override { return Instant{1h}; }
+  Instant Now() const override { return now_; }
   WallMs WallNow() const override { return 1; }
-  void Send(NodeId /*to*/, const Message& /*message*/) override {}
+  void Send(NodeId /*to*/, const Message& message) override {
+    if (const auto* read = std::get_if<RelayedRead>(&message)) relayed_ = read->id;
+  }
 
+  Instant now_{1h};
+  std::optional<uint64_t> relayed_;
   MapVersion version_ = 0;
   MemoryPool pool_{64 * kMiB, MemoryPool::Backing::kHeap};
   Shard shard_{{.server = {.id = ServerId{9}, .host = "h1", .port = 7000}}, *this, *this, pool_};
@@ -43,6 +47,42 @@ TEST_F(RestartedShardTest, HoldsARequestInsteadOfRedirectingItToItsOwnAddress) {
   EXPECT_EQ(client.output, "");
   MakeOwner(2);
   EXPECT_EQ(client.output, "-MOVED 7629 h1:7100\r\n");
+}
+
+// The port stands for no replica of the slot.
+class StrayReadTest : public RestartedShardTest {
+ protected:
+  StrayReadTest() { MakeOwner(2); }
+
+  std::string Ask(std::string_view requests) {
+    client_.Send(requests);
+    if (const auto id = std::exchange(relayed_, std::nullopt)) {
+      shard_.OnMessage({ServerId{2}}, RelayedReply{*id, "+relayed\r\n"});
+    }
+    shard_.FinishTurn(Now(), [] {});
+    shard_.RunQueuedRequests();
+    return std::exchange(client_.output, {});
+  }
+
+  static constexpr std::string_view kMoved = "-MOVED 7629 h1:7100\r\n";
+  Client client_{shard_, 1};
+};
+
+TEST_F(StrayReadTest, OfIoredisIsRelayedWhileItLoadsTheMap) {
+  Ask("CLIENT SETINFO lib-name ioredis\r\nREADONLY\r\n");
+  for (int second = 0; second < 2; ++second) {
+    EXPECT_EQ(Ask("GET k\r\n"), kMoved);
+    for (int read = 0; read < 20; ++read) {
+      EXPECT_EQ(Ask("GET k\r\n"), "+relayed\r\n");
+      now_ += 50ms;
+    }
+  }
+}
+
+TEST_F(StrayReadTest, OfAnotherLibraryIsAlwaysRedirected) {
+  Ask("CLIENT SETINFO lib-name redis-py\r\nREADONLY\r\n");
+  EXPECT_EQ(Ask("GET k\r\n"), kMoved);
+  EXPECT_EQ(Ask("GET k\r\n"), kMoved);
 }
 
 class RedirectedPipelineTest : public ServingTest {

@@ -40,7 +40,8 @@ inline size_t Count(std::string_view part, std::string_view text) {
 
 class Client final : private ClientLink {
  public:
-  explicit Client(Shard& shard) : session_(shard.Connect(*this)) {}
+  explicit Client(Shard& shard, PortOffset port = kPrimaryPort)
+      : session_(shard.Connect(*this, port)) {}
 
   void Send(std::string_view requests) {
     input_ += requests;

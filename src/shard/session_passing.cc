@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "shard/executor.h"
+#include "shard/read_relay.h"
 #include "shard/session.h"
 
 namespace gimbal {
@@ -26,6 +27,8 @@ void Session::NoteForTheGuard(Call& call, Args args) {
   if (!guard_.Applies(client_)) return;
   guard_.NoteRequest(route, places_.last(), in_flight_.HasAWriteIn(*route.slot), received_at_);
   call.may_be_passed_on = Passage::MayCarry(route, args);
+  call.may_be_relayed |=
+      guard_.IsLoadingTheMap(received_at_) && ReadRelay::IsAReplicasRead(client_, route);
   call.has_successor = has_more_input_;
 }
 

@@ -31,6 +31,7 @@ void Session::NoteReply(const Call& call, const InputPlace& place, Args args, st
     out.resize(begin);
     Reply(out, call.protocol).NilArray();
   } else if (HasCode(std::string_view(out).substr(begin), "-MOVED") && call.MayBeStopped()) {
+    guard_.NoteRedirect(services_.clock.Now());
     const uint16_t handovers = services_.group.directory().Handovers(*route.slot);
     out.replace(begin, std::string::npos,
                 redirects_.Steer({*route.slot, place, handovers}, out.substr(begin),
