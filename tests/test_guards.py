@@ -81,20 +81,19 @@ class Door:
                    "the owner to serve")
 
     def _slot_that_a_replica_lacks(self):
-        """The owner's replicas are the backups of most of its slots."""
-        replica = self.cluster[self.cluster.tablet(0)["backups"][0]]
-        slot = next(slot for slot in range(10, 16384, 500)
-                    if replica.name in members(self.cluster.tablet(slot)))
-        self.cluster.admin("move", slot, "--to", self.owner.name, "--new-backups")
-        assert replica.name not in members(self.cluster.tablet(slot))
-        link = self._connect(replica.port, "default")
-
-        def listed_ports():
-            return [port for first, last, primary, *replicas in link.call("CLUSTER", "SLOTS")
-                    if first <= slot <= last and primary[1] == self.owner.port
-                    for _, port, *_ in replicas if 0 < port - replica.port < 4]
-
-        self.port, = wait_until(listed_ports, "the replica to learn the map")
+        """The owner gets two tablets with different backups, so no two replicas can have both."""
+        backup = self.cluster.tablet(0)["backups"][0]
+        other = next(slot for slot in range(10, 16384, 500)
+                     if backup in members(self.cluster.tablet(slot)))
+        self.cluster.admin("move", other, "--to", self.owner.name, "--new-backups")
+        assert backup not in members(self.cluster.tablet(other))
+        self.cluster.wait_map_spread("secret")
+        _, _, primary, *replicas = self.at_owner().call("CLUSTER", "SLOTS")[0]
+        assert primary[1] == self.owner.port
+        slot, self.port = next(
+            (slot, port) for slot in (other, 0) for _, port, *_ in replicas
+            if not any(0 < port - self.cluster[name].port < 4
+                       for name in members(self.cluster.tablet(slot))))
         return slot
 
     def _connect(self, port, user):

@@ -139,6 +139,22 @@ def crash(cluster, server):
     cluster.wait_for(lambda status: all(t["owner"] != server for t in status["tablets"]), "a failover")
 
 
+def listed_ports(cluster):
+    cluster.wait_map_spread()
+    rows = cluster.connect("s1").call("CLUSTER", "SLOTS")
+    return {node[1] for row in rows for node in row[2:]}
+
+
+def test_a_move_takes_no_address_from_the_libraries(cluster):
+    """node-redis would fail the calls that it has in flight there."""
+    expected = {server.port + offset for server in cluster.servers for offset in range(3)}
+    for first in range(10, 16000, 4000):
+        assert listed_ports(cluster) == expected
+        target = cluster.outsiders(cluster.tablet(first))[0]
+        cluster.admin("move", f"{first}-{first + 199}", "--to", target)
+    assert listed_ports(cluster) == expected
+
+
 @pytest.mark.parametrize("reads", ["primaries", "backups"])
 def test_a_move_is_invisible_and_a_crash_loses_nothing(cluster, library, name, reads):
     def assert_it_finds_every_key():
@@ -173,6 +189,7 @@ def scatter_backups(cluster):
     """Gives a primary slots whose backups are other servers than those of its own."""
     tablet = cluster.tablet(10)
     cluster.admin("move", "10-209", "--to", cluster.outsiders(tablet)[0])
+    cluster.wait_map_spread()
     cluster.client().pipeline([("SET", key, key) for key in KEYS])
 
 

@@ -252,6 +252,18 @@ class Cluster:
             lambda status: status["healthy"] and all(t["state"] == "ok" for t in status["tablets"]),
             "the cluster to settle")
 
+    def wait_map_spread(self, password: str | None = None) -> None:
+        """Until the cluster has settled, and every thread of every server has that map."""
+        version = self.wait_settled()["map_version"]
+        for server in self.servers:
+            # Only the ports for peers are sure to lead to different threads.
+            for port in range(self.threads, 2 * self.threads):
+                with self._connect(server, port) as link:
+                    assert not password or link.call("AUTH", password) == "OK"
+                    wait_until(lambda: version <= int(
+                        link.call("CLUSTER", "INFO").split("current_epoch:")[1].split()[0]),
+                        f"{server.name} to learn the map")
+
     def wait_saved(self):
         """Until every member's disk has its tablets, with all that has been written to them."""
         for tablet in self.wait_settled()["tablets"]:
