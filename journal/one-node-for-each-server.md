@@ -23,10 +23,41 @@ A server's ranges have three different pairs of backups, so that a crash spreads
 | **the same, and the replica relays the read** | chosen; only it was built |
 
 It is right for any map, so the layout has no rule to keep. **The price:** about two thirds of a stock client's reads at replicas take a second hop. Their cost was not measured.
-A replica needs an address for each primary, and takes it from the server's `2 * threads - 1` other ports. So a primary among servers of one thread has one replica.
+A replica needs an address for each primary, and takes it from the server's next two ports. A server of one thread has only one, so a primary among such servers has one replica.
 
 The relayed read waits in the shard's waitlist, which already gives it a deadline and its order in the pipeline. Replies share the peers' links, so a shard awaits at most
 128 small ones and one large one.
+
+## A move changed the replicas
+
+A replica could at first take any of a server's `2 * threads - 1` other ports. A move changes which servers back up most of a primary's slots, so addresses came and went, and others passed to another primary.
+One run of CI then showed node-redis five errors in a move. We first suspected that two servers had given it different maps, but one right map is enough.
+
+- **node-redis** destroys its connection to an address that the new map lacks, with the reads in flight there.
+- **ioredis** answers a replica's `MOVED` by asking the replicas of its old map again, at once, while it loads the new one. If both have changed, it has 16 round trips for that. With no help, the most that a read used was 8.
+
+Five servers of two threads, 20 moves of 200 slots, and 64 calls in flight, of which nine tenths read at replicas. One run each:
+
+| | 0.3.0 | before | now |
+|---|---|---|---|
+| moves that took an address away | 11 | 11 | 0 |
+| node-redis's failed calls | 25 | 42 | 0 of 114,565 |
+| ioredis's failed calls, if its map takes 100 ms to load | not run | 139 | 0 of 108,788 |
+| ioredis's `MOVED`s in that run | not run | 8,994 | 59 |
+
+| option | outcome |
+|---|---|
+| Answer what is in flight before giving out the map | The library goes on sending by its old map until the new one is there. |
+| List every port of every server | 15 replicas for each primary with eight threads, and a connection to each. |
+| A primary's replicas are the next two servers | Nothing ever changes, but among 60 servers nearly every read is relayed. |
+| **Every primary offers two ports, and the matching uses them all** | Chosen. In the cluster above, half of the pairs of tablet and replica have a copy, as before. |
+| Never redirect a read at a replica | A client that only reads there would never learn of a new server. |
+| **Relay ioredis's reads for 1 s after each `MOVED`** | Chosen. It still learns, and a read is redirected at most once by each replica. |
+
+Servers that disagreed about the replicas would redirect each other's readers for as long as an upgrade lasts. So the old rule holds beside a server of 0.3.
+It also holds in the simulator, whose servers name no version: relaying is right for any layout, and the new one is checked on random maps by a unit test, and by the process tests.
+
+What is left: a server that loses its last slot [still drops out](bugs/bug-node-redis-gets-errors-in-a-drain.md), and so may any replica among fewer than three primaries.
 
 ## Commands without keys
 
