@@ -31,7 +31,7 @@ PINNED_CPUS = 18
 # From a command to the day's start: for Python to start, and the clients to connect.
 LEAD_SECONDS = 3.5
 # More for each machine on a CPU beyond two, or a zone may be lost before its clients have begun.
-LEAD_SECONDS_PER_MACHINE = 0.7
+LEAD_SECONDS_PER_MACHINE = 1
 # Capacity is the highest rate at which requests keep this p99, and auctions their goal.
 P99_US_MAX = 3000
 LOAD_SHARE = 0.7
