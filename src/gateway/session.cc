@@ -466,8 +466,10 @@ void Session::Recount(RelayedRequest& request) {
 size_t Session::MemoryBytes() const {
   size_t of_split_multis = 0;
   for (const SplitTransaction& one : split_multis_) of_split_multis += one.MemoryBytes();
-  // The library keeps a copy of each request for its retries.
-  return 2 * bytes_ + of_split_multis + split_.MemoryBytes() + costly_args_.MemoryBytes() +
+  // The library keeps a copy of each request for its retries, and a large one may also wait in its
+  // link's output. Such a request is the last, since nothing is read behind it.
+  const size_t unsent = requests_.empty() ? 0 : requests_.back().args.MemoryBytes();
+  return 2 * bytes_ + unsent + of_split_multis + split_.MemoryBytes() + costly_args_.MemoryBytes() +
          order_.MemoryBytes() + parser_.MemoryBytes() + local_reply_.capacity() +
          client_.MemoryBytes() + writes_.MemoryBytes() + stops_.MemoryBytes() +
          catch_up_.MemoryBytes();
