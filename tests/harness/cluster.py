@@ -59,9 +59,17 @@ class Cluster:
 
     def init(self, balancer=False):
         """The balancer is left off, so that data stays where a test puts it."""
+        def count_repairs():
+            return sum(coordinator.log().count(" repair: ") for coordinator in self.coordinators)
+
+        repairs = count_repairs()
         self.admin("init", "--servers", len(self.servers))
         if not balancer:
             self.admin("balancer", "off")
+        # Under TSan a server may take so long over its first tablets that it loses them, and gets them back.
+        if count_repairs() > repairs:
+            wait_until(lambda: self.wait_settled()["map_version"] == self.wait_settled()["map_version"],
+                       "the first owners to be restored")
 
     def add_etcd(self, members, *flags):
         places = {f"etcd{i + 1}": self._place(f"etcd{i + 1}", 2) for i in range(members)}
