@@ -75,3 +75,34 @@ By reading, the heap was trimmed only above 249, which left 32 MiB for a turn. W
 - **A merge passed for a flap.** The test of partitions compared all epochs over 2 s, and two neighbours with the same members became one tablet just then. It now allows exactly that one epoch, with the same owner and members.
   In that run the first links to be reported also got a sound server's seats replaced, besides those of the one that was cut off. That cost copying, and is not traced.
 - **A filler reached 1.119 of its budget**, where 1.1 is allowed, after nine tenths of its keys were deleted behind a kill without a witness. That is [M10](bugs/bug-tombstones-outgrow-a-waiting-filler.md), which is open, and shows only at times with so many deletions. That case was made an expected failure, until [the refusals behind it](bugs/bug-tombstones-outgrow-a-waiting-filler.md#deletions-that-only-outran-the-filler) were mended.
+
+## Stalls of 100 ms, on purpose
+
+A crowded machine delays every thread by a few milliseconds, but a virtual machine's host takes one CPU away for 100. So we ran the process tests while a tracer held
+one of their threads or processes for 33 to 100 ms, about twice a second, beside the usual loop on crowded CPUs. These could have failed in CI:
+
+| test | cause | mend |
+|---|---|---|
+| The largest commands at a proxy: 292 MiB, where 281 are allowed | Three causes, below. | The product. |
+| `test_a_job_that_holds_reads_up_is_named_with_its_key` named `HSET`. | A write that is put off for its cost counts among the reads. Six of the set-up's ten were late, which began the spell. | The hash is filled by small writes, of which none counts. |
+| `test_a_zones_bidders_are_lost_with_it_…` lost its clients' results, or counted too few auctions. | The day began 3.5 s after its command, with 2 s of that for connecting. Seventeen Pythons need 4.6 CPU-seconds to start, on three CPUs. A generator that was stopped before it had connected woke after its start. | The benchmark's lead grows with the machines on each CPU. |
+| The largest commands at a gateway: "s1 is down" | As [at a server](#the-largest-commands-at-a-server), but it had three CPUs for six busy threads. | It asks for six. A shard with under half of a core can still be declared down. |
+| A test under TSan got `MOVED` for its first request. | There a shard takes 250 to 500 ms of CPU time over its first tablets. Two servers lost theirs during `init`, and got them back as the test began. | After a repair, the harness's `init()` waits until the map stays the same. Eight pauses during `init` did not repeat the failure. |
+
+### The proxy's peak again
+
+The earlier mend had been made by reading, and was not enough. This time we repeated only the crowds, and took jemalloc's profile at each new peak.
+
+- **An evicted connection kept its reply.** Eviction cleared its account and its output, but not the buffer that the socket had partly taken. That lasted until the end of the turn,
+  and one poll of the cluster could fill the room again: 230 MB were in replies, under a limit of 116.
+- **A crowd's buffers all grow in one turn,** and leave more free pages behind than the 64 MiB that trimming allowed for. Where records leave room, it now begins up to 128 MiB below the limit.
+- **A large request was counted twice, and held three times:** by the session, by the library for its retries, and in the link's output while the server was slow to read.
+
+| a proxy of 256 MiB on crowded CPUs: median and highest peak | slow readers, 20 runs | largest requests, 40 runs | the same, with the owner stopped for 80 ms of 105; about 30 runs |
+|---|---|---|---|
+| before | 234, 291 | 225, 282 | |
+| the reply is freed | 191, 210 | 223, 265 | |
+| and trimming is earlier | 195, 204 | 187, 282 | 217, 264 |
+| and the third copy counts | | | 175, 243 |
+
+The library's buffers are still counted by estimate, not measured.
