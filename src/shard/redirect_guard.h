@@ -66,9 +66,10 @@ class RedirectGuard {
 
   // After a MOVED, ioredis asks the replicas of its old map again at once, and gives up after 16
   // tries. So until it can have loaded the map, a replica's port relays its reads of any slot.
+  // Not once the connection has written: a read must not run behind a write that was refused.
   void NoteRedirect(Instant now) { loads_map_until_ = now + kMapLoadMax; }
   bool IsLoadingTheMap(Instant now) const {
-    return library_ == Library::kIoredis && now < loads_map_until_;
+    return library_ == Library::kIoredis && last_write_ == 0 && now < loads_map_until_;
   }
 
  private:

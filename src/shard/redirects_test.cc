@@ -56,11 +56,15 @@ class StrayReadTest : public RestartedShardTest {
 
   std::string Ask(std::string_view requests) {
     client_.Send(requests);
-    if (const auto id = std::exchange(relayed_, std::nullopt)) {
-      shard_.OnMessage({ServerId{2}}, RelayedReply{*id, "+relayed\r\n"});
+    for (int turn = 0; turn < 3; ++turn) {
+      if (const auto id = std::exchange(relayed_, std::nullopt)) {
+        shard_.OnMessage({ServerId{2}}, RelayedReply{*id, "+relayed\r\n"});
+      }
+      shard_.FinishTurn(Now(), [] {});
+      shard_.RunQueuedRequests();
+      // As a transport offers the input that was left.
+      client_.Send("");
     }
-    shard_.FinishTurn(Now(), [] {});
-    shard_.RunQueuedRequests();
     return std::exchange(client_.output, {});
   }
 
@@ -76,6 +80,13 @@ TEST_F(StrayReadTest, OfIoredisIsRelayedWhileItLoadsTheMap) {
       EXPECT_EQ(Ask("GET k\r\n"), "+relayed\r\n");
       now_ += 50ms;
     }
+  }
+}
+
+TEST_F(StrayReadTest, DoesNotRunBehindARefusedWrite) {
+  Ask("CLIENT SETINFO lib-name ioredis\r\nREADONLY\r\n");
+  for (int part = 0; part < 2; ++part) {
+    EXPECT_EQ(Ask("GET k\r\nSET k v\r\n"), Repeat(kMoved, 2));
   }
 }
 
