@@ -78,7 +78,8 @@ ServerProcess& Cluster::StartNamesake(ServerNumber number) {
                         .zone = fmt::format("z{}", number % shape_.zones),
                         .port = static_cast<uint16_t>(kFirstPort + place * kPortsPerServer),
                         .shards = shape_.shards,
-                        .memory_budget = shape_.memory_budget};
+                        .memory_budget = shape_.memory_budget,
+                        .version = std::string(shape_.version)};
   if (last != nullptr) world_.trace.Note("{} starts again", info.name);
   auto process = std::make_unique<ServerProcess>(
       world_, number,

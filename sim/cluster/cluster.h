@@ -34,6 +34,8 @@ struct Shape {
   bool builds_slots = true;
   // Servers pass their memory on in a restart.
   bool keeps_memory = false;
+  // What servers say that they run. Without one, replicas are listed as beside a server of 0.3.
+  std::string_view version;
 };
 
 // Servers are numbered from 0, and server n runs on host n under the name "sn".

@@ -1,5 +1,7 @@
 // A connection's requests for the slots of its server's other threads.
 
+#include <set>
+
 #include "sim/stories/stories.h"
 #include "sim/world/describe.h"
 #include "wire/timing.h"
@@ -183,6 +185,36 @@ void ARelayedReadFollowsAReadOfAPendingEntry(Story& s) {
   s.Saw("relay.awaited_an_earlier_read");
 }
 
+// Reads the slot at each of its replicas, and returns the addresses of all slots' replicas.
+std::set<ClientAddress> ReadAtTheReplicas(Story& s, std::string_view value) {
+  s.See(fmt::format("SET k {}", value), "+OK");
+  s.AwaitSettled();
+  s.RunFor(500ms);
+  const Topology topology(s.cluster.map(), s.cluster.server(0).info());
+  for (const ClientNode& replica : topology.GroupOf(Story::kSlot).replicas) {
+    s.See(s.console.Send(Address::Of(replica.address), Story::Parse("GET k"), /*read_only=*/true),
+          value);
+  }
+  std::set<ClientAddress> addresses;
+  for (const auto& [id, group] : topology.groups()) {
+    Expect(group.slots.empty() || group.replicas.size() == 2, "a primary lacks a replica");
+    for (const ClientNode& replica : group.replicas) addresses.insert(replica.address);
+  }
+  return addresses;
+}
+
+void ReplicasKeepTheirAddressesInAMoveAndServeAfterACrash(Story& s) {
+  const std::set<ClientAddress> before = ReadAtTheReplicas(s, "first");
+  const NodeId owner = s.MoveTo(s.Outsider(), /*new_backups=*/true);
+  Expect(ReadAtTheReplicas(s, "moved") == before, "the move has changed the addresses");
+  const Epoch epoch = s.tablet().epoch;
+  s.Crash(owner);
+  s.AwaitEpochAfter(epoch);
+  const std::set<ClientAddress> after = ReadAtTheReplicas(s, "repaired");
+  Expect(std::ranges::includes(before, after) && after.size() == before.size() - 2,
+         "more than the crashed server's addresses have changed");
+}
+
 }  // namespace
 
 std::vector<Script> ThreadStories() {
@@ -196,6 +228,9 @@ std::vector<Script> ThreadStories() {
       {"a-replica-relays-a-pipeline-together-and-in-order",
        AReplicaRelaysAPipelineTogetherAndInOrder, two_threads},
       {"a-relayed-read-follows-a-read-of-a-pending-entry", ARelayedReadFollowsAReadOfAPendingEntry},
+      {"replicas-keep-their-addresses-in-a-move-and-serve-after-a-crash",
+       ReplicasKeepTheirAddressesInAMoveAndServeAfterACrash,
+       {.shards = 2, .version = "0.4.0"}},
       {"no-request-runs-behind-a-refused-one", NoRequestRunsBehindARefusedOne, two_threads},
       {"no-request-overtakes-one-sent-back", NoRequestOvertakesOneSentBack, two_threads}};
 }

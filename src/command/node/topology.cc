@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kReplicas = kCopies - 1;
 
 // All servers must list the same replicas, or they would redirect each other's readers. Those of
-// 0.3 use any of a server's ports, and so do the simulator's, which name no version.
+// 0.3 use any of a server's ports, and so do simulated ones that name no version.
 bool MayKeepAddresses(const ClusterMap& map) {
   return std::ranges::none_of(map.servers(), [&](const auto& entry) {
     const std::string& version = entry.second.version;
