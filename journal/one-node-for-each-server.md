@@ -50,12 +50,21 @@ Five servers of two threads, 20 moves of 200 slots, and 64 calls in flight, of w
 | Answer what is in flight before giving out the map | The library goes on sending by its old map until the new one is there. |
 | List every port of every server | 15 replicas for each primary with eight threads, and a connection to each. |
 | A primary's replicas are the next two servers | Nothing ever changes, but among 60 servers nearly every read is relayed. |
-| **Every primary offers two ports, and the matching uses them all** | Chosen. In the cluster above, half of the pairs of tablet and replica have a copy, as before. |
+| **Every primary offers two ports, and the matching uses them all** | Chosen. Its cost is below. |
 | Never redirect a read at a replica | A client that only reads there would never learn of a new server. |
-| **Relay ioredis's reads for 1 s after each `MOVED`** | Chosen. It still learns, and a read is redirected at most once by each replica. |
+| **Relay ioredis's reads for 1 s after each `MOVED`** | Chosen. It still learns, and a read is redirected at most once by each replica. A connection that has written is left out: a check from outside had a read run behind its refused write. |
+
+The share of reads at replicas that need no relay, in percent, by the old rule and the new. The maps are the coordinator's, in the simulator; each figure is the mean over 20 draws of the servers' ids.
+The second map has had as many random moves as there are servers, each of a quarter of a server's slots.
+
+| servers | fresh, for both rules: 1, 2 and 4 threads | after moves, 1 thread | 2 threads | 4 threads |
+|---|---|---|---|---|
+| 5 | 50, 50, 50 | 56, 56 | 59, 59 | 59, 55 |
+| 18 | 25, 25, 25 | 31, 31 | 33, 31 | 33, 31 |
+| 60 | 33, 33, 50 | 32, 32 | 34, 32 | 43, 38 |
 
 Servers that disagreed about the replicas would redirect each other's readers for as long as an upgrade lasts. So the old rule holds beside a server of 0.3.
-It also holds in the simulator, whose servers name no version: relaying is right for any layout, and the new one is checked on random maps by a unit test, and by the process tests.
+It also holds in the simulator's swarms, whose servers name no version; relaying is right for any layout. The new one is checked on random maps by a unit test, by one story, and by the process tests.
 
 What is left: a server that loses its last slot [still drops out](bugs/bug-node-redis-gets-errors-in-a-drain.md), and so may any replica among fewer than three primaries.
 
