@@ -21,7 +21,7 @@ The first three commits after 60206d1 stand for several hundred, which were lost
 | The coordinator | [One key elects it and fences it](one-head-key.md); [Keeping etcd small](keeping-etcd-small.md); [The status comes from snapshots](watching-from-snapshots.md); [Who is down](who-is-down.md); [Keeping the third machine](keeping-the-third-machine.md); [A witness proves a death](a-witness-proves-a-death.md); [Reads outlast a silent member](reads-outlast-a-silent-member.md); [Sitting out silences](sitting-out-silences.md); [One failure detector, which also sees limping](one-failure-detector.md); [Slowness is first a lack of capacity](slowness-is-a-lack-of-capacity.md); [A zone that loses packets](a-zone-that-loses-packets.md); [Balancing without oscillation](balancing.md); [Placing slots on servers](placing-slots-on-servers.md); [Balancing by work](balancing-by-work.md); [A balancer that rests](a-balancer-that-rests.md); [Hot keys](hot-keys.md); [Why auctions were late](why-auctions-were-late.md); [Few copies at a time](few-copies-at-a-time.md); [Operations are goals](goals.md); [Why growing was not invisible](growing-and-draining.md); [Leaving is an early repair](leaving-is-an-early-repair.md); [A server leaves only when no tablet needs it](leaving-with-no-copy-needed.md); [Failing over thousands of tablets](thousands-of-tablets.md); [What scale broke](what-scale-broke.md); [Writes beside a full third machine](writes-beside-a-full-third-machine.md); [A hub beside a broken link](a-hub-beside-a-broken-link.md) |
 | Threads and the network | [One scheduler for a shard](one-scheduler.md); [Leaving sockets unread](leaving-sockets-unread.md); [A budget for a full link](a-budget-for-a-full-link.md); [A door at the gateway](a-door-at-the-gateway.md); [A paused reader is not a vanished host](paused-readers.md); [The event loop](event-loop.md); [epoll or io_uring](epoll-or-io-uring.md); [4,000 connections: whose tail is it?](many-connections.md); [Give up early, and try afresh](give-up-early-and-redial.md); [Rationing a client's redials](rationing-redials.md); [Who may connect](who-may-connect.md); [Limits of the guards](limits-of-the-guards.md); [Handshakes off the shards](handshakes-off-the-shards.md); [Long messages go in pieces](long-messages.md); [Sharing a CPU](sharing-a-cpu.md); [Lost packets between shards](lost-packets.md) |
 | Clients | [Gathering at gateways](gathering-at-gateways.md); [An auction is one object](an-auction-is-one-object.md); [A beat on a saturated CPU](a-beat-on-a-saturated-cpu.md); [Sixty gateways](sixty-gateways.md); [One loop for a gateway and a shard](one-loop-for-gateway-and-shard.md); [What stock libraries get wrong](what-stock-libraries-get-wrong.md); [Passing requests on](passing-requests-on.md); [Watches that libraries lose](watches-that-libraries-lose.md); [A pipeline stops at its first refusal](a-pipeline-stops-at-its-first-refusal.md); [One node for each server](one-node-for-each-server.md); [One node, two roles](one-node-two-roles.md); [The client reads around trouble](client-reads-around-trouble.md); [Fuller packets](fuller-packets.md); [The proxy](the-proxy.md); [A gateway applies the guards](the-gateways-guards.md); [Handing clients over](handing-clients-over.md); [A gateway reaches its own server through memory](the-gateway-in-a-server.md); [One connection to a server](one-connection-to-a-server.md); [Choosing among copies](choosing-among-copies.md); [One budget for repeats](one-budget-for-repeats.md); [One client core](one-client-core.md) |
-| Testing | [Promises that had shrunk](promises-that-had-shrunk.md); [The refused feature work](the-refused-feature-work.md); [The work that did not land](the-work-that-did-not-land.md); [Tests that depended on luck](tests-that-depended-on-luck.md); [Reviews of changed tests](reviews-of-changed-tests.md); [What the judges excuse](what-the-judges-excuse.md); [The scripts of the bugs found in 0.2.0, run again](the-old-scripts-run-again.md); [The history checker](history-checker.md); [What the simulator found](what-the-simulator-found.md); [Where long outages come from](long-outages.md); [Earlier checks of the promises](earlier-checks.md); [Faults on the paths of 0.4.0](faults-on-the-paths-of-0-4-0.md); [Faults on the second paths of 0.4.0](faults-on-the-second-paths-of-0-4-0.md); [Faults on the third paths of 0.4.0](faults-on-the-third-paths-of-0-4-0.md); [Judging a loss from outside](judging-a-loss-from-outside.md) |
+| Testing | [Promises that had shrunk](promises-that-had-shrunk.md); [The refused feature work](the-refused-feature-work.md); [The work that did not land](the-work-that-did-not-land.md); [Tests that depended on luck](tests-that-depended-on-luck.md); [Reviews of changed tests](reviews-of-changed-tests.md); [What the judges excuse](what-the-judges-excuse.md); [The scripts of the bugs found in 0.2.0, run again](the-old-scripts-run-again.md); [The history checker](history-checker.md); [What the simulator found](what-the-simulator-found.md); [Where long outages come from](long-outages.md); [Earlier checks of the promises](earlier-checks.md); [Faults on the paths of 0.4.0](faults-on-the-paths-of-0-4-0.md); [Faults on the second paths of 0.4.0](faults-on-the-second-paths-of-0-4-0.md); [Faults on the third paths of 0.4.0](faults-on-the-third-paths-of-0-4-0.md); [Faults on the last paths of 0.4.0](faults-on-the-last-paths-of-0-4-0.md); [Judging a loss from outside](judging-a-loss-from-outside.md) |
 | Measuring and watching | [Where the time goes at full size](where-the-time-goes-at-full-size.md); [Measuring moves in interleaved periods](interleaved-periods.md); [A bad day, by a timetable](a-bad-day.md); [The burst after a lost zone](the-burst-after-a-lost-zone.md); [Earlier benchmarks](earlier-benchmarks.md); [Earlier runs between machines, and at scale](earlier-runs-at-scale.md); [An honest benchmark for moves](an-honest-benchmark.md); [Measuring a ratio of tails](measuring-a-ratio-of-tails.md); [The single bad moves were slow processors](slow-processors.md); [Timing requests for free](timing-requests-for-free.md); [The dashboard](the-dashboard.md) |
 
 [The bugs](bugs/README.md) have a folder of their own.

@@ -219,4 +219,22 @@ Under the sanitizers it may now repeat the flush after that one documented answe
 
 ## J116's story
 
-Seed 1 stopped showing this open bug. It shows in 6 of the first 12 seeds, and did in 5 at 6bb6123d, so the test now runs those twelve. No second reader has checked that.
+Seed 1 stopped showing this open bug. It shows in 6 of the first 12 seeds, and did in 5 at 6bb6123d, so the test now runs those twelve.
+A second reader found the same six, and the change sound: the test fails once no seed shows the bug, and still demands the bug's own message.
+
+## From df176734 to 22fb3e05
+
+A model that wrote none of these changes read them. **Each test demands what it did before.**
+
+| change | verdict |
+|---|---|
+| The leavers' rest (`df176734`) | Sound, by reading. A resting leaver keeps its seat, and is no likelier to be told to exit than while its tablet may not change. The count is lost with a coordinator, which costs five more tries. No story aims at the rest. |
+| The catcher of `disk.frees_what_a_recovery_needs` | **That name plants two bugs, and the catcher does not need the one in `SlotTable::MayFreeLoaded`.** With only that guard removed, it and the old story passed. `a-recovery-leaves-each-slot-on-two-disks` failed, but only for a mark that it missed. |
+| The tests that run the manual's examples | They read the same examples on the new pages. The README's test runs two more, and the check of commands and flags also reads CONTRIBUTING.md. |
+| docs/promises.md | No promise is weaker than at `e3157e1a`. J78 and J18 left a row; neither was a known issue any more. |
+| `Door._slot_that_a_replica_lacks` | It still gives a listed replica that is no member of the slot, and one must exist. The cases are the same. |
+| `scatter_backups`; `Cluster.init` | They only wait for more, before a test begins. |
+| `topology_test` | Its maps have the new layout. The one beside 0.3.0 has one case of its own, and the simulator. |
+| `test_a_job_that_holds_reads_up_…` | The same assertions. Its set-up now avoids writes that are put off, which the servers count as late reads. |
+| `…_harms_nobody_else_at_a_gateway` | The same assertions and load, but on six CPUs, for three. Its siblings have five. |
+| The start of a bad day on crowded CPUs | Later, and before anything is measured. |

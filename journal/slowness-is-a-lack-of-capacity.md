@@ -113,7 +113,7 @@ Real processes had only four CPUs that other work wanted too, on a machine with 
 
 Two of those last runs also failed the final reading of all keys, which counts no answer as a wrong one. One kept its logs: no answer under traffic was wrong, and the five failures that it lists, of 1,256, are a server that did not answer. The other was not traced.
 Starved CPUs count as full links, and a new server that is only partly filled may then be left waiting; whether that slowed the growth is not known.
-Not run: 200 real processes, the status of 340 servers, and five times the capacity of the CPUs.
+On a quiet machine [all six scenes held in every run](faults-on-the-last-paths-of-0-4-0.md#the-six-cliffs), the status of 340 servers among them. Not run: 200 real processes, and five times the capacity of the CPUs.
 
 ## Not built
 
