@@ -106,3 +106,14 @@ The earlier mend had been made by reading, and was not enough. This time we repe
 | and the third copy counts | | | 175, 243 |
 
 The library's buffers are still counted by estimate, not measured.
+
+## Reads at replicas in a move
+
+`test_a_move_is_invisible_and_a_crash_loses_nothing` once showed node-redis five errors. The test was right, and is unchanged: [a move took a replica's address away](one-node-for-each-server.md#a-move-changed-the-replicas), as in 0.3.0.
+It seldom showed, because a round writes before it reads, so the first `MOVED` has to meet a read. A client that never stops reading got errors in each run of 20 moves.
+Asking what else could happen to a read at a changed replica found a second bug, with ioredis, before any test had. Both are mended in the servers.
+
+Two set-ups relied on what they had not waited for or looked up. One now waits until every thread has the map; the other takes whichever listed replica lacks a slot.
+
+We then ran the tests of libraries, gateways and proxies, and some of known issues, on crowded CPUs, and stopped some or all threads of one of their processes for 10, 30 or 100 ms about three times a second. None of 813 runs failed.
+That is only about three runs of each of 247 tests, so it rules out frequent races and not rare ones. Of the scripts of open bugs, only the twelve that can fail a run were among them.
