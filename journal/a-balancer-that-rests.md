@@ -33,7 +33,7 @@ Ninety servers with 3 billion records, one run, with the mends above but the one
 - **It gathered, and then undid that.** Stand-ins for six limping servers added ranges, and the limpers were left out of the size that a new map would have. So the map seemed to have grown, and gathering gave one server 1.3 of its share of the ownership.
   Neither counts now, and gathering may not take a server outside the band.
 
-These two have not run at full size. Nor is it known why the final check of all records, which reads them in order, drew 212 steps.
+[In the last run at full size](where-the-time-goes-at-full-size.md#what-stands-in-the-way) the first mend did not hold: one server reached 90%, and the balancer then chased the load. Nor is it known why the final check of all records, which reads them in order, drew 212 steps.
 
 ## Robbed machines under load
 
@@ -49,5 +49,5 @@ So a server now reports its machine's stolen time. We replayed two rules over ea
 | 40% is stolen, and twice the median | 111, against 35 verdicts | all |
 | and it sends under 0.75 of the median | 59. At 1.35 M nearly all were of servers that had been ejected anyway. Ten were in the load, which had no verdict. | all, 8 to 40 s sooner |
 
-The rule as built also asks for 1.5 times the typical round trip, in the hope of sparing those in the load. The samples have no round trips, so **that part is untested**, and the rule has not run on real machines.
+The rule as built also asks for 1.5 times the typical round trip, in the hope of sparing those in the load. The samples have no round trips, so **that part is untested**. In the last run at full size only one verdict of 51 was clearly its own.
 Servers that share one machine have the same stolen time, so it never applies among them.

@@ -212,3 +212,68 @@ The model in `link_pace_test.cc` shows a likely cause. A connection allows itsel
 | packets of 60 KB | 12 | 194 | 243 |
 
 So Ethernet should meet this only on links some forty times slower. That was not tried, and the pace was not changed.
+
+### The last run
+
+It is one run, of 0b3f750f, on ninety other machines of the same kind. **Nothing was lost or wrong. No other goal was met, and the misses are larger than in the run before.**
+All 3,000,000,000 records were right, and 44.5 M written keys were read back. A history of 133,610 operations kept every promise but the 2 s: six answers took up to 3.0 s.
+
+| | goal | b773a5a8 | this run |
+|---|---|---|---|
+| the move; the drain; the repair, s | 290; 140; 92 | 144; 28; 95 | 92% after 125; not shown; **no end in 200** |
+| 13.5 M keys a second | no failure for a minute | 0.035% failed in 6 s | **28% failed** in a minute |
+| seconds in which a tablet lacked a copy, before any fault | under a tenth | 203 of 204 | **113 of 113** |
+| an overload; restarts | | | not played; refused |
+
+The budget cut the move and the drain short of their goals' times, and the drain had little to give, so those two are neither met nor refuted.
+
+**These hosts took much more**, and one run cannot say how much of the difference is theirs and how much the program's.
+
+| during the two crashes' repair | b773a5a8 | this run |
+|---|---|---|
+| servers that lost 3.2 of their 8 cores or more, on average; 2 or more | 4.0; 11 | 8.4; 21 |
+| servers that were limping | 5.2 | 12.0 |
+| packets that the median server repeated in a second | 1.6 | 21 |
+| stolen cores of the median clients' machine | 0.16 | 0.68 |
+
+One stream carried 279 MB/s for the median pair before the load, and 240 after it; the slowest pair had 62 and 24. Three into the spare carried 792, and then 169.
+
+**It did not go by the script.** The load ran into full servers, and used up its 540 s. We gave six moves by hand, and wrote the unfinished 11% of the slots again from 76 machines, in 137 s.
+The move was then refused, and a restart too: one tablet would have been without three of its holders. To be sure of the check, we played it next, then the minute at 13.5 M, and the move last. So the check did not follow those two; the generators found no wrong answer in the first, and the second's were not collected.
+The climb, the overloads and the minute with `--leave-after` were left out. It cost 380 core-hours.
+
+Cores are those of the median server, of its 8. No machine used a disk.
+
+| phase | took | the limit, and how it is counted | half; 90%; the last | computing, sending, waiting | why the last were last |
+|---|---|---|---|---|---|
+| loading | **no end in 540 s** | 80 s: a server's 22 GB through one stream | 175 s; 80 of 91 by 335 s; ten never | Up to the half: shards 1.5, page faults 0.35, the loader 0.5, the tunnel 1.1, stolen 0.2, idle 4. 139 MB/s out, which is half of a stream. | Their writes got `OOM`, and a loader then begins again. 249 GB were copied meanwhile. See gap 1. |
+| a move of 20 GB | **18.4 GB in 125 s**, when we stopped | 83 s by one stream, and 118 by the three into the spare | 13 of its 16 waves were done | The target computed on 2.2 to 3.9 cores, and took 61 to 244 MB/s, by tens of seconds. | A source limped, and slots waited for another limper to come back. |
+| a drain, with no move before it | **one tablet of 1.3 GB was left after 80 s** | none: it had no settled data to give | not recorded | 1.1 cores were stolen, and the tunnel took 1.6. | That tablet's filler was limping. The spare had only 13.6 GB of seats that repairs gave it in the one second for which it was not draining. Those also got the first move refused. |
+| two crashes in one team | **nine tablets were left after 200 s** | 31 s: one survivor's last copies through one stream | of the fillers: 62 s; seven of 47 never | It waited: the median server sent 11 MB/s, with 4 cores idle. **Some tablet had one copy for 135 s.** | Seven of the nine were being copied to three servers that lost 2 to 5 cores, and took 17 to 29 MB/s each. See gap 2. |
+| reading every record | 93% in 84 s; the rest in 39 s more, from other machines | 30 s: 7.3 GB through one stream | 39; 75 s; six were cut off | The reader 1.7, shards 0.9, the tunnel 1.3; 195 MB/s each way | Five of the six ran on the five most robbed machines. |
+
+| | at rest | the drain | the repair | 13.5 M |
+|---|---|---|---|---|
+| keys a second served, M | 1.35 | 1.35 | 1.34 | 9.66 |
+| failed | 0.02% | 0.2% | 0.7% | 28% |
+| auctions: median; p99, ms | 59; 864 | 71; 832 | 75; 1,268 | 1,471; failed |
+| tablets that lacked a copy, on average | 16% | 23% | 26% | 9% |
+| gateway; shards; tunnel, cores | 0.4; 0.7; 1.6 | 0.4; 0.7; 1.6 | 0.4; 0.7; 1.6 | 1.2; 1.4; 1.6 |
+
+### What stands in the way
+
+1. **The balancer judges a load by what has arrived, and a slow team looks empty.** One server limped before the load, and one heir took most of its seats, so that it had 1.5 shares.
+   The balancer now lets growth be until a server is 90% full. That heir was at 132 s, and refused writes from 158 s on. The balancer then made 79 changes in 5 s, 53 of them towards fifteen servers that lagged:
+   the most robbed server was 28% full where the median was 61%, and ended with 792 slots. The mean is 546, and about 670 fit. The script turned the balancer off from 270 to 448 s, so it could not correct that sooner.
+   **So raising its limit from 75% to 90% was no cure, and probably made this worse.** It would have to weigh the slots that are still growing, or the first layout's even shares.
+2. **A limping server is the only one with room.** Ejected servers are emptied in the end. That and the two crashes took the median server to 86% of its memory. Placement ranks staying under 90% above being quick, so repairs went to the emptied limpers.
+   With a tenth of the servers out, 79% is too full. More memory, or letting a repair take a sound server to 95%, were not tried.
+3. **Clients stay at a gateway that cannot serve them.** At only 1.35 M, two gateways gave up 99.8% of all that was given up during the repair. Both their servers had been found limping. At 13.5 M six gateways lost 89 to 99% of their requests.
+   The server is not told of its verdict, so neither its `/readyz` nor its gateway sends anyone away.
+4. **Under load, slow members are not ejected.** At 13.5 M the median gateway lost 18% of its requests too, though the median server had 3 cores idle. Eight servers were robbed of 3.2 cores on average, and five were limping.
+   There was no new verdict in that minute. For 32 s of it the coordinator took the links for full, and then replaces nobody. Of the run's 51 verdicts, only one shows the mark of the new rule for robbed machines: a round trip under the old bar, and stolen time.
+   Whether the gateways' door refused more than would have failed anyway is unknown, since one counter has both.
+5. **The lacking copy** is as [above](#would-the-mends-cure-that-run). In 112 of those 113 s some server had lost half of its CPU time over the last 5. Had each of their 11 verdicts lasted only 5 s, 45 would still have lacked a copy.
+
+**Wrong guesses.** Fifteen servers showed none of gaps 1 and 2, since they were 68% full and none limped in their load. The script should not let one refused write send a loader back to its start, nor let the spare take repairs before its move.
+It also prints a time for a restart that was refused, before the note that says so.
