@@ -88,6 +88,7 @@ one of their threads or processes for 33 to 100 ms, about twice a second, beside
 | `test_a_zones_bidders_are_lost_with_it_…` lost its clients' results, or counted too few auctions. | The day began 3.5 s after its command, with 2 s of that for connecting. Seventeen Pythons need 4.6 CPU-seconds to start, on three CPUs. A generator that was stopped before it had connected woke after its start. | The benchmark's lead grows with the machines on each CPU. |
 | The largest commands at a gateway: "s1 is down" | As [at a server](#the-largest-commands-at-a-server), but it had three CPUs for six busy threads. | It asks for six. A shard with under half of a core can still be declared down. |
 | A test under TSan got `MOVED` for its first request. | There a shard takes 250 to 500 ms of CPU time over its first tablets. Two servers lost theirs during `init`, and got them back as the test began. | After a repair, the harness's `init()` waits until the map stays the same. Eight pauses during `init` did not repeat the failure. |
+| `test_flushall_deletes_every_copy_…` under TSan got `UNCERTAIN` in other words, in 2 runs of about 35. | It [may be repeated](reviews-of-changed-tests.md#a-flush-under-tsan) when its time has run out between two rounds. But the last round has only 100 ms to commit, and under TSan its owner alone needs 40. In one of the two runs a server was also silent for 0.7 s, which is not traced. | Under the sanitizers, any such answer that comes after the flush's 1.4 s may be repeated. The optimised program must still say `OK` at once. |
 
 ### The proxy's peak again
 

@@ -75,6 +75,13 @@ def test_flushall_does_not_claim_keys_that_have_not_arrived(cluster, filling):
     assert connection.call("DBSIZE") == 0
 
 
+def flush_unless_out_of_time(node):
+    """None if its 1.4 s have run out: between two rounds, or before the last one had committed."""
+    began, reply = time.monotonic(), node.call("FLUSHALL")
+    is_late = reply.startswith("UNCERTAIN only some keys") and time.monotonic() - began >= 1.4
+    return None if is_late or "in the time that a request may take" in reply else reply
+
+
 # Under TSan it takes forty times as long, which is about all the time that a request has.
 @pytest.mark.parametrize("tries", [1, pytest.param(5, marks=pytest.mark.sanitized)])
 def test_flushall_deletes_every_copy_and_versions_go_on_rising(cluster, tries):
@@ -85,8 +92,7 @@ def test_flushall_deletes_every_copy_and_versions_go_on_rising(cluster, tries):
     assert sum(node.call("DBSIZE") for node in nodes) == len(records) + 1
 
     for node in nodes:
-        replies = (node.call("FLUSHALL") for _ in range(tries))
-        assert next((r for r in replies if "in the time that a request may take" not in r), None) == "OK"
+        assert next(filter(None, (flush_unless_out_of_time(node) for _ in range(tries))), None) == "OK"
     cluster.wait_for(lambda status: not any(s["records"] for s in status["servers"]), "no records")
     assert client.call("SETV", key_in(7), "v", "ONCE", 1, 1) == version
     assert client.call("SETV", key_in(7), "v", "NX") > version
