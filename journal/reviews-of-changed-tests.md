@@ -238,3 +238,9 @@ A model that wrote none of these changes read them. **Each test demands what it 
 | `test_a_job_that_holds_reads_up_…` | The same assertions. Its set-up now avoids writes that are put off, which the servers count as late reads. |
 | `…_harms_nobody_else_at_a_gateway` | The same assertions and load, but on six CPUs, for three. Its siblings have five. |
 | The start of a bad day on crowded CPUs | Later, and before anything is measured. |
+
+## A flush's last round under TSan
+
+The sanitized case may now also repeat a flush that says `UNCERTAIN` because its last round did not commit in time, but only if that answer came after the flush's 1.4 s.
+A model that did not write the change found it sound: the optimised case still needs `OK` at once, and both still demand `OK`, no records and rising versions.
+With [stalls](tests-that-depended-on-luck.md#stalls-of-100-ms-on-purpose) it then passed 29 runs of 29. The flush in `test_one_node.py` takes 0.3 to 0.4 s under TSan on free CPUs, and is unchanged.
