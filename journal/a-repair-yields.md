@@ -36,7 +36,7 @@ A shard took the square of its own spare time for bulk data, and a repair at lea
 Those waits now count, three times over, and only a tablet with one copy keeps the eighth. That one gets all the spare time, not its square.
 
 **It showed no gain in the case that it was made for.** In one bad day among 60, 0 to 5% of the auctions were late before the lost zone's repair began, and 70 to 100% from then on, with the CPUs as full as before.
-So the copying is probably not that load, but the third copy's replication on a third fewer CPUs. Among 18 the repair cost 1 to 4%. The price is that a move or repair under requests on an oversubscribed CPU gets only the least share.
+We concluded that the copying was probably not that load, which [was wrong](what-a-repair-costs.md). Among 18 the repair cost 1 to 4%. The price is that a move or repair under requests on an oversubscribed CPU gets only the least share.
 
 **Not built: a lower priority for the other threads.** In a small program on one CPU, a thread that was 60% busy woke up to 4.2 ms late (p99) beside a batch thread that never slept, and 16 µs late with that at nice 10.
 But the relay's work is done in the shard's own slices on such a CPU, the pager yields after each 32 KiB, and the scribe sleeps through each write.

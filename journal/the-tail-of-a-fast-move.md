@@ -97,6 +97,18 @@ The copy that is left takes 63 ms of 461. A second relay would need a second spa
 
 The limit is one bare stream, of 2,030 MB/s, for each server that fills.
 
+## The goals, and what binds
+
+| goal | reached | half; 90%; the last | what binds |
+|---|---|---|---|
+| 10 GB on one machine at 1.5 GB/s, within 1.2 times the p99 | At 60% busy, 1.6 and 2.1 GB/s at 1.28 and 1.16. Near saturation, 1.4 at 1.40 and 2.04. With disks only 2.5 GB were moved. | one target | The target's one spare CPU, as above. |
+| none of 20 whole moves over 1.5 | Missed: five of twelve moves of 2.5 GB were over. The series of 20 was not run with segments. | one target | The share of keys that can miss. |
+| a drain within twice the limit, and 1.5 | Missed on one machine: 3.4 times the limit, at 1.64 and 1.68. [Among 21](a-pace-for-each-link.md#among-21-servers), 1.6 and 1.0 times the limit. | 0.66; 0.86; 0.86 s | Relays that both give and take. |
+| growth, likewise | Missed: 5.9 times the limit, at 3.46. | 1.40; 2.12; 2.20 s | The balancer's steps. |
+| a repair, likewise | 4.2 GB took 1.6 to 2.3 s from the kill, at 1.31 to 1.40. Its limit was not counted. | not recorded on one machine | Not traced there. On shared CPUs, [its packets](what-a-repair-costs.md). |
+| 20 GB between machines, at 70% of bare streams | Met among 21: 95% and 81%. [At full size](where-the-time-goes-at-full-size.md) one run had 77% of one stream, and the last was stopped at 92% of its bytes. | at full size, of the bytes: 56; 115; 143 s | The tunnel, and sources that limp. |
+| two crashes, within twice the limit | Among 21, met in two runs, whose limits were too long, and missed in one, at 2.4. At full size 2.3, and then no end in 200 s. | 6.0; 17; 32 s among 21, and 57; 92; 95 s at full size | One filler with most of the work; the survivor's link; and in the last run, fillers whose hosts took their CPUs. |
+
 ## Other cases, each once or twice
 
 | | MB/s | ratio |
