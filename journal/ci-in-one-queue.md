@@ -87,6 +87,28 @@ Without the builds and clang-tidy that is about 42,000, or 22 to 23 minutes on 3
 From a fresh clone of 38fef469, on 32 cores with nothing else running, `.ci/run` passed its 2,225 jobs in 1,405 s. That is one run.
 The builds ended at 81 s and the simulator at 552 s; the tests that go by real clocks took the rest.
 
+## At the end of 0.4.0
+
+The same run now takes 34 minutes, which misses the 25. With clang-tidy's cache cold it takes 40.
+
+| | jobs | in all | the simulator ended at | CPU-seconds of `sim` |
+|---|---|---|---|---|
+| 38fef469, warm | 2,225 | 1,405 s | 552 s | about 10,200, by `times.txt` |
+| e3157e1a, warm | 2,357 | 2,045 s | 1,186 s | 22,700 |
+| 0b3f750f, clang-tidy cold | 2,359 | 2,395 s | 1,335 s | 22,000 |
+
+The whole difference is in computing: the tests that go by real clocks took about 860 s in both warm runs. We guessed that the simulator had grown slower, and it has not.
+New swarms add 1,100 CPU-seconds. The old ones each take about twice their recorded time, but so does the old program on today's machine:
+
+| CPU-seconds, side by side, twice each | 750f5354, just after the first run above | 0b3f750f |
+|---|---|---|
+| `swarm:24` | 7.4, 6.6 | 7.4, 7.4 |
+| `swarm-of-restarts:8` | 10.7, 11.7 | 11.0, 11.0 |
+
+So we infer that this machine's CPUs compute at half the earlier one's speed. On it, 25 minutes would need a simulator that is twice as fast. The profile is still flat,
+but for `Load::Of`, which sums all slots at each decision: 25% of a swarm with full servers, and 6% of the plain one. That could save about a minute.
+The timed tests use a quarter of the CPUs that they hold. Packing them closer would save more, but [they then fail at times](tests-that-depended-on-luck.md): 4 of 7,360 runs did, two or three to a CPU.
+
 ## The rules in 0.4.0
 
 ### Jobs, their CPUs and the caches
