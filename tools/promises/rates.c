@@ -44,3 +44,13 @@ int ppoll(struct pollfd* fds, nfds_t count, const struct timespec* wait, const s
   if (!next) next = dlsym(RTLD_NEXT, "ppoll");
   return next(fds, count, scaled(wait, &to), mask);
 }
+// A time to wake at is one of the false clock, which the kernel does not know.
+int clock_nanosleep(clockid_t clock, int flags, const struct timespec* until, struct timespec* left) {
+  static __typeof(clock_nanosleep)* next;
+  struct timespec now, to;
+  if (!next) next = dlsym(RTLD_NEXT, "clock_nanosleep");
+  if (clock != CLOCK_BOOTTIME || !(flags & TIMER_ABSTIME) || !file) return next(clock, flags, until, left);
+  clock_gettime(clock, &now);
+  long t = (until->tv_sec - now.tv_sec) * 1000000000 + until->tv_nsec - now.tv_nsec;
+  return t <= 0 ? 0 : next(clock, 0, scaled(&(struct timespec){t / 1000000000, t % 1000000000}, &to), 0);
+}
