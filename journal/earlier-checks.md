@@ -2,6 +2,23 @@
 
 Newest first, roughly.
 
+**At `0b3f750f`, the program of 0.4.0, 85 of 92 runs of [the check from outside](../CONTRIBUTING.md#the-check-from-outside) passed. No write was lost. One run had wrong answers, from a known bug with wrong wall clocks.**
+An independent model tester ran it once, on 32 cores, as `tools/promises/round.py build/gimbal --seed 608943` with `GIMBAL_OLDER` set to 0.3.0: 30.3 M operations, 212 moves and 487 faults in 14 minutes.
+Of its 106 rows, 75 were kept, 10 broken and 21 not checked. The upgrade passed.
+
+| rows | run | what was seen |
+|---|---|---|
+| 3, 4, 16, 32, 81, 95 | `clock-expiry`: two servers of seven are an hour behind | **63 reads saw a key that had expired, and 24 were stale.** The owner had just returned, and had only slots whose two backups were those servers, so it took their time. That is [J7](bugs/bug-most-clocks-being-wrong-ends-keys.md). 0.3.0 fails that seed in the same way. |
+| 28 | `many-tablets`: 5,960 tablets, and two machines lose power | An outage of 2.29 s. Not traced. |
+| 21 | some clocks run at 0.3 of the true rate, and their servers are cut off | 47 requests had no answer within 2 s. [Such a clock holds them too long](bugs/bug-a-very-slow-clock-holds-requests-too-long.md). |
+| 23 | a server's link is capped at 1, 5 or 20 Mbit/s | [17 requests took over 2 s](bugs/bug-answers-are-late-on-a-slow-link.md). |
+| 32, 33 | `clock-rates`, `clock-rates-long` and `merges-stutter` | One thread of a proxy stopped answering. **The check was wrong:** a resting thread sleeps until a time of the boot clock, which the check's false clock did not translate. |
+
+With the false clock mended, the first two of those passed with the same seed. `merges-stutter` had no such silence either, but failed: on CPUs that other work filled, five moves took over 60 s. No second reader has checked the mend, which changes no judge.
+
+`many-tablets` then ran three times with each version, three clusters at once, on saturated CPUs. All six failed, with outages of 11 to 37 s, and of 3 to 35 s for 0.3.0. That is [V1](bugs/bug-map-reloads-prolonged-a-failover.md), and does not show whether the 2.29 s are new.
+[Other runs](faults-on-the-last-paths-of-0-4-0.md#after-the-last-change) tried gateways, libraries, kept memory, the feed and a standby.
+
 **At `81fa3b0f`, 87 of 92 runs of [the check from outside](../CONTRIBUTING.md#the-check-from-outside) passed. It saw no lost write and no wrong answer, but four rows were broken by delays.**
 An independent model tester ran it once, on 32 cores, as `tools/promises/round.py build/gimbal --seed 868058` with `GIMBAL_OLDER` set to 0.2.0: 21.6 M operations, 211 moves and 485 faults.
 The longest outage that it judged was 1.80 s. The upgrade passed.

@@ -65,3 +65,24 @@ In 573 moves without faults neither library had an error; on `e3157e1a` node-red
 
 Five scenarios of the check from outside ran on `3b145463` at a low priority, with a load of 165 on 32 CPUs (seed 474111). None had a wrong answer. `spot` and `spot2` passed; `full`, `sigterm` and `sigterm-no-disk` failed on time, with outages of 6, 26 and 48 s.
 The last then ran beside 0.3.0, with a load of 130. Both failed on time, with outages of 26 and 19 s.
+
+## After the last change
+
+[The check from outside](earlier-checks.md) ran whole on `0b3f750f`. Eight more runs, on the same program, used [the judges of the last check](faults-on-the-third-paths-of-0-4-0.md#what-was-promised-and-how-it-was-judged) and those above. They shared 20 CPUs.
+**None had a lost write or a wrong answer, and each ended with equal copies.**
+
+| aimed at | seed | |
+|---|---|---|
+| most faults, and the feed; one CPU for each server | 322301 | 300,000 writes in the feed, and no gap |
+| the loss of a zone, also in a restart | 565541 | see below |
+| to and from 0.3.0 | 956201 | Two requests took 3 s, at a server that was paused. |
+| restarts without disks, in moves and with two crashes | 903071 | Kept memory was adopted 25 times. |
+| repairs from a last copy, on narrow links and in overloads | 242561 | |
+| libraries at replicas, under faults | 581561 | |
+| redis-py's two clients, ruby-redis, ioredis and node-redis, in moves alone | 784241 | No library had an error, and 2.4 M increments each counted once. |
+| a standby with TLS, and faults on both sides | 833231 | 4 planned and 4 forced switches; 14,000 reads judged |
+
+The first seven had 88 faults and 2,305 moves. Their judges saw 650,000 recorded requests, 11 M keys through gateways and 850,000 commands in streamed pipelines.
+
+- In 565541 the tester's script started servers twice, and reported the second's `Address already in use` as a crash. With that mended, the same seed had 32 faults and no violation.
+- In 956201 about 2,500 reads after `READONLY` ran behind a redirected write. The four that were printed were at servers of 0.3.0, before the upgrade. The other runs had one such read in all.
