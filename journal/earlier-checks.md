@@ -14,7 +14,7 @@ Of its 106 rows, 75 were kept, 10 broken and 21 not checked. The upgrade passed.
 | 23 | a server's link is capped at 1, 5 or 20 Mbit/s | [17 requests took over 2 s](bugs/bug-answers-are-late-on-a-slow-link.md). |
 | 32, 33 | `clock-rates`, `clock-rates-long` and `merges-stutter` | One thread of a proxy stopped answering. **The check was wrong:** a resting thread sleeps until a time of the boot clock, which the check's false clock did not translate. |
 
-With the false clock mended, the first two of those passed with the same seed. `merges-stutter` had no such silence either, but failed: on CPUs that other work filled, five moves took over 60 s. No second reader has checked the mend, which changes no judge.
+With the false clock mended, the first two of those passed with the same seed. `merges-stutter` had no such silence either, but failed: on CPUs that other work filled, five moves took over 60 s. A second reader has checked the mend, which changes no judge.
 
 `many-tablets` then ran three times with each version, three clusters at once, on saturated CPUs. All six failed, with outages of 11 to 37 s, and of 3 to 35 s for 0.3.0. That is [V1](bugs/bug-map-reloads-prolonged-a-failover.md), and does not show whether the 2.29 s are new.
 [Other runs](faults-on-the-last-paths-of-0-4-0.md#after-the-last-change) tried gateways, libraries, kept memory, the feed and a standby.
