@@ -343,10 +343,57 @@ In all six no answer was wrong, all 6.4 M records were right, and `gimbal check`
 
 1. **Among 18, the failover itself.** The lost zone has 80% of the plain clients' late auctions and 95% of Gimbal's. In shorter runs of that event none was late in the 0.6 s of silence, and nearly all were from 0.6 to 0.75 s, when the verdicts come.
    By then every tablet has 0.6 s of writes waiting, about 30,000 in all. They are handed over, committed, answered or sent again at once, on CPUs that were 87 to 90% busy. That is 0.11 to 0.13% of the day by itself.
-   The next step is to let that backlog yield to reads, or to give a silent zone its verdict sooner. How it divides between handover and backlog was not traced.
+   Spreading that work out, and a sooner verdict, [were tried later](the-burst-after-a-lost-zone.md).
    The generators of Gimbal's client stall then too, each with 44 clients' writes, and are often named as the cause. But as many plain auctions are late, whose generators do not stall.
 2. **Among 60, the repair fills the CPUs.** They are 80 to 87% busy without the zone, and few auctions are late from 1.6 to 3.2 s. The copying takes them to 95% and more. With [an eighth of its least share](sharing-a-cpu.md#the-options) the event read 25; 5.1 for plain and Gimbal's clients, but that is no cure.
 3. **Among 60, the packets.** In `steady` the CPUs are 62% busy, two thirds of that in the kernel. The servers send each other 94,000 packets a second for 17,500 writes: 67,000 entries and acknowledgements, 15,000 pings and pongs, and 10,000 about commit points.
    A ping could ride on the other side's pong. A link has too few writes for them to share packets.
 
 Reads do spread over the surviving copies: without the zone, among 18, the busiest CPU was 97 to 99% busy and the mean 91 to 95%.
+
+## The days of 0.4.0
+
+At 0b3f750f, in the order 18, 60, 18, 60, 18, 60, on one machine of 32 cores. None is void. Figures are % late for stock; plain; Gimbal's clients.
+
+| | 18, first | 18, second | 18, third | 60, first | 60, second | 60, third |
+|---|---|---|---|---|---|---|
+| steady | 0.43; 0.14; 0 | 0.13; 0.02; 0.03 | 0.004; 0; 0 | 2.5; 0.50; 0.13 | 0.66; 0.12; 0 | 0.09; 0.01; 0 |
+| viral | 0.72; 0.38; 0.36 | 0.02; 0.004; 0 | 0.02; 0.01; 0 | 4.5; 1.2; 0.28 | 0.99; 0.31; 0.03 | 2.2; 1.0; 0.12 |
+| regions | 3.0; 1.2; 0.76 | 0; 0.003; 0 | 0.64; 0.27; 0.11 | 5.1; 2.5; 0.35 | 1.7; 0.89; 0.21 | 1.9; 2.2; 0.26 |
+| move | 0.81; 0.08; 0.01 | 0; 0.004; 0 | 0; 0; 0 | 3.2; 0.37; 0.07 | 0.09; 0.28; 0.01 | 0.71; 0.33; 0.10 |
+| drain | 0.02; 0.03; 0.004 | 0.01; 0.01; 0.004 | 0; 0; 0 | 2.2; 0.59; 0.06 | 3.6; 0.86; 0.06 | 2.4; 1.0; 0.17 |
+| reload | 4.6; 1.2; 0.21 | 0.47; 0.25; 0.07 | 0.39; 0.36; 0.11 | 12; 29; 4.5 | 45; 26; 10 | 7.1; 25; 3.2 |
+| restart | 1.2; 0.46; 0.10 | 0.03; 0.05; 0.003 | 0.17; 0.12; 0.01 | 3.0; 2.8; 0.73 | 2.4; 1.5; 0.39 | 2.8; 2.0; 0.86 |
+| crashes | 3.2; 0.55; 0.05 | 0.56; 0.12; 0.05 | 0.59; 0.29; 0.04 | 1.6; 1.5; 1.0 | 2.6; 2.8; 1.0 | 2.2; 0.63; 0.15 |
+| packet loss | 26; 0.08; 0.04 | 26; 0.004; 0 | 27; 0.46; 0.19 | 30; 0.89; 0.36 | 30; 1.3; 0.21 | 32; 1.1; 0.53 |
+| zone loss | 22; 1.7; 1.4 | 17; 0.97; 1.1 | 17; 1.3; 1.2 | 49; 68; 34 | 65; 70; 51 | 57; 68; 39 |
+| zone return | 0.45; 0.60; 0.30 | 1.4; 0.17; 0.10 | 0.16; 0.18; 0.06 | 6.5; 13; 5.1 | 11; 19; 11 | 8.8; 12; 6.5 |
+| **the day** | **5.3; 0.62; 0.31** | **3.6; 0.16; 0.13** | **3.6; 0.28; 0.16** | **11; 11; 4.6** | **14; 12; 7.1** | **11; 11; 5.0** |
+| stolen, %: the day; the worst event | 0.16; 0.38 | 0.02; 0.12 | 0.03; 0.09 | 0.03; 0.06 | 0.03; 0.05 | 0.03; 0.06 |
+
+**Every goal is missed,** also that of 0.1% for stock clients in the events without faults. They are late less often than with Redis in all three days among 18, and in two among 60.
+
+- **Among 18** the lost zone alone is 0.10 to 0.17% of the day for plain and Gimbal's clients. [Its burst](the-burst-after-a-lost-zone.md) is 50 ms of work for each survivor, on CPUs that have no time to spare, and spreading it out made things worse.
+  The rest is mostly busy servers and gateways: the busiest is at 87 to 97% of its CPU in every event.
+- **Among 60** the lost zone has 60 to 77% of those clients' late auctions, nearly all waiting for a CPU during [the repair](what-a-repair-costs.md). The reload and the zone's return come next.
+
+### The other days
+
+| the day, % late: stock; plain; Gimbal's | among 18 | among 60 |
+|---|---|---|
+| 0b3f750f, **void**, on two other machines; in brackets the % stolen | 50; 33; 32 (7.9), 15; 4.8; 3.4 (1.9), 8.1; 2.5; 1.9 (0.93), 38; 27; 27 (7.0) | 23; 23; 16 (1.9), 29; 30; 18 (2.2), 25; 26; 15 (1.3) |
+| with [larger bursts of bulk data](what-a-repair-costs.md), **which are not in the program**; on a fourth machine, none void | 4.2; 0.43; 0.29, 3.3; 0.13; 0.10, 3.4; 0.11; 0.12 | 7.7; 7.5; 2.1, 4.5; 4.6; 0.79, 3.9; 2.5; 0.63 |
+| those days' lost zone | 17; 1.3; 1.4, 17; 1.0; 0.93, 17; 0.94; 1.1 | 28; 39; 13, 12; 18; 2.7, 12; 13; 3.0 |
+
+With the bursts the zone's repair among 60 ended after 10 to 11 s; without them it did not end within the 12. The two programs did not run in turn, and that machine read better in `steady` too.
+In all nineteen days of Gimbal no answer was wrong, all 6.4 M records were right, and `gimbal check` passed.
+
+Redis 8.8 played each day once on that fourth machine, with stock clients only. Neither is void. A void day among 18 read 36%.
+
+| % late | steady | viral | regions | move | drain | reload | restart | crashes | packet loss | zone loss | zone return | the day |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 18 | 19 | 15 | 0.61 | 0.15 | 1.5 | 61 | 1.4 | not played | 11 | 100 | 100 | **25** |
+| 60 | 0.03 | 0.05 | 0.07 | 2.0 | 2.9 | 38 | 0.60 | 34 | 26 | 36 | 14 | **13** |
+
+Among 60, Redis is better than Gimbal's stock clients at rest, under hot keys, in restarts, under lost packets and without the zone. It loses the day in the crashes, whose failover takes it 4 s.
+Among 18 its third restarted server was again not ready in time, and without the zone the generators fell 13 s behind. That day had 12,061 wrong answers, such as stale values, and `gimbal check` found 23 breaches of durability.
