@@ -80,6 +80,9 @@ The door was a variant that is in the history: a connection that has pipelined w
 - **A prompt refusal costs a packet**, while a backlog is answered 16 KiB at a time. So most of the CPU time goes to refusals. The rest of 25 ms showed no gain.
 - **Writes starve auctions.** Only auctions are refused for their age, so at 350,000 nearly all that was served were writes. And since refusals keep a connection empty, its next write counts as lone.
 
+The program of 0.4.0, 0b3f750f, ran once on a quiet machine: `./dev bench surge --limit cpus --kinds plain`. The capacity was 525,000 keys a second. At five times that, 64% of it was served, 34% as whole auctions, and 6% on time.
+No member changed. **Service was not normal again within the time that the benchmark watches**, and that was not traced.
+
 ## What stands in the way
 
 - **The first 4 s** serve almost no auction, which is 7 points of a minute. Closing sooner would refuse bursts that can be carried.

@@ -101,8 +101,8 @@ The limit is one bare stream, of 2,030 MB/s, for each server that fills.
 
 | goal | reached | half; 90%; the last | what binds |
 |---|---|---|---|
-| 10 GB on one machine at 1.5 GB/s, within 1.2 times the p99 | At 60% busy, 1.6 and 2.1 GB/s at 1.28 and 1.16. Near saturation, 1.4 at 1.40 and 2.04. With disks only 2.5 GB were moved. | one target | The target's one spare CPU, as above. |
-| none of 20 whole moves over 1.5 | Missed: five of twelve moves of 2.5 GB were over. The series of 20 was not run with segments. | one target | The share of keys that can miss. |
+| 10 GB on one machine at 1.5 GB/s, within 1.2 times the p99 | At 60% busy, 1.6 and 2.1 GB/s at 1.28 and 1.16. Near saturation, 1.4 at 1.40 and 2.04. With disks, one run read 159 MB/s at 3.24, and was void: its shams read 1.55. It was not traced; 2.5 GB had moved at 1,398 MB/s. | one target | The target's one spare CPU, as above. |
+| none of 20 whole moves over 1.5 | Missed: five of twelve moves of 2.5 GB were over. Of 500 MB, **all 22 that counted were over, at each of two loads**: 1.54 to 3.51 at 520,000 keys a second, and 1.73 to 7.43 at a million (`each/moves=20`, one series each, on 0b3f750f). 0.3.0 missed in one of five moves of 300 MB, at a fraction of the speed. | one target | The share of keys that can miss. |
 | a drain within twice the limit, and 1.5 | Missed on one machine: 3.4 times the limit, at 1.64 and 1.68. [Among 21](a-pace-for-each-link.md#among-21-servers), 1.6 and 1.0 times the limit. | 0.66; 0.86; 0.86 s | Relays that both give and take. |
 | growth, likewise | Missed: 5.9 times the limit, at 3.46. | 1.40; 2.12; 2.20 s | The balancer's steps. |
 | a repair, likewise | 4.2 GB took 1.6 to 2.3 s from the kill, at 1.31 to 1.40. Its limit was not counted. | not recorded on one machine | Not traced there. On shared CPUs, [its packets](what-a-repair-costs.md). |
