@@ -3,7 +3,7 @@ import collections, glob, json, os, re, subprocess, sys
 out, F = "build/bench/bad-day-18", 2000
 t0, cpus = json.load(open(out + "/t0.json"))
 late = {}
-for kind, ms in (("plain", (4, 5, 6)), ("gimbal", (7, 8, 9))):
+for kind, ms in (("plain", (4, 5)), ("gimbal", (7, 8))):
     late[kind] = [l for m in ms for l in map(json.loads, open(f"{out}/machines/gimbal-{m}/generator0.late"))
                   if 0 <= l["due"] - t0 < 3]
 bins = collections.Counter()

@@ -115,11 +115,8 @@ class Stage:
             raise SystemExit(f"{phase} failed; the logs are in {self._scratch}")
 
     def play(self, rate: float, *flags: object) -> Day:
-<<<<<<< HEAD
         crowding = max(0, len(self._hosts) / len(USABLE) - 2)
         at = time.time() + LEAD_SECONDS + LEAD_SECONDS_PER_MACHINE * crowding
-=======
-        at = time.time() + LEAD_SECONDS
         if not flags and "zone-loss" in self.plan.events:
             import json
             t0 = next(w.start for w in timetable(self.plan, at) if w.name == "zone-loss")
@@ -128,7 +125,6 @@ class Stage:
                 subprocess.Popen(["perf", "record", "-q", "-g", "-k", "CLOCK_REALTIME", "-e", "cpu-clock",
                                   "-F", "2000", "-m", "1024", "-N", "-B", "-o", self._results / "perf.data",
                                   "-C", ",".join(map(str, USABLE)), "sleep", str(t0 - time.time() + 1.3)])
->>>>>>> 97836c35 (Trace the first second of a zone's loss)
         with self._watch() as watch:
             self.run("play", "--at", at, "--rate", round(rate), *flags)
         return Day(self._results, f"play-{at:.0f}", watch)
