@@ -34,6 +34,21 @@ std::set<ServerId> AwaitedByRepairs(const ClusterMap& map) {
   return awaited;
 }
 
+// Each server reports at its own moments, so those that are cut off together seem to fall silent up
+// to an interval apart.
+void CompareWithinZones(const ClusterMap& map, std::map<ServerId, ServerEvidence>& silent) {
+  for (auto& [id, server] : silent) {
+    const std::string& zone = map.FindServer(id)->zone;
+    for (const auto& [other_id, other] : silent) {
+      const Duration behind = other.unheard - server.unheard;
+      if (behind > server.behind_its_zone && behind <= kReportInterval && other.accused &&
+          !zone.empty() && map.FindServer(other_id)->zone == zone) {
+        server.behind_its_zone = behind;
+      }
+    }
+  }
+}
+
 // For how long something has been so, if it is.
 std::optional<Duration> Track(std::optional<Instant>& since, bool is_so, Instant now) {
   since = is_so ? std::optional(since.value_or(now)) : std::nullopt;
@@ -163,6 +178,7 @@ FailureDetector::SilentServers FailureDetector::FindSilentServers(const ClusterM
                   .is_only_full = reports_queue && IsFull(id) && !IsMute(id)};
   }
   if (silent.empty()) return silent;
+  CompareWithinZones(map, silent);
   const auto is_heard = [&](NodeId node) { return reports_.Hears(node.server); };
   for (const Tablet& tablet : map.tablets()) {
     for (const NodeId member : AllInTheLog(tablet)) {

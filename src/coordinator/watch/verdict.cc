@@ -72,8 +72,12 @@ constexpr int kRelapsesCountedMax = 4;
 // If more than one server in this many is slow, the cause is more likely one that they all share.
 constexpr size_t kServersPerLimper = 4;
 
-Duration ServerGrace(bool in_disruption, const Network& network) {
-  if (!in_disruption) return network.state == NetworkState::kSteady ? 0ms : kUnsteadyGrace;
+// A zone's servers get their verdicts together. Auctions are late while any tablet changes hands,
+// and each round of proposals would begin that anew. See journal/one-verdict-on-a-zone.md.
+Duration ServerGrace(const ServerEvidence& evidence, const Network& network) {
+  if (!evidence.in_disruption) {
+    return network.state == NetworkState::kSteady ? 0ms : kUnsteadyGrace - evidence.behind_its_zone;
+  }
   // The last of a crowd to come back are confined too, so they get the time to reconnect.
   const bool has_company = network.confined_for < kDisruptionGrace;
   return network.state == NetworkState::kCongested && has_company ? kCongestionGrace
@@ -166,7 +170,7 @@ NetworkState JudgeNetwork(const NetworkEvidence& evidence) {
 }
 
 ServerVerdict JudgeServer(const ServerEvidence& evidence, const Network& network) {
-  const Duration grace = std::max({network.grace_min, ServerGrace(evidence.in_disruption, network),
+  const Duration grace = std::max({network.grace_min, ServerGrace(evidence, network),
                                    evidence.partly_heard ? kUnsteadyGrace : Duration{},
                                    evidence.is_only_full ? kFullGrace : Duration{}});
   if (evidence.unheard < kUnheard + (evidence.hung_up ? 0ms : grace)) return ServerVerdict::kUp;

@@ -100,6 +100,8 @@ struct ServerEvidence {
   bool partly_heard = false;
   // It is full but not mute, and reports have lately been held up.
   bool is_only_full = false;
+  // Its last report was this much later than the earliest of those that fell silent with it.
+  Duration behind_its_zone{};
 };
 
 enum class ServerVerdict : uint8_t {

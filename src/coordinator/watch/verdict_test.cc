@@ -46,6 +46,8 @@ TEST(Verdict, OnAServer) {
       {"steady", {.accused = true}, In(kSteady), 300ms, kDown},
       {"unsteady", {.accused = true}, In(kUnsteady), 700ms, kDown},
       {"unsteady, among many", {.accused = true}, In(kUnsteady, 1000), 700ms, kDown},
+      {"with its zone", {.accused = true, .behind_its_zone = 90ms}, In(kUnsteady), 610ms, kDown},
+      {"a small zone", {.accused = true, .behind_its_zone = 90ms}, In(kSteady), 300ms, kDown},
       {"disrupted", {.accused = true, .in_disruption = true}, In(kDisrupted), 1300ms, kDown},
       {"the last one back", {.accused = true, .in_disruption = true}, In(kSteady), 1300ms, kDown},
       {"congested", {.accused = true, .in_disruption = true}, In(kCongested), 30300ms, kDown},
