@@ -216,11 +216,13 @@ void Pipeline::Flush() {
 bool Pipeline::Release() {
   const Instant now = environment_.now();
   const Duration gap = remote_.Gap();
-  const Instant until = window_.ClosedUntil({.unanswered_reads = reads_released_ - reads_passed_,
+  Instant until = window_.ClosedUntil({.unanswered_reads = reads_released_ - reads_passed_,
                                              .unanswered_writes = writes_released_,
                                              .held_bytes = gathered_.size(),
                                              .holds_a_read = holds_a_read_},
                                             remote_.all().queueing().usual(), gap);
+  static const bool none = getenv("NOWAIT");
+  if (none) until = std::min(until, window_.sent_at() + 1ms);
   if (settings_.gathers && now < until) {
     window_opens_.SetNoLaterThan(until);
     return false;

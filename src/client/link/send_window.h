@@ -32,6 +32,7 @@ class SendWindow {
     return awaits_writes ? std::max(spaced, After(usual_queueing)) : spaced;
   }
 
+  Instant sent_at() const { return sent_at_; }
   void NoteSent(Instant now) { sent_at_ = now; }
   // Returns how much of it was spent in queues.
   Duration NoteAnswered(Duration round_trip) {
