@@ -102,6 +102,25 @@ void AClientLeavesASilentZoneAtOnce(Story& s) {
   Expect(answered == kReads, "only {} reads were answered in time", answered);
 }
 
+void ASilentZoneGetsOneVerdict(Story& s) {
+  const auto count_down = [&] {
+    return std::ranges::count_if(s.cluster.map().servers() | std::views::values,
+                                 [](const auto& one) { return one.state == ServerState::kDown; });
+  };
+  // From then on the three report at different moments.
+  for (const ServerNumber server : {4, 7}) {
+    s.faults.Pause(s.cluster.server(server));
+    s.RunFor(kReportInterval + 35ms);
+    s.faults.EndAll();
+  }
+  s.RunFor(200ms);
+  for (const ServerNumber server : {1, 4, 7}) s.faults.Pause(s.cluster.server(server));
+  const Instant start = s.world.now();
+  Expect(s.RunUntil([&] { return count_down() > 0; }, 750ms), "no verdict came");
+  Expect(count_down() == 3, "only {} went down at first", count_down());
+  Expect(s.world.now() >= start + 600ms, "the zone was not given its grace");
+}
+
 void AFailoverWaitsOnlyForTheVerdict(Story& s) {
   s.Crash(s.tablet().Owner());
   const Duration outage = s.WatchFor(1s);
@@ -334,6 +353,7 @@ std::vector<Script> SilenceStories() {
   return {{"reads-outlast-a-slow-verdict-on-their-owner", ReadsOutlastASlowVerdict<0>},
           {"reads-outlast-a-slow-verdict-on-a-backup", ReadsOutlastASlowVerdict<1>},
           {"a-client-leaves-a-silent-zone-at-once", AClientLeavesASilentZoneAtOnce, {.zones = 3}},
+          {"a-silent-zone-gets-one-verdict", ASilentZoneGetsOneVerdict, {.zones = 3}},
           {"a-failover-waits-only-for-the-verdict", AFailoverWaitsOnlyForTheVerdict},
           {"frequent-stalls-cost-no-epochs", FrequentStallsCostNoEpochs},
           {"two-members-on-an-island-are-waited-out", TwoMembersOnAnIslandAreWaitedOut},
