@@ -13,7 +13,11 @@ if s["need"] and time.time() - s["began"] < budget:
     t = time.time()
     out = subprocess.run(["timeout", "400", "/usr/bin/python3", "-m", "benchmarks", f"bad-day-{size}", *flags, *extra],
                          env=env, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True).stdout
-    if "VOID" in out: s["need"].append(name)
+    s["voids"] = s.get("voids", 0) + 1 if "VOID" in out else 0
+    s["valid"] = s.get("valid", 0) + ("VOID" not in out)
+    if "VOID" in out: s["need"].insert(1, name)
+    day = re.search(r"^day .* ([\d.]+)\s*$", out, re.M)
+    if s["voids"] >= 2 or (s["voids"] and not s["valid"] and day and float(day[1]) > .5): s["need"] = []
     lines = [re.sub(r" +", " ", l)[:135 if l[:1] != "w" else 200] for l in out.splitlines()
              if l.strip() and not re.match(r"event |==|One bare|The goal", l)]
     kept, causes = [], 0
