@@ -114,6 +114,14 @@ class Stage:
 
     def play(self, rate: float, *flags: object) -> Day:
         at = time.time() + LEAD_SECONDS
+        if not flags:
+            import json
+            t0 = next(w.start for w in timetable(self.plan, at) if w.name == "zone-loss")
+            (self._results / "t0.json").write_text(json.dumps([t0, [c or [0] for c in self._cpus]]))
+            if os.environ.get("TRACE"):
+                subprocess.Popen(["perf", "record", "-q", "-g", "-k", "CLOCK_REALTIME", "-e", "cpu-clock",
+                                  "-F", "2000", "-m", "1024", "-N", "-B", "-o", self._results / "perf.data",
+                                  "-C", ",".join(map(str, USABLE)), "sleep", str(t0 - time.time() + 1.3)])
         with self._watch() as watch:
             self.run("play", "--at", at, "--rate", round(rate), *flags)
         return Day(self._results, f"play-{at:.0f}", watch)
