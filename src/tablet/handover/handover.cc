@@ -1,6 +1,7 @@
 #include "tablet/handover/handover.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <set>
 #include <utility>
 
@@ -43,6 +44,18 @@ Handover::Handover(Context& context, Peers& peers, const Replicas& replicas, Tab
   // This also opens the connections, outside the pause.
   peers_.PingSoon(proposal_.members);
   peers_.PingSoon(past_.members);
+  static const int spread = getenv("SPREAD") ? atoi(getenv("SPREAD")) : 0;
+  turn_at_ = began_;
+  const auto is_silent = [&](NodeId one) {
+    return !context_.map.IsLive(one.server) && !context_.map.HasDied(one.server);
+  };
+  if (spread > 0 && std::ranges::any_of(past_.members, is_silent)) {
+    for (const Replica& old : replicas_.Overlapping(proposal_.slots)) {
+      const Instant ends = old.promises().ConfirmedAt().value_or(Instant{}) + kOverduePromise;
+      const Duration window = std::clamp<Duration>(ends - 15ms - began_, 0ms, spread * 1ms);
+      turn_at_ = began_ + window * proposal_.slots.first / kSlotCount;
+    }
+  }
 }
 
 void Handover::OnSealed(NodeId from, Sealed sealed) {
@@ -152,7 +165,7 @@ bool Handover::TryDetours(const std::vector<LogTail>& chosen, Instant now) {
 std::optional<Install> Handover::Advance(Instant now) {
   if (!past_.sealing_began) {
     warming_ = NeedsWarming(now);
-    if (warming_ || !MaySeal()) return std::nullopt;
+    if (warming_ || now < turn_at_ || !MaySeal()) return std::nullopt;
     Mark("handover.sealing");
     past_.sealing_began = now;
     const std::optional<ClusterClock::Time> time = context_.time.Now();

@@ -43,6 +43,7 @@ class Handover {
   Tablet proposal_;
   Owner::Past past_;
   Instant began_;
+  Instant turn_at_;
   bool warming_ = false;
   WallMs sealed_at_ = 0;
   std::map<NodeId, Instant> seals_sent_at_;
