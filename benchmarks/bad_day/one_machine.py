@@ -114,7 +114,7 @@ class Stage:
 
     def play(self, rate: float, *flags: object) -> Day:
         at = time.time() + LEAD_SECONDS
-        if not flags:
+        if not flags and "zone-loss" in self.plan.events:
             import json
             t0 = next(w.start for w in timetable(self.plan, at) if w.name == "zone-loss")
             (self._results / "t0.json").write_text(json.dumps([t0, [c or [0] for c in self._cpus]]))

@@ -53,7 +53,7 @@ Handover::Handover(Context& context, Peers& peers, const Replicas& replicas, Tab
     for (const Replica& old : replicas_.Overlapping(proposal_.slots)) {
       const Instant ends = old.promises().ConfirmedAt().value_or(Instant{}) + kOverduePromise;
       const Duration window = std::clamp<Duration>(ends - 15ms - began_, 0ms, spread * 1ms);
-      turn_at_ = began_ + window * proposal_.slots.first / kSlotCount;
+      turn_at_ = began_ + window * ((context_.map.FindTablet(proposal_.slots.first) - context_.map.tablets().data()) * 55 % 89) / 89;
     }
   }
 }
