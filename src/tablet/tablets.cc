@@ -58,6 +58,8 @@ Tablets::Tablets(Context& context, int shards)
 void Tablets::OnMapChanged(std::span<const Tablet> changed) {
   std::erase_if(handovers_, [&](const auto& at) { return slots_.IsSuperseded(at.first); });
   std::erase_if(seals_ahead_, [&](const TabletRef& ref) { return HasReached(context_.map, ref); });
+  size_t backlog = 0;
+  for (const Replica& replica : replicas_.All()) backlog += replica.log().entries().size();
   for (const Tablet& tablet : changed) {
     const TabletRef ref{tablet.slots, tablet.epoch};
     // For a member that the seal never reached. A mere proposal leaves the old epoch serving.
@@ -66,7 +68,7 @@ void Tablets::OnMapChanged(std::span<const Tablet> changed) {
     slots_.ScheduleFreeing(tablet.slots);
     if (tablet.Owner() == context_.self && !tablet.started && !tablet.frozen &&
         replicas_.MayInstall(ref)) {
-      handovers_.try_emplace(ref, context_, peers_, replicas_, tablet);
+      handovers_.try_emplace(ref, context_, peers_, replicas_, tablet, backlog);
     }
   }
   if (slots_.loaded_count() > 0) slots_.ScheduleFreeing(kAllSlots);

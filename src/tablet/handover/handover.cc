@@ -21,14 +21,47 @@ constexpr int kDetourAttemptsMax = 3;
 constexpr size_t kWarmBytes = 4 * 1024 * 1024;
 constexpr Duration kWarmingMax = 40ms;
 
+// Several times what a write that has waited out a silence costs a shard, from seal to reply.
+const Duration kSpreadPerEntry = 1us * (getenv("SPREAD") ? atoi(getenv("SPREAD")) : 0);
+// A backlog that is not worth this much delays no auction.
+constexpr Duration kSpreadMin = 10ms;
+constexpr Duration kSpreadMax = 250ms;
+// For a tick and the handover itself.
+constexpr Duration kLastTurnBeforeReadsStop = 20ms;
+
+// A tablet's reads wait from its seal until its start. If all of a silent zone's tablets were sealed
+// at once, that would take as long as all their backlogs together. So they take turns, while the old
+// epochs can still be read. See journal/failovers-take-turns.md.
+Instant TurnToSeal(const Context& context, const Replicas& replicas, const Tablet& proposal,
+                   size_t backlog) {
+  const Instant now = context.clock.Now();
+  const auto is_silent = [&](NodeId one) {
+    return !context.map.IsLive(one.server) && !context.map.HasDied(one.server);
+  };
+  const auto old = replicas.Overlapping(proposal.slots);
+  if (old.empty() || std::ranges::none_of(old.front().members(), is_silent)) return now;
+  const Promises& promises = old.front().promises();
+  if (!promises.Hold(now)) return now;
+  const Duration spread =
+      std::min({kSpreadPerEntry * static_cast<int64_t>(backlog), kSpreadMax,
+                *promises.ConfirmedAt() + kOverduePromise - kLastTurnBeforeReadsStop - now});
+  if (spread < kSpreadMin) return now;
+  Mark("handover.awaited_its_turn");
+  // Steps of the golden ratio spread any run of tablets evenly, with no word between their owners.
+  const auto place = context.map.FindTablet(proposal.slots.first) - context.map.tablets().data();
+  return now + spread * (place * 55 % 89) / 89;
+}
+
 }  // namespace
 
-Handover::Handover(Context& context, Peers& peers, const Replicas& replicas, Tablet proposal)
+Handover::Handover(Context& context, Peers& peers, const Replicas& replicas, Tablet proposal,
+                   size_t backlog)
     : context_(context),
       peers_(peers),
       replicas_(replicas),
       proposal_(std::move(proposal)),
-      began_(context.clock.Now()) {
+      began_(context.clock.Now()),
+      turn_at_(TurnToSeal(context, replicas, proposal_, backlog)) {
   Mark("handover.began");
   for (const Membership& membership : proposal_.history) {
     for (const NodeId member : membership.members) {
@@ -44,18 +77,6 @@ Handover::Handover(Context& context, Peers& peers, const Replicas& replicas, Tab
   // This also opens the connections, outside the pause.
   peers_.PingSoon(proposal_.members);
   peers_.PingSoon(past_.members);
-  static const int spread = getenv("SPREAD") ? atoi(getenv("SPREAD")) : 0;
-  turn_at_ = began_;
-  const auto is_silent = [&](NodeId one) {
-    return !context_.map.IsLive(one.server) && !context_.map.HasDied(one.server);
-  };
-  if (spread > 0 && std::ranges::any_of(past_.members, is_silent)) {
-    for (const Replica& old : replicas_.Overlapping(proposal_.slots)) {
-      const Instant ends = old.promises().ConfirmedAt().value_or(Instant{}) + kOverduePromise;
-      const Duration window = std::clamp<Duration>(ends - 15ms - began_, 0ms, spread * 1ms);
-      turn_at_ = began_ + window * ((context_.map.FindTablet(proposal_.slots.first) - context_.map.tablets().data()) * 55 % 89) / 89;
-    }
-  }
 }
 
 void Handover::OnSealed(NodeId from, Sealed sealed) {

@@ -15,7 +15,9 @@ namespace gimbal {
 // log is chosen once for the epoch.
 class Handover {
  public:
-  Handover(Context& context, Peers& peers, const Replicas& replicas, Tablet proposal);
+  // `backlog` is the number of entries that are pending in all the shard's replicas.
+  Handover(Context& context, Peers& peers, const Replicas& replicas, Tablet proposal,
+           size_t backlog);
 
   TabletRef ref() const { return {proposal_.slots, proposal_.epoch}; }
   const Owner::Past& past() const { return past_; }
