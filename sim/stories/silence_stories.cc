@@ -102,6 +102,41 @@ void AClientLeavesASilentZoneAtOnce(Story& s) {
   Expect(answered == kReads, "only {} reads were answered in time", answered);
 }
 
+// Every tablet that keeps its owner has writes waiting when the verdict comes.
+void ASilentZonesTabletsTakeTurns(Story& s) {
+  const auto is_lost = [](NodeId node) { return NumberOf(node) % 3 == 1; };
+  const auto at = [&](NodeId node, Command command) {
+    return s.console.Send(Address::Of(node), std::move(command), /*read_only=*/true);
+  };
+  std::map<Slot, Instant> sealed_at;
+  const auto seals = s.Watch<Seal>([&](const Envelope&, const Seal& seal) {
+    sealed_at.emplace(seal.proposal.slots.first, s.world.now());
+  });
+  std::vector<Tablet> tablets = s.cluster.map().tablets();
+  std::erase_if(tablets, [&](const Tablet& tablet) { return is_lost(tablet.Owner()); });
+  for (ServerNumber server = 1; server < 10; server += 3) s.faults.Pause(s.cluster.server(server));
+  const Instant start = s.world.now();
+  std::vector<Awaited> writes;
+  for (const Tablet& tablet : tablets) {
+    for (int i = 0; i < 200; ++i)
+      writes.push_back(at(tablet.Owner(), {"SET", KeyIn(tablet.slots.last, "w"), "v"}));
+  }
+  const auto is_answered = [](const Awaited& reply) { return reply->has_value(); };
+  while (!std::ranges::all_of(writes, is_answered)) {
+    Expect(s.world.now() < start + kOverduePromise + 50ms, "the writes waited too long");
+    std::vector<Awaited> reads;
+    for (const Tablet& tablet : tablets)
+      reads.push_back(at(tablet.Owner(), {"GET", KeyIn(tablet.slots.last, "r")}));
+    s.RunFor(20ms);
+    for (const Awaited& read : reads) Expect(*read == Story::kNil, "a read waited");
+  }
+  for (const Awaited& write : writes) s.See(write, "+OK");
+  std::map<int64_t, size_t> sealed_in_tick;
+  for (const auto& [slot, time] : sealed_at) ++sealed_in_tick[(time - start) / 10ms];
+  Expect(sealed_in_tick.size() >= 8, "all were sealed in {} ticks", sealed_in_tick.size());
+  s.Saw("handover.awaited_its_turn");
+}
+
 void AFailoverWaitsOnlyForTheVerdict(Story& s) {
   s.Crash(s.tablet().Owner());
   const Duration outage = s.WatchFor(1s);
@@ -334,6 +369,9 @@ std::vector<Script> SilenceStories() {
   return {{"reads-outlast-a-slow-verdict-on-their-owner", ReadsOutlastASlowVerdict<0>},
           {"reads-outlast-a-slow-verdict-on-a-backup", ReadsOutlastASlowVerdict<1>},
           {"a-client-leaves-a-silent-zone-at-once", AClientLeavesASilentZoneAtOnce, {.zones = 3}},
+          {"a-silent-zones-tablets-take-turns",
+           ASilentZonesTabletsTakeTurns,
+           {.zones = 3, .tablets_per_shard = 4}},
           {"a-failover-waits-only-for-the-verdict", AFailoverWaitsOnlyForTheVerdict},
           {"frequent-stalls-cost-no-epochs", FrequentStallsCostNoEpochs},
           {"two-members-on-an-island-are-waited-out", TwoMembersOnAnIslandAreWaitedOut},
