@@ -4,6 +4,8 @@
 
 namespace gimbal {
 namespace {
+int Knob(const char* n, int d) { const char* v = getenv(n); return v ? atoi(v) : d; }
+const bool kSpins = Knob("X_SPIN", 0);
 
 // Even an idle relay has connections to time out.
 constexpr Duration kStepInterval = 1s;
@@ -13,7 +15,7 @@ constexpr Duration kStepInterval = 1s;
 // cache.
 constexpr ChunkBytes kRelayedChunkBytes{.records = 64 * kKiB, .segments = 256 * kKiB};
 // A shard gathers and sends this much in one slice.
-constexpr ChunkBytes kSteppedChunkBytes{.records = 32 * kKiB, .segments = 32 * kKiB};
+const ChunkBytes kSteppedChunkBytes{.records = 32 * kKiB, .segments = Knob("X_CHUNK", 32) * kKiB};
 
 // A smaller index takes a shard no longer than handing it over.
 constexpr size_t kDelegatedEntriesMin = 128;
@@ -38,7 +40,7 @@ void BulkPort::FollowRelay(bool is_crowded) {
   }
   // It stays ready until the relay is stepped, which waits for bulk data's share of the time. A
   // shard that watched it meanwhile could not sleep. See journal/a-repair-that-spun.md.
-  if (steps) loop_.Want(relay_.fd(), {.read = relay_watcher_.step_due != Instant::min()});
+  if (steps) loop_.Want(relay_.fd(), {.read = kSpins || relay_watcher_.step_due != Instant::min()});
 }
 
 ChunkBytes BulkPort::ChunkSizes() const {

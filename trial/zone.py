@@ -1,0 +1,40 @@
+"""Plays bad-day-60 under perf, and prints where the servers' CPUs went in each second of the last play."""
+import collections, os, re, runpy, subprocess, sys, time
+sys.path[:0] = [".", "tests"]
+from benchmarks.bad_day import one_machine as om
+from benchmarks.rig.cores import USABLE
+
+TAG, PERF = os.environ.get("TAG", "x"), os.environ.get("PERF", "")
+OUT = os.environ.get("REPORTS", "/tmp")
+if os.environ.get("LOCAL"):
+    om._cpus = lambda args, plan: [USABLE] * (1 + plan.clients) + [[USABLE[s.number % 6]] for s in plan.servers]
+    om.Stage.cpus_awake = lambda self: om.contextlib.nullcontext()
+plays, shown = [], []
+play = om.Stage.play
+
+def watched(self, rate, *flags):
+    if flags:
+        return play(self, rate, *flags)
+    table = om.timetable(self.plan, time.time() + om.LEAD_SECONDS)
+    when = next((w for w in table if w.name == os.environ.get("EVENT", "zone-loss")), table[-1])
+    cpus = sorted({self._cpus[1 + self.plan.clients + s.number][0] for s in self.plan.members if s.zone != "c"})
+    shown.extend([when.start - time.time() + time.monotonic(), len(cpus)])
+    perf = PERF and subprocess.Popen(
+        f"sleep {when.start - time.time() - 1.5}; exec perf record -q -k mono -e cpu-clock -F 499 {'-g' if PERF == 'g' else ''} "
+        f"-C {','.join(map(str, cpus))} -o {OUT}/{TAG}.data sleep {when.end - when.start + 1}", shell=True)
+    day = play(self, rate)
+    if perf:
+        perf.wait()
+    steps = [om.timetable.__globals__["Interval"]("", at, at + 1) for at in
+             (day._timetable[table.index(when)].start + s for s in range(round(when.end - when.start)))]
+    for k in range(len(day._windows)):
+        print("BY-S", list(day._windows)[k], *(f"{day.tallies(s)[k].late_percent:.1f}" for s in steps))
+    print("BY-S busiest", *(round(100 * day._watch.busiest_share(s.start, s.end)) for s in steps))
+    return day
+
+om.Stage.play = watched
+sys.argv = ["bench", "bad-day-60", *sys.argv[1:]]
+try:
+    runpy.run_module("benchmarks", run_name="__main__")
+finally:
+    open(f"{OUT}/{TAG}.at", "w").write(" ".join(map(str, shown)))
