@@ -6,7 +6,7 @@ if ((n < $#)); then
   play=${@:n+1:1}
   { echo "## $play"
     env ${play%;*} TAG=$n REPORTS=$D PYTHONPATH=tests timeout 170 /usr/bin/python3 trial/zone.py ${play#*;} 2>&1 |
-      grep -E '^(BY-S|steady|viral|regions|move|drain|reload|restart|crashes|packet|zone-|day|wrong|VOID|.*Error)' | tr -s ' '
+      grep -E '^(BY-S|steady|viral|regions|move|drain|reload|restart|crashes|packet|zone-|day|wrong answers [0-9]|VOID|.*Error)' | tr -s ' ' | cut -c1-130
     [[ -f $D/$n.data ]] && /usr/bin/python3 trial/read.py $D/$n 4 8 $(grep -oP 'TOP=\K\d+' <<< "$play" || echo 0)
   } >> $D/out 2>&1
 fi

@@ -22,7 +22,15 @@ def watched(self, rate, *flags):
     perf = PERF and subprocess.Popen(
         f"sleep {when.start - time.time() - 1.5}; exec perf record -q -k mono -e cpu-clock -F 499 {'-g' if PERF == 'g' else ''} "
         f"-C {','.join(map(str, cpus))} -o {OUT}/{TAG}.data sleep {when.end - when.start + 1}", shell=True)
+    url = f"http://{self.plan.addresses[0]}:{self.plan.server_port + 260}/v1/status"
+    looks = [subprocess.Popen(self._hosts[0].command("sh", "-c", f"sleep {when.start + s - time.time()}; curl -s {url} > {OUT}/look{s}")) for s in (5, 8, 11.5)]
     day = play(self, rate)
+    try:
+        import json
+        sts = [json.load(open(f"{OUT}/look{s}"))["tablets"] for s in (5, 8, 11.5)]
+        print("BY-S not ok", *(f"{sum(t['state'] != 'ok' for t in st)}/{len(st)}" for st in sts))
+    except Exception as e:
+        print("BY-S", e)
     if perf:
         perf.wait()
     steps = [om.timetable.__globals__["Interval"]("", at, at + 1) for at in
