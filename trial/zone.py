@@ -24,7 +24,15 @@ def watched(self, rate, *flags):
         f"-C {','.join(map(str, cpus))} -o {OUT}/{TAG}.data sleep {when.end - when.start + 1}", shell=True)
     url = f"http://{self.plan.addresses[0]}:{self.plan.server_port + 260}/v1/status"
     looks = [subprocess.Popen(self._hosts[0].command("sh", "-c", f"sleep {when.start + s - time.time()}; curl -s {url} > {OUT}/look{s}")) for s in (5, 8, 11.5)]
+    picked = [self._hosts[1 + self.plan.clients + s.number] for s in self.plan.members if s.zone != "c"][:12]
+    for i, host in enumerate(picked):
+        subprocess.Popen(host.command("sh", "-c", f"sleep {when.start + 7 + i / 10 - time.time()}; ss -tinOH '( sport = :{self.plan.server_port + 3} or dport = :{self.plan.server_port + 3} )' > {OUT}/ss{i}"))
     day = play(self, rate)
+    rows = [l for i in range(len(picked)) for l in open(f"{OUT}/ss{i}") if re.search(r"bytes_sent:\d{6}", l)]
+    def q(name, pattern, scale=1):
+        v = sorted(float(m[1]) * scale for l in rows if (m := re.search(pattern, l)))
+        return f"{name} " + "/".join(f"{v[int(len(v) * k)]:.3g}" for k in (.1, .5, .9)) if v else ""
+    print("BY-S ss", len(rows), q("pace", r"pacing_rate \d+bps/(\d+)bps", 1 / 8e6), q("rtt", r" rtt:([\d.]+)"), q("min", r"minrtt:([\d.]+)"), q("dr", r"delivery_rate (\d+)bps", 1 / 8e6), q("MB", r"bytes_sent:(\d+)", 1e-6))
     try:
         import json
         sts = [json.load(open(f"{OUT}/look{s}"))["tablets"] for s in (5, 8, 11.5)]
