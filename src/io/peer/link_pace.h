@@ -27,6 +27,8 @@ class LinkPace {
   // taking them while this is true.
   bool WantsWatching() const { return has_output_ && IsQuiet(); }
   void NoteOutput() { has_output_ = true; }
+  // Whether the sender takes its CPU time from requests. It then sends larger bursts.
+  void SetSharesCpu(bool shares) { shares_cpu_ = shares; }
   // Returns whether the three figures below may have changed. With a backlog, the sender has had
   // more than the kernel took.
   bool OnSample(const TcpProgress& progress, bool has_backlog, Instant now);
@@ -92,6 +94,7 @@ class LinkPace {
   int late_glances_ = 0;
   TcpProgress latest_;
   bool has_output_ = false;
+  bool shares_cpu_ = false;
   Instant sampled_at_ = Instant::min();
 };
 
