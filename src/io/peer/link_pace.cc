@@ -7,6 +7,7 @@
 
 namespace gimbal {
 namespace {
+int PKnob(const char* n, int d) { const char* v = getenv(n); return v ? atoi(v) : d; }
 
 // A sample costs a system call.
 constexpr Duration kSampleSpacing = 500us;
@@ -69,8 +70,8 @@ constexpr Duration kBurstMin = 100us;
 // Each burst costs a system call, a timer and an acknowledgement: far more than a packet's bytes do.
 // Where requests need that time, a burst is up to this long. The bytes take 130 µs of 1 Gbit/s, and
 // the time bounds the wait on a slower link. See journal/what-a-repair-costs.md.
-constexpr size_t kThriftyBurstBytes = 16 * size_t{1024};
-constexpr Duration kThriftyBurst = 2ms;
+const size_t kThriftyBurstBytes = PKnob("X_CAP", 16) * size_t{1024};
+const Duration kThriftyBurst = 1ms * PKnob("X_BURST", 2);
 // On a quiet path a burst may be less than a jumbo frame, which alone takes 70 µs of 1 Gbit/s. The
 // far larger packets of loopback cross no link.
 constexpr size_t kEthernetPacketBytes = 1448;
@@ -272,7 +273,7 @@ size_t LinkPace::BurstBytes() const {
 }
 
 size_t LinkPace::UnsentBytes() const {
-  return std::max(3 * latest_.packet_bytes,
+  return std::max(std::max(3 * latest_.packet_bytes, shares_cpu_ ? 2 * BurstBytes() : 0),
                   static_cast<size_t>(bytes_per_second() * Seconds(kUnsentTime)));
 }
 
