@@ -20,7 +20,7 @@ for block in (text.split("\n\n") if "\n\n" in text else text.splitlines()):
             w = 100 / 499 / cpus / (b - a)
             own[i][comm[:2] + " " + st[0]] += w
             for s in set(st): inc[i][s] += w
-for comm, c in sorted(by.items(), key=lambda x: -sum(x[1].values()))[:8]:
+for comm, c in sorted(by.items(), key=lambda x: -sum(x[1].values()))[:4]:
     print(comm, *(round(c[s]) for s in range(-1, 12)))
 for name, c, n in (("own grew", own, N), ("incl grew", inc, N)):
     if n: print(name, "; ".join(f"{s} {c[0][s]:.1f}>{c[1][s]:.1f}" for s in sorted(c[1], key=lambda s: c[0][s] - c[1][s])[:n]))

@@ -5,8 +5,10 @@ cd "$(dirname "$0")/.."
 if ((n < $#)); then
   play=${@:n+1:1}
   { echo "## $play"
-    env ${play%;*} TAG=$n REPORTS=$D PYTHONPATH=tests timeout 170 /usr/bin/python3 trial/zone.py ${play#*;} 2>&1 |
-      grep -E '^(BY-S|steady|viral|regions|move|drain|reload|restart|crashes|packet|zone-|day|wrong answers [0-9]|VOID|.*Error)' | tr -s ' ' | cut -c1-130
+    if [[ ${play#*;} == move* ]]; then
+      env ${play%;*} PYTHONPATH=tests timeout 100 /usr/bin/python3 -m benchmarks ${play#*;} 2>&1 | tail -n 3 | tr -s ' ' | cut -c1-400
+    else env ${play%;*} TAG=$n REPORTS=$D PYTHONPATH=tests timeout 170 /usr/bin/python3 trial/zone.py ${play#*;} 2>&1 |
+      grep -E '^(BY-S|steady|viral|regions|move|drain|reload|restart|crashes|packet|zone-|wrong answers [0-9]|VOID|.*Error)' | tr -s ' ' | cut -c1-130; fi
     [[ -f $D/$n.data ]] && /usr/bin/python3 trial/read.py $D/$n 4 8 $(grep -oP 'TOP=\K\d+' <<< "$play" || echo 0)
   } >> $D/out 2>&1
 fi
