@@ -6,7 +6,7 @@ if ((n < $#)); then
   play=${@:n+1:1}
   { echo "## $play"
     if [[ ${play#*;} == move* ]]; then
-      env ${play%;*} PYTHONPATH=tests timeout 100 /usr/bin/python3 -m benchmarks ${play#*;} 2>&1 | tail -n 3 | tr -s ' ' | cut -c1-400
+      env ${play%;*} PYTHONPATH=tests timeout 100 /usr/bin/python3 -m benchmarks ${play#*;} 2>&1 | tail -n 4 | tr -s ' ' | cut -c1-400
     else env ${play%;*} TAG=$n REPORTS=$D PYTHONPATH=tests timeout 170 /usr/bin/python3 trial/zone.py ${play#*;} 2>&1 |
       grep -E '^(BY-S|steady|viral|regions|move|drain|reload|restart|crashes|packet|zone-|wrong answers [0-9]|VOID|.*Error)' | tr -s ' ' | cut -c1-130; fi
     [[ -f $D/$n.data ]] && /usr/bin/python3 trial/read.py $D/$n 4 8 $(grep -oP 'TOP=\K\d+' <<< "$play" || echo 0)
