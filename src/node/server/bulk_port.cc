@@ -28,14 +28,17 @@ BulkPort::BulkPort(EventLoop& loop, BulkRelay& relay, uint16_t shard)
 void BulkPort::FollowRelay(bool is_crowded) {
   if (dock_.is_crowded.load(std::memory_order_relaxed) != is_crowded) dock_.is_crowded = is_crowded;
   const bool steps = !relay_.has_own_thread();
-  if (std::exchange(steps_relay_, steps) == steps) return;
-  if (steps) {
-    // It stays ready until the relay is stepped, which waits for the shard to be idle.
-    loop_.Watch(relay_.fd(), relay_watcher_, {.read = true}, Priority::kBackground);
-  } else {
-    loop_.Forget(relay_.fd());
+  if (std::exchange(steps_relay_, steps) != steps) {
+    if (steps) {
+      loop_.Watch(relay_.fd(), relay_watcher_, {}, Priority::kBackground);
+    } else {
+      loop_.Forget(relay_.fd());
+    }
+    relay_watcher_.step_due = Instant::min();
   }
-  relay_watcher_.step_due = Instant::min();
+  // It stays ready until the relay is stepped, which waits for bulk data's share of the time. A
+  // shard that watched it meanwhile could not sleep. See journal/what-a-repair-costs.md.
+  if (steps) loop_.Want(relay_.fd(), {.read = relay_watcher_.step_due != Instant::min()});
 }
 
 ChunkBytes BulkPort::ChunkSizes() const {

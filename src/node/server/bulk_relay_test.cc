@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <poll.h>
 
 #include <fstream>
 #include <thread>
@@ -128,6 +129,42 @@ TEST(BulkRelay, CopiesASlotUnderWritesWhileItsWorkPassesBetweenItsThreadAndTheSh
       }
     }
     ASSERT_EQ(filler.slot().Digest(), donor.slot().Digest());
+  }
+}
+
+bool IsReadable(int fd) {
+  pollfd polled{.fd = fd, .events = POLLIN};
+  return poll(&polled, 1, 0) == 1;
+}
+
+TEST(BulkRelay, LetsItsShardSleepWhileAStepIsDue) {
+  struct NoPeers final : Mesh::Node {
+    void OnMessage(NodeId /*from*/, const Message& /*message*/) override {}
+    std::optional<Address> Locate(NodeId /*peer*/) override { return std::nullopt; }
+  } node;
+  const SystemClock clock;
+  MemoryPool pool(64 * kMiB, MemoryPool::Backing::kMapped);
+  Store store(pool);
+  Resolver resolver;
+  EventLoop loop;
+  const NodeId self{ServerId{1}};
+  BulkRelay relay({.id = self.server, .shards = 1}, *Socket::Listen({"127.0.0.1", 0}), {}, resolver,
+                  SpareCore::kNone);
+  BulkPort port(loop, relay, 0);
+  port.FollowRelay(false);
+
+  for (int round = 0; round < 2; ++round) {
+    while (port.HasWork(clock, false)) port.Work(node, store, clock);
+    loop.Poll(Instant{});
+    port.FollowRelay(false);
+    port.Send(self, {}, SlotPull{});
+    ASSERT_TRUE(IsReadable(loop.fd()));
+
+    loop.Poll(Instant{});
+    port.FollowRelay(false);
+    EXPECT_TRUE(port.HasWork(clock, false));
+    EXPECT_TRUE(IsReadable(relay.fd()));
+    EXPECT_FALSE(IsReadable(loop.fd()));
   }
 }
 
