@@ -6,6 +6,7 @@
 
 namespace gimbal {
 namespace {
+int SKnob(const char* n, int d) { const char* v = getenv(n); return v ? atoi(v) : d; }
 
 // The load is an average over about this long, which is several turns of a busy shard.
 constexpr Duration kLoadMemory = 2ms;
@@ -30,7 +31,7 @@ constexpr Duration kSliceTimeMin = 5us;
 
 // The least shares of bulk data, so that every move and repair ends, and a last copy is soon not
 // the last.
-constexpr double kBulkShareMin = 1.0 / 32;
+const double kBulkShareMin = 1.0 / SKnob("X_MIN", 32);
 constexpr double kPressedShareMin = 1.0 / 8;
 
 // A shard polls for this long after a request. From about a thousand requests a second it never
@@ -46,7 +47,7 @@ constexpr uint32_t kLatestIntervals = 0b111111;
 constexpr int kIntervalsToBelieve = 3;
 // A shard on a shared CPU only seems to have time, since others run while it sleeps. By the time
 // that it waits for a quarter of it, the CPU is full. See journal/a-repair-yields.md.
-constexpr double kWeightOfWaiting = 3;
+const double kWeightOfWaiting = SKnob("X_W", 3);
 constexpr int kIntervalsAveraged = 4;
 // Waits are noted only while there are requests, and without those nothing needs the time.
 constexpr Duration kWaitingHoldsFor = 50ms;

@@ -7,6 +7,7 @@
 
 namespace gimbal {
 namespace {
+int PKnob(const char* n, int d) { const char* v = getenv(n); return v ? atoi(v) : d; }
 
 // A sample costs a system call.
 constexpr Duration kSampleSpacing = 500us;
@@ -73,7 +74,7 @@ constexpr size_t kThriftyBurstBytes = 16 * size_t{1024};
 constexpr Duration kThriftyBurst = 2ms;
 // A sender that uses more of its pace than this is bound by the link, whose queue then matters
 // more.
-constexpr double kThriftyUseMax = 0.25;
+const double kThriftyUseMax = PKnob("X_USE", 25) / 100.0;
 constexpr Duration kUsePeriod = 200ms;
 // On a quiet path a burst may be less than a jumbo frame, which alone takes 70 µs of 1 Gbit/s. The
 // far larger packets of loopback cross no link.

@@ -4,6 +4,7 @@
 
 namespace gimbal {
 namespace {
+const bool kSpins = getenv("X_SPIN") != nullptr;
 
 // Even an idle relay has connections to time out.
 constexpr Duration kStepInterval = 1s;
@@ -38,7 +39,7 @@ void BulkPort::FollowRelay(bool is_crowded) {
   }
   // It stays ready until the relay is stepped, which waits for bulk data's share of the time. A
   // shard that watched it meanwhile could not sleep. See journal/what-a-repair-costs.md.
-  if (steps) loop_.Want(relay_.fd(), {.read = relay_watcher_.step_due != Instant::min()});
+  if (steps) loop_.Want(relay_.fd(), {.read = kSpins || relay_watcher_.step_due != Instant::min()});
 }
 
 ChunkBytes BulkPort::ChunkSizes() const {
