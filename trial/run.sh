@@ -5,8 +5,8 @@ cd "$(dirname "$0")/.."
 if ((n < $#)); then
   play=${@:n+1:1}
   { echo "## $play"
-    if [[ ${play#*;} == move* ]]; then
-      env ${play%;*} PYTHONPATH=tests timeout 100 /usr/bin/python3 -m benchmarks ${play#*;} 2>&1 | tail -n 4 | tr -s ' ' | cut -c1-400
+    if [[ ${play#*;} != --* ]]; then
+      env ${play%;*} PYTHONPATH=tests timeout 280 bash -c "/usr/bin/python3 -m benchmarks ${play#*;}" 2>&1 | tail -n ${LINES_SHOWN:-$(grep -oP 'SHOW=\K\d+' <<< "$play" || echo 4)} | tr -s ' ' | cut -c1-600
     else env ${play%;*} TAG=$n REPORTS=$D PYTHONPATH=tests timeout 170 /usr/bin/python3 trial/zone.py ${play#*;} 2>&1 |
       grep -E '^(BY-S|steady|viral|regions|move|drain|reload|restart|crashes|packet|zone-|wrong answers [0-9]|VOID|.*Error)' | tr -s ' ' | cut -c1-130; fi
     [[ -f $D/$n.data ]] && /usr/bin/python3 trial/read.py $D/$n 4 8 $(grep -oP 'TOP=\K\d+' <<< "$play" || echo 0)
