@@ -66,6 +66,15 @@ constexpr int kSpellsToRelapse = 4;
 
 // Requests take a round trip anyway, and larger bursts cost fewer system calls and interrupts.
 constexpr Duration kBurstMin = 100us;
+// Each burst costs a system call, a timer and an acknowledgement: far more than a packet's bytes
+// do. Where requests need that time, a burst is up to this long. The bytes take 130 µs of 1 Gbit/s,
+// and the time bounds the wait on a slower link. See journal/what-a-repair-costs.md.
+constexpr size_t kThriftyBurstBytes = 16 * size_t{1024};
+constexpr Duration kThriftyBurstMax = 2ms;
+// A sender that uses more of its pace than this is bound by the link, whose queue then matters
+// more.
+constexpr double kThriftyUseMax = 0.25;
+constexpr Duration kUsePeriod = 200ms;
 // On a quiet path a burst may be less than a jumbo frame, which alone takes 70 µs of 1 Gbit/s. The
 // far larger packets of loopback cross no link.
 constexpr size_t kEthernetPacketBytes = 1448;
@@ -95,6 +104,8 @@ bool LinkPace::OnSample(const TcpProgress& progress, bool has_backlog, Instant n
   if (stage_ == 0) rate_ = std::max(rate_, kPacketsPerSecondAtFirst * packet);
   const Spell fresh{.began_at = now, .delivered_before = progress.bytes_delivered};
   const double rate_before = rate_;
+  const size_t burst_before = BurstBytes();
+  ReviewUse(now);
   if (was_idle || (delivered > 0 && AddToGlance(now))) glance_ = fresh;
   const bool begins_a_spell = was_idle || rate_ < rate_before || (delivered > 0 && AddToSpell(now));
   if (begins_a_spell) spell_ = fresh;
@@ -104,7 +115,15 @@ bool LinkPace::OnSample(const TcpProgress& progress, bool has_backlog, Instant n
       TimeFor(progress.bytes_in_flight, rate_) > path + kBrakeAt + 2 * AllowedDelay();
   const bool braked = braked_at_.has_value();
   braked_at_ = brakes ? std::optional(braked_at_.value_or(now)) : std::nullopt;
-  return begins_a_spell || brakes || braked || rate_ != rate_before || path_ == Duration{};
+  return begins_a_spell || brakes || braked || rate_ != rate_before || path_ == Duration{} ||
+         BurstBytes() != burst_before;
+}
+
+void LinkPace::ReviewUse(Instant now) {
+  if (use_ && now < use_->began_at + kUsePeriod) return;
+  has_pace_to_spare_ = use_ && TimeFor(latest_.bytes_delivered - use_->delivered_before, rate_) <
+                                   (now - use_->began_at) * kThriftyUseMax;
+  use_ = Use{.began_at = now, .delivered_before = latest_.bytes_delivered};
 }
 
 void LinkPace::NoteWhatStood(const TcpProgress& progress, bool has_backlog, Duration gap) {
@@ -261,7 +280,10 @@ size_t LinkPace::BurstBytes() const {
   const size_t packet = latest_.packet_bytes;
   const bool splits = IsQuiet() && packet <= kJumboFrameBytes;
   const size_t least = splits ? std::min(packet, kEthernetPacketBytes) : packet;
-  return std::min(std::max(bytes, least), Socket::kBurstBytesMax);
+  const bool is_thrifty =
+      shares_cpu_ && has_pace_to_spare_ && TimeFor(kThriftyBurstBytes, rate_) <= kThriftyBurstMax;
+  return std::min(std::max({bytes, least, is_thrifty ? kThriftyBurstBytes : 0}),
+                  Socket::kBurstBytesMax);
 }
 
 size_t LinkPace::UnsentBytes() const {

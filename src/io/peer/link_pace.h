@@ -27,6 +27,9 @@ class LinkPace {
   // taking them while this is true.
   bool WantsWatching() const { return has_output_ && IsQuiet(); }
   void NoteOutput() { has_output_ = true; }
+  // Whether the sender takes its CPU time from requests. It then sends larger bursts, for as long
+  // as it leaves most of its pace unused.
+  void SetSharesCpu(bool shares) { shares_cpu_ = shares; }
   // Returns whether the three figures below may have changed. With a backlog, the sender has had
   // more than the kernel took.
   bool OnSample(const TcpProgress& progress, bool has_backlog, Instant now);
@@ -48,8 +51,15 @@ class LinkPace {
     size_t least_in_flight = SIZE_MAX;
   };
 
+  // Unlike a spell, it counts the time in which there was nothing to send.
+  struct Use {
+    Instant began_at;
+    uint64_t delivered_before = 0;
+  };
+
   bool IsQuiet() const;
   void NoteWhatStood(const TcpProgress& progress, bool has_backlog, Duration gap);
+  void ReviewUse(Instant now);
   bool AddToGlance(Instant now);
   bool AddToSpell(Instant now);
   double DeliveredIn(const Spell& spell, Instant now) const;
@@ -92,6 +102,9 @@ class LinkPace {
   int late_glances_ = 0;
   TcpProgress latest_;
   bool has_output_ = false;
+  bool shares_cpu_ = false;
+  std::optional<Use> use_;
+  bool has_pace_to_spare_ = false;
   Instant sampled_at_ = Instant::min();
 };
 

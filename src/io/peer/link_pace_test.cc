@@ -7,6 +7,7 @@
 #include <random>
 #include <vector>
 
+#include "base/bytes.h"
 #include "tablet/fill/pull_window.h"
 #include "wire/timing.h"
 
@@ -73,6 +74,7 @@ class Link {
   size_t in_flight_max = SIZE_MAX;
   // The senders have a thread for it, and look between their writes too.
   bool polls = true;
+  bool shares_cpu = false;
   bool acknowledges_late = false;
   // The receivers acknowledge only when they read, which they do about this often.
   Duration reads_every{};
@@ -130,6 +132,7 @@ class Link {
 
   void Write(Connection& connection) {
     LinkPace& pace = connection.pace;
+    pace.SetSharesCpu(shares_cpu);
     size_t& unsent = connection.progress.bytes_unsent;
     const size_t in_flight = connection.progress.bytes_in_flight;
     const bool writes =
@@ -379,6 +382,51 @@ TEST(LinkPace, SendersThatAreStarvedKeepAPaceAndBuildNoLongQueue) {
       const auto result = link.Run(rate < 1e9 ? 30s : 10s);
       EXPECT_GT(result.share, 0.15) << rate << " with " << Seconds(stopped);
       EXPECT_LT(result.longest_queue, kSuspicion) << rate << " with " << Seconds(stopped);
+    }
+  }
+}
+
+TEST(LinkPace, ASenderThatSharesItsCpuSendsLargerBurstsWhileItHasPaceToSpare) {
+  LinkPace pace;
+  Instant now;
+  TcpProgress progress{.round_trip = 50us, .packet_bytes = 1448};
+  const auto use = [&](double share, Duration time = 500ms) {
+    for (const Instant end = now + time; now < end; now += 1ms) {
+      progress.bytes_delivered += static_cast<uint64_t>(share * pace.bytes_per_second() / 1000);
+      pace.OnSample(progress, false, now);
+    }
+  };
+  pace.SetSharesCpu(true);
+  use(0.1);
+  EXPECT_EQ(pace.BurstBytes(), progress.packet_bytes) << "at the pace of a slow link";
+  for (int i = 0; i < 500 && pace.bytes_per_second() < 10e6; ++i) use(1, 1ms);
+  use(0.1);
+  EXPECT_EQ(pace.BurstBytes(), 16 * kKiB);
+  pace.SetSharesCpu(false);
+  EXPECT_LT(pace.BurstBytes(), 4 * kKiB);
+  pace.SetSharesCpu(true);
+  use(0.4);
+  EXPECT_LT(pace.BurstBytes(), 4 * kKiB);
+}
+
+TEST(LinkPace, SendersThatShareTheirCpusFillALinkAsOthersDo) {
+  for (const double rate : {2.5e6, 30e6, 140e6}) {
+    Link sharing(rate, 3);
+    Link other(rate, 3);
+    sharing.polls = other.polls = false;
+    sharing.shares_cpu = true;
+    EXPECT_EQ(sharing.Run(5s).mean_queue, other.Run(5s).mean_queue) << rate;
+  }
+}
+
+TEST(LinkPace, SendersThatShareTheirCpusBuildNoLongQueueOnASlowLink) {
+  for (const double rate : {1e6, 2.5e6, 10e6}) {
+    for (const Duration stopped : {0ms, 75ms}) {
+      Link link(rate, 3);
+      link.polls = false;
+      link.shares_cpu = true;
+      link.stopped = stopped;
+      EXPECT_LT(link.Run(10s).longest_queue, kSuspicion) << rate << " with " << Seconds(stopped);
     }
   }
 }
