@@ -12,7 +12,7 @@ The first three commits after 60206d1 stand for several hundred, which were lost
 | subject | entries |
 |---|---|
 | The protocol | [The new owner drives the handover](the-new-owner-drives-the-handover.md); [Versions carry the epoch](versions-carry-the-epoch.md); [Bulk pulls pin nothing](pulls-pin-nothing.md); [A hard memory budget](a-hard-memory-budget.md); [Reserving room for copies](reserving-room-for-copies.md) |
-| Moves and repairs | [One kind of operation](one-kind-of-operation.md); [Moving in waves](moving-in-waves.md); [Each move by itself](each-move-by-itself.md); [A pace for each link](a-pace-for-each-link.md); [A repair is spread evenly, and yields to requests](a-repair-yields.md); [The tail sets the pace](the-tail-sets-the-pace.md); [Pace by spare time](pace-by-spare-time.md); [One flow controller](one-flow-controller.md); [Pacing](pacing.md); [A move of 20 GB between machines](a-move-between-machines.md); [Resting between pulls](resting-between-pulls.md); [Crowded machines](crowded-machines.md); [Bulk work: in slices, or on other threads](slices-or-threads.md); [The extra hop, and staying awake](staying-awake.md); [What the tail was made of, and working only when idle](only-when-idle.md); [What a miss costs](the-cost-of-a-miss.md); [Very many misses](very-many-misses.md); [Merging without reading](merging-without-reading.md); [Bulk data off the shard](bulk-data-off-the-shard.md); [Slots move as segments](slots-move-as-segments.md); [The tail of a fast move](the-tail-of-a-fast-move.md); [Gathering log entries on a busy shard](gathering-entries.md); [Cheap writes](cheap-writes.md); [A member that comes back](coming-back.md); [Cheap blips](cheap-blips.md); [Stand-ins](stand-ins.md); [Planned absences](planned-absences.md); [A successor is waited for](a-successor-is-waited-for.md); [After a long cut](after-a-long-cut.md); [A move chooses its way](choosing-a-way.md) |
+| Moves and repairs | [One kind of operation](one-kind-of-operation.md); [Moving in waves](moving-in-waves.md); [Each move by itself](each-move-by-itself.md); [A pace for each link](a-pace-for-each-link.md); [A repair is spread evenly, and yields to requests](a-repair-yields.md); [What a repair costs on a shared CPU](what-a-repair-costs.md); [The tail sets the pace](the-tail-sets-the-pace.md); [Pace by spare time](pace-by-spare-time.md); [One flow controller](one-flow-controller.md); [Pacing](pacing.md); [A move of 20 GB between machines](a-move-between-machines.md); [Resting between pulls](resting-between-pulls.md); [Crowded machines](crowded-machines.md); [Bulk work: in slices, or on other threads](slices-or-threads.md); [The extra hop, and staying awake](staying-awake.md); [What the tail was made of, and working only when idle](only-when-idle.md); [What a miss costs](the-cost-of-a-miss.md); [Very many misses](very-many-misses.md); [Merging without reading](merging-without-reading.md); [Bulk data off the shard](bulk-data-off-the-shard.md); [Slots move as segments](slots-move-as-segments.md); [The tail of a fast move](the-tail-of-a-fast-move.md); [Gathering log entries on a busy shard](gathering-entries.md); [Cheap writes](cheap-writes.md); [A member that comes back](coming-back.md); [Cheap blips](cheap-blips.md); [Stand-ins](stand-ins.md); [Planned absences](planned-absences.md); [A successor is waited for](a-successor-is-waited-for.md); [After a long cut](after-a-long-cut.md); [A move chooses its way](choosing-a-way.md) |
 | Recovery | [A recovery is one decision](a-recovery-is-one-decision.md); [Judging recoveries by one property](judging-recoveries.md); [Measuring a loss, and saving what lies above it](measuring-a-loss.md); [The membership lease](the-membership-lease.md); [One question tells what other disks have synced](asking-what-is-synced.md) |
 | Clocks | [Keys expire by the median of the servers' clocks](the-median-clock.md); [A slot remembers how far it has forgotten](a-floor-under-forgotten-outcomes.md); [Guards for a server whose clock stood still](a-clock-that-stood-still.md) |
 | Formats and tools | [Tagged fields, and one upgrade that stops the cluster](tagged-formats.md); [Comparing copies under writes](comparing-copies-under-writes.md); [Each kind of disk record is an item of its own](items-of-their-own.md); [A backup has each slot as of one version](slot-snapshots.md); [What an import must check](what-an-import-must-check.md); [Fitting where people deploy it](deployment.md); [A short manual](a-short-manual.md); [Quick CI that can fail](quick-ci.md); [CI in one queue](ci-in-one-queue.md); [What the fixes before 0.1.0 cost](what-the-fixes-cost.md); [What the new recovery, clocks and data types cost](what-the-repairs-cost.md); [What the fixes after 0.2.0 cost](what-the-fixes-after-0-2-0-cost.md); [Bulk data goes by slots](bulk-data-by-slots.md); [One codec for Redis's formats](redis-formats.md); [Following a live Redis](following-redis.md); [A change feed](a-change-feed.md); [A standby region](a-standby-region.md) |
