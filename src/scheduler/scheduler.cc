@@ -11,6 +11,10 @@ namespace {
 constexpr Duration kLoadMemory = 2ms;
 constexpr Duration kSteadyLoadMemory = 100ms;
 
+// A few such shards fill a CPU that they share.
+constexpr double kBusyLoad = 1.0 / 8;
+constexpr Duration kBusyGapMax = 20ms;
+
 // The links' tick grows as the spare time falls from the first to the second. With more, nothing
 // needs the time that it would save. A write waits for two ticks at most.
 // See journal/cheap-writes.md.
@@ -91,6 +95,10 @@ void Scheduler::EndForeground(Instant now, bool served) {
 }
 
 bool Scheduler::HasRequests() const { return now_ < served_at_ + kPollingTime; }
+
+bool Scheduler::IsBusyWithRequests() const {
+  return steady_load_ > kBusyLoad && now_ < served_at_ + kBusyGapMax;
+}
 
 // Others need some of what a shard leaves of a crowded CPU.
 double Scheduler::SpareAt(double load) const {

@@ -72,6 +72,8 @@ class Scheduler {
 
   // It has worked for a client in the last few milliseconds.
   bool HasRequests() const;
+  // Requests keep coming, and have lately taken a fair part of its time.
+  bool IsBusyWithRequests() const;
 
   // Whether the next turn should begin at once, rather than wait for input or a deadline.
   bool StaysAwake() const { return IsPolling() || HasWork(); }

@@ -71,6 +71,19 @@ class Thread : public Clock {
   Duration cpu_wait{};
 };
 
+TEST(Scheduler, IsBusyWithRequestsOnlyWhileTheyKeepComingAndTakeTime) {
+  Thread thread;
+  thread.Serve(1s, 0);
+  EXPECT_FALSE(thread.scheduler.IsBusyWithRequests());
+  for (int turn = 0; turn < 1000; ++turn) {
+    thread.IdleTurn(750us);
+    thread.BusyTurn(250us);
+  }
+  EXPECT_TRUE(thread.scheduler.IsBusyWithRequests());
+  thread.BusyTurn(50ms, /*serves=*/false);
+  EXPECT_FALSE(thread.scheduler.IsBusyWithRequests());
+}
+
 TEST(Scheduler, BackgroundWorkWaitsForAnIdleTurn) {
   Thread thread;
   const auto& work = thread.AddTask(1, 20us);

@@ -66,6 +66,11 @@ constexpr int kSpellsToRelapse = 4;
 
 // Requests take a round trip anyway, and larger bursts cost fewer system calls and interrupts.
 constexpr Duration kBurstMin = 100us;
+// Each burst costs a system call, a timer and an acknowledgement: far more than a packet's bytes
+// do. A thrifty sender's bytes take 130 µs of 1 Gbit/s, and the time bounds the wait on a slower
+// link. See journal/what-a-repair-costs.md.
+constexpr size_t kThriftyBurstBytes = 16 * size_t{1024};
+constexpr Duration kThriftyBurst = 2ms;
 // On a quiet path a burst may be less than a jumbo frame, which alone takes 70 µs of 1 Gbit/s. The
 // far larger packets of loopback cross no link.
 constexpr size_t kEthernetPacketBytes = 1448;
@@ -261,7 +266,9 @@ size_t LinkPace::BurstBytes() const {
   const size_t packet = latest_.packet_bytes;
   const bool splits = IsQuiet() && packet <= kJumboFrameBytes;
   const size_t least = splits ? std::min(packet, kEthernetPacketBytes) : packet;
-  return std::min(std::max(bytes, least), Socket::kBurstBytesMax);
+  const size_t thrifty =
+      std::min(static_cast<size_t>(rate_ * Seconds(kThriftyBurst)), kThriftyBurstBytes);
+  return std::min(std::max({bytes, least, is_thrifty_ ? thrifty : 0}), Socket::kBurstBytesMax);
 }
 
 size_t LinkPace::UnsentBytes() const {

@@ -27,6 +27,8 @@ class LinkPace {
   // taking them while this is true.
   bool WantsWatching() const { return has_output_ && IsQuiet(); }
   void NoteOutput() { has_output_ = true; }
+  // A thrifty sender saves CPU time with larger bursts, which may queue on a slow link.
+  void SetThrifty(bool is_thrifty) { is_thrifty_ = is_thrifty; }
   // Returns whether the three figures below may have changed. With a backlog, the sender has had
   // more than the kernel took.
   bool OnSample(const TcpProgress& progress, bool has_backlog, Instant now);
@@ -92,6 +94,7 @@ class LinkPace {
   int late_glances_ = 0;
   TcpProgress latest_;
   bool has_output_ = false;
+  bool is_thrifty_ = false;
   Instant sampled_at_ = Instant::min();
 };
 

@@ -62,6 +62,8 @@ class Link {
   }
   void AddConnection() { connections_.emplace_back(); }
 
+  size_t bursts_sent() const { return bursts_sent_; }
+
   double bytes_per_second;
   Duration round_trip = 50us;
   Duration mean_noise = 10us;
@@ -73,6 +75,7 @@ class Link {
   size_t in_flight_max = SIZE_MAX;
   // The senders have a thread for it, and look between their writes too.
   bool polls = true;
+  bool is_thrifty = false;
   bool acknowledges_late = false;
   // The receivers acknowledge only when they read, which they do about this often.
   Duration reads_every{};
@@ -130,6 +133,7 @@ class Link {
 
   void Write(Connection& connection) {
     LinkPace& pace = connection.pace;
+    pace.SetThrifty(is_thrifty);
     size_t& unsent = connection.progress.bytes_unsent;
     const size_t in_flight = connection.progress.bytes_in_flight;
     const bool writes =
@@ -150,6 +154,7 @@ class Link {
       const Duration gap = Span(static_cast<double>(bytes) / pace.bytes_per_second());
       connection.next_send_at = std::max(connection.next_send_at, now_ - kStep) + gap;
       Carry(bytes);
+      ++bursts_sent_;
       const Duration held = acknowledges_late ? std::min<Duration>(gap, 40ms) : 0s;
       connection.in_flight.push_back(
           {now_, free_at_ + round_trip + Draw(mean_noise) + held, bytes});
@@ -158,6 +163,7 @@ class Link {
     }
   }
 
+  size_t bursts_sent_ = 0;
   Instant now_;
   Instant free_at_;
   Instant next_read_at_;
@@ -379,6 +385,28 @@ TEST(LinkPace, SendersThatAreStarvedKeepAPaceAndBuildNoLongQueue) {
       const auto result = link.Run(rate < 1e9 ? 30s : 10s);
       EXPECT_GT(result.share, 0.15) << rate << " with " << Seconds(stopped);
       EXPECT_LT(result.longest_queue, kSuspicion) << rate << " with " << Seconds(stopped);
+    }
+  }
+}
+
+TEST(LinkPace, ThriftySendersSendFewBursts) {
+  Link link(30e6, 3);
+  link.polls = false;
+  link.is_thrifty = true;
+  const auto result = link.Run(10s);
+  EXPECT_GT(result.share, 0.85);
+  EXPECT_LT(link.bursts_sent(), result.share * link.bytes_per_second * 10 / 12'000);
+  EXPECT_LT(result.mean_queue, 1500us);
+}
+
+TEST(LinkPace, ThriftySendersBuildNoLongQueueOnASlowLink) {
+  for (const double rate : {1e6, 2.5e6, 10e6}) {
+    for (const Duration stopped : {0ms, 75ms}) {
+      Link link(rate, 3);
+      link.polls = false;
+      link.is_thrifty = true;
+      link.stopped = stopped;
+      EXPECT_LT(link.Run(10s).longest_queue, kSuspicion) << rate << " with " << Seconds(stopped);
     }
   }
 }

@@ -37,6 +37,8 @@ class Mesh final : public Outbox, private PeerLink::Owner {
     virtual void OnDialFailed(const Address& /*address*/) {}
     // No request waits while this thread reads bulk data.
     virtual bool HasTimeForBulkData() const { return false; }
+    // Requests need the time that this thread spends on sending bulk data.
+    virtual bool IsShortOfCpuTime() const { return false; }
   };
 
   // A coordinator answers to any coordinator's id, since each server numbers them for itself.
@@ -109,6 +111,7 @@ class Mesh final : public Outbox, private PeerLink::Owner {
   void OnRefused(const PeerLink& link, std::string_view why) override;
   void OnMessage(PeerLink& link, const Message& message) override;
   bool HasTimeForBulkData() const override { return node_.HasTimeForBulkData(); }
+  bool IsShortOfCpuTime() const override { return node_.IsShortOfCpuTime(); }
   void OnOutput(PeerLink& link) override { unflushed_.push_back(&link); }
   void OnClosed(PeerLink& link) override;
 

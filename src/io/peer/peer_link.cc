@@ -140,6 +140,7 @@ void PeerLink::Flush() {
 // The kernel is given only a little ahead, so that a backlog brings the link here often enough.
 void PeerLink::KeepPace() {
   if (!pace_->WantsSample(loop_.Now())) return;
+  pace_->SetThrifty(owner_.IsShortOfCpuTime());
   Socket& socket = stream_.socket();
   if (!pace_->OnSample(TcpProgressOf(socket), stream_.Blocked(), loop_.Now())) return;
   socket.Pace(pace_->bytes_per_second(), pace_->BurstBytes());

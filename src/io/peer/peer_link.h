@@ -48,6 +48,8 @@ class PeerLink final : private Watcher {
     virtual void OnMessage(PeerLink& link, const Message& message) = 0;
     // If not, a bulk link reads only one piece in a turn.
     virtual bool HasTimeForBulkData() const = 0;
+    // If so, a bulk link sends larger bursts.
+    virtual bool IsShortOfCpuTime() const { return false; }
     // Asks for a call to Flush() at the end of the turn.
     virtual void OnOutput(PeerLink& link) = 0;
     virtual void OnClosed(PeerLink& link) = 0;

@@ -25,8 +25,9 @@ BulkPort::BulkPort(EventLoop& loop, BulkRelay& relay, uint16_t shard)
   dock_.inbound.WakeUp(loop);
 }
 
-void BulkPort::FollowRelay(bool is_crowded) {
+void BulkPort::FollowRelay(bool is_crowded, bool is_busy) {
   if (dock_.is_crowded.load(std::memory_order_relaxed) != is_crowded) dock_.is_crowded = is_crowded;
+  if (dock_.is_busy.load(std::memory_order_relaxed) != is_busy) dock_.is_busy = is_busy;
   const bool steps = !relay_.has_own_thread();
   if (std::exchange(steps_relay_, steps) == steps) return;
   if (steps) {

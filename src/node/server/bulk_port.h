@@ -15,7 +15,7 @@ class BulkPort final {
   BulkPort(EventLoop& loop, BulkRelay& relay, uint16_t shard);
 
   // To be called in each turn.
-  void FollowRelay(bool is_crowded);
+  void FollowRelay(bool is_crowded, bool is_busy);
   ChunkBytes ChunkSizes() const;
 
   void Send(NodeId to, const Endpoint& port, const Message& message);

@@ -78,6 +78,11 @@ bool BulkRelay::IsCrowded() const {
   return std::ranges::any_of(docks_, [](const Dock& dock) { return dock.is_crowded.load(); });
 }
 
+bool BulkRelay::IsShortOfCpuTime() const {
+  return !has_own_thread() &&
+         std::ranges::any_of(docks_, [](const Dock& dock) { return dock.is_busy.load(); });
+}
+
 bool BulkRelay::Step() {
   const std::unique_lock lock(stepping_, std::try_to_lock);
   return lock && !stopping_ && Turn(Instant{});

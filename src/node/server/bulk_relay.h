@@ -49,6 +49,8 @@ class BulkRelay final : private Mesh::Node {
     Chute<Delivery> to_fill{kParcelsMax};
     // The shard has to compete for its CPU.
     std::atomic<bool> is_crowded = false;
+    // Requests take a fair part of its time.
+    std::atomic<bool> is_busy = false;
   };
 
   BulkRelay(const ServerInfo& server, Socket listener, PeerSecurity security, Resolver& resolver,
@@ -81,6 +83,7 @@ class BulkRelay final : private Mesh::Node {
   std::optional<Address> Locate(NodeId peer) override;
   void OnDialFailed(const Address& address) override { resolver_.PassOver(address); }
   bool HasTimeForBulkData() const override { return has_own_thread(); }
+  bool IsShortOfCpuTime() const override;
 
   std::atomic<bool> has_own_thread_;
   const Duration polling_time_;

@@ -38,7 +38,7 @@ class RelayedShard final : private Mesh::Node {
   }
 
   void Turn(bool is_crowded) {
-    port_.FollowRelay(is_crowded);
+    port_.FollowRelay(is_crowded, /*is_busy=*/true);
     loop_.Poll(Instant{});
     if (port_.HasWork(clock_, false)) port_.Work(*this, store_, clock_);
     store_.Work();

@@ -165,7 +165,7 @@ void ShardThread::Run(uint16_t index, const std::shared_ptr<Witness>& witness) {
   const CpuWaitClock waits;
   TimeSlice slice;
   while (!stopping_) {
-    bulk_.FollowRelay(shard_.scheduler().IsCrowded());
+    bulk_.FollowRelay(shard_.scheduler().IsCrowded(), shard_.scheduler().IsBusyWithRequests());
     shard_.SetChunkBytes(bulk_.ChunkSizes());
     Turn();
     slice.EndIfDue(loop_.Now());
