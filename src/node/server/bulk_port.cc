@@ -4,6 +4,8 @@
 
 namespace gimbal {
 namespace {
+const bool kSleeps = getenv("X_SLEEP") != nullptr;
+const bool kAsBefore = getenv("X_OFF") != nullptr;
 
 // Even an idle relay has connections to time out.
 constexpr Duration kStepInterval = 1s;
@@ -26,9 +28,11 @@ BulkPort::BulkPort(EventLoop& loop, BulkRelay& relay, uint16_t shard)
 }
 
 void BulkPort::FollowRelay(bool is_crowded, bool is_busy) {
+  is_busy &= !kAsBefore;
   if (dock_.is_crowded.load(std::memory_order_relaxed) != is_crowded) dock_.is_crowded = is_crowded;
   if (dock_.is_busy.load(std::memory_order_relaxed) != is_busy) dock_.is_busy = is_busy;
   const bool steps = !relay_.has_own_thread();
+  if (kSleeps && steps && steps_relay_) loop_.Want(relay_.fd(), {.read = !is_busy || relay_watcher_.step_due != Instant::min()});
   if (std::exchange(steps_relay_, steps) == steps) return;
   if (steps) {
     // It stays ready until the relay is stepped, which waits for the shard to be idle.

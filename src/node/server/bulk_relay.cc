@@ -79,8 +79,11 @@ bool BulkRelay::IsCrowded() const {
 }
 
 bool BulkRelay::IsShortOfCpuTime() const {
-  return !has_own_thread() &&
+  const bool is_short = !has_own_thread() &&
          std::ranges::any_of(docks_, [](const Dock& dock) { return dock.is_busy.load(); });
+  static FILE* const counts = getenv("X_COUNT") ? fopen(getenv("X_COUNT"), "a") : nullptr;
+  if (counts != nullptr) fputc(is_short ? 'T' : 'n', counts), fflush(counts);
+  return is_short;
 }
 
 bool BulkRelay::Step() {
